@@ -104,8 +104,10 @@ class IdempotentProduceTest {
   }
 
   /** The batch waits at the first leader, while the client sends later ones to its successors. */
-  @Test
-  void shouldReturnOriginalOffsetOfBatchThatWasInFlightToFormerLeader() {
+  @ParameterizedTest
+  @CsvSource({"false, NONE, 1", "true, DUPLICATE_SEQUENCE_NUMBER, -1"})
+  void shouldReturnOriginalOffsetOfBatchThatWasInFlightToFormerLeader(
+      boolean isOriginalDeleted, ProduceError unpinnedError, long unpinnedOffset) {
     produce(createIdempotentBatch(PRODUCER_ID, 0, 0, "first"));
     ByteBuffer batch = createIdempotentBatch(PRODUCER_ID, 0, 1, "retried");
     produce(batch);
@@ -116,11 +118,15 @@ class IdempotentProduceTest {
       }
       produce(createIdempotentBatch(PRODUCER_ID, 0, sequence, "later"));
     }
+    if (isOriginalDeleted) {
+      // Only the pinned batch has the offset now.
+      deleteRecords();
+    }
 
     assertThat(produce(batch)).isEqualTo(Result.createSuccess(1));
     cluster.simulator.runFor(Duration.ofMinutes(6));
     produce(createIdempotentBatch(PRODUCER_ID, 0, 22, "last"));
-    assertThat(produce(batch)).isEqualTo(Result.createSuccess(1));
+    assertThat(produce(batch)).isEqualTo(new Result(unpinnedError, unpinnedOffset));
   }
 
   @Test
