@@ -167,7 +167,7 @@ public final class ListOffsetsHandler {
           .searches()
           .addSearch(
               onEnd ->
-                  request.checkAbandoned(
+                  request.checkClosed(
                       state.loop(),
                       isAbandoned -> {
                         if (isAbandoned) {

@@ -200,8 +200,22 @@ public final class KafkaRequest {
   }
 
   /**
+   * Tells {@code callback}, on {@code callerLoop}, whether the client's close has reached this
+   * host.
+   */
+  public void checkClosed(EventLoop callerLoop, Consumer<Boolean> callback) {
+    Runnable check =
+        () -> {
+          boolean isClosed = connection.isAbandoned();
+          callerLoop.execute(() -> callback.accept(isClosed));
+        };
+    connection.getLoop().execute(check);
+  }
+
+  /**
    * Tells {@code callback}, on {@code callerLoop}, whether the client has closed the connection.
-   * Not for Produce, whose response may not be the next one.
+   * That waits for the client's host, so the caller must hold no shared resource. Not for Produce,
+   * whose response may not be the next one.
    */
   public void checkAbandoned(EventLoop callerLoop, Consumer<Boolean> callback) {
     Runnable check =

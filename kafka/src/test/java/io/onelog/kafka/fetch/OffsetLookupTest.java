@@ -3,9 +3,11 @@ package io.onelog.kafka.fetch;
 import static io.onelog.kafka.testing.KafkaCluster.TOPIC;
 import static io.onelog.kafka.testing.Requests.EARLIEST;
 import static io.onelog.kafka.testing.Requests.LATEST;
+import static io.onelog.kafka.testing.Requests.PRODUCE_VERSION;
 import static io.onelog.kafka.testing.Requests.appendValues;
 import static io.onelog.kafka.testing.Requests.assertError;
 import static io.onelog.kafka.testing.Requests.createListOffsets;
+import static io.onelog.kafka.testing.Requests.createProduce;
 import static io.onelog.kafka.testing.Requests.fetch;
 import static io.onelog.kafka.testing.Requests.findEpochEnd;
 import static io.onelog.kafka.testing.Requests.listOffset;
@@ -15,6 +17,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.onelog.kafka.testing.KafkaCluster;
 import io.onelog.kafka.testing.WireClient;
 import io.onelog.metadata.ShardInfo;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.common.compress.Compression;
@@ -65,6 +68,29 @@ class OffsetLookupTest {
     appendTimestamps(1_000_000_006, 1_000_000_007);
 
     assertThat(listOffset(leader, -3).offset()).isEqualTo(1);
+  }
+
+  /** A search that waited for its client would keep other clients' searches from their turn. */
+  @Test
+  void shouldSearchWhileClientIsUnreachable() {
+    WireClient producer = cluster.connectToLeader(0);
+    appendTimestamps(100);
+    var network = cluster.getSimulator().getNetwork();
+    network.blockLink(
+        cluster.getProcess(cluster.getShard(0).leaderId()).getHost().getName(), "client");
+
+    WireClient.Call<ListOffsetsResponseData> call = leader.send(createListOffsets(200), 7);
+    cluster.runFor(Duration.ofSeconds(1));
+    MemoryRecords later =
+        MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(200, new byte[0]));
+    producer.send(createProduce(0, later), PRODUCE_VERSION);
+    cluster.runFor(Duration.ofSeconds(1));
+    network.heal();
+
+    assertThat(call.awaitResponse().topics().getFirst().partitions().getFirst())
+        .extracting(ListOffsetsPartitionResponse::errorCode, ListOffsetsPartitionResponse::offset)
+        .containsExactly(Errors.NONE.code(), -1L);
+    assertThat(listOffset(leader, 200).offset()).isEqualTo(1);
   }
 
   @Test
