@@ -12,4 +12,4 @@ A client can still reorder its own retries, or send later batches to another lea
 
 **Test.** `ProduceHandlerTest.shouldNotAppendBatchThatIsPipelinedBehindRefusedOne`.
 
-**Cost.** A producer that abandons or rebuilds a refused batch gets one more retriable error, and reconnects 0.25 s later.
+**Cost.** A producer that abandons or rebuilds a refused batch gets one more retriable error, and is disconnected 0.25 s later. So is one that retries it at another leader (journal 677).

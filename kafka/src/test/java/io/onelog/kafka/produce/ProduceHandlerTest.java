@@ -10,6 +10,7 @@ import static io.onelog.kafka.testing.Requests.fetch;
 import static io.onelog.kafka.testing.Requests.getResult;
 import static io.onelog.kafka.testing.Requests.getValues;
 import static io.onelog.kafka.testing.Requests.produce;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.kafka.testing.KafkaCluster;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
@@ -196,6 +198,22 @@ class ProduceHandlerTest {
     cluster.runFor(Duration.ofMillis(100));
 
     assertThat(memory.value()).isZero();
+  }
+
+  @Test
+  void shouldAppendNextBatchAfterRedirectedOneWasStoredByOtherLeader() {
+    List<WireClient> clients =
+        IntStream.range(0, KafkaCluster.NODE_COUNT).mapToObj(cluster::connect).toList();
+    clients.forEach(client -> produce(client, 0, createBatch("first")));
+    assertThat(getValues(fetch(leader, 0))).containsExactly("first");
+    cluster.crashNode(leaderId);
+    cluster.waitUntilWritable();
+
+    short errorCode =
+        produce(clients.get(cluster.getShard(0).leaderId()), 0, createBatch("second")).errorCode();
+
+    expectFailure(
+        "followed-redirect-refuses-next-batch", () -> assertError(errorCode, Errors.NONE));
   }
 
   @Test
