@@ -40,6 +40,11 @@
       <version>1.5.7-17</version>
     </dependency>
     <dependency>
+      <groupId>at.yawk.lz4</groupId>
+      <artifactId>lz4-java</artifactId>
+      <version>1.11.2</version>
+    </dependency>
+    <dependency>
       <groupId>io.onelog</groupId>
       <artifactId>onelog-metadata</artifactId>
       <version>${project.version}</version>

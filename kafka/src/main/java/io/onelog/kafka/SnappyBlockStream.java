@@ -15,6 +15,7 @@ import org.xerial.snappy.Snappy;
  */
 final class SnappyBlockStream extends InputStream {
   private static final long FRAMING_MAGIC = 0x82_53_4E_41_50_50_59_00L;
+  private static final long FRAMING_VERSIONS = 0x00000001_00000001L;
   private static final int FRAMING_HEADER_BYTES = 16;
 
   private final ByteBuffer input;
@@ -25,6 +26,15 @@ final class SnappyBlockStream extends InputStream {
     input = ByteBuffer.wrap(compressed);
     isFramed = compressed.length >= FRAMING_HEADER_BYTES && input.getLong(0) == FRAMING_MAGIC;
     input.position(isFramed ? FRAMING_HEADER_BYTES : 0);
+  }
+
+  /** Refuses a framing whose versions are not both 1, which kafka-python takes for a bare block. */
+  SnappyBlockStream requireKnownVersions() throws IOException {
+    if (isFramed && input.getLong(Long.BYTES) != FRAMING_VERSIONS) {
+      throw new IOException(
+          "unknown Snappy framing versions=%016x".formatted(input.getLong(Long.BYTES)));
+    }
+    return this;
   }
 
   @Override

@@ -19,6 +19,7 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.xerial.snappy.Snappy;
@@ -36,7 +37,7 @@ class KafkaDecompressorTest {
   @ParameterizedTest
   @ValueSource(strings = {"ffffffff0700", "82534e4150505900 00000001 00000001 7fffffff 00"})
   void shouldRefuseSnappyBlockThatClaimsTwoGibibytes(String hex) {
-    byte[] block = HexFormat.of().parseHex(hex.replace(" ", ""));
+    byte[] block = parseHex(hex);
 
     assertThatThrownBy(() -> decompress(Compression.SNAPPY, block))
         .hasMessageContaining("invalid Snappy block");
@@ -95,6 +96,34 @@ class KafkaDecompressorTest {
 
     assertThatThrownBy(() -> decompress(Compression.GZIP, members))
         .hasMessageContaining("expected one compressed frame");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "content checksum, LZ4, 04224d18 6440a7 0100008061 00000000 %s, 56740d55, 00000000",
+    "content size, LZ4, 04224d18 6840 %s 0100008061 00000000, 01000000000000002c, 0200000000000000a0",
+    "end mark, LZ4, 04224d18 604082 0100008061 %s, 00000000, 00000080",
+    "reserved flag, GZIP, 1f8b08 %s 0000000002034b040043beb7e801000000, 00, 80",
+    "version, SNAPPY, 82534e4150505900 %s 00000001 00000003 010061, 00000001, 00000000",
+    "skippable frame, ZSTD, %s 28b52ffd 2001 09000061, '', 502a4d18 00000000",
+    "two frames, ZSTD, %s 28b52ffd 2001 09000061, '', 28b52ffd 2000 010000",
+  })
+  void shouldRefuseProducedFrameThatSomeClientCannotRead(
+      String field, Compression compression, String template, String validHex, String invalidHex)
+      throws IOException {
+    byte[] valid = parseHex(template.formatted(validHex));
+    byte[] invalid = parseHex(template.formatted(invalidHex));
+    assertThat(decompress(compression, invalid)).as("stored batch").containsExactly('a');
+
+    decompressor = new StrictDecompressor();
+
+    assertThat(decompress(compression, valid)).containsExactly('a');
+    assertThatThrownBy(() -> decompress(compression, invalid), field)
+        .isInstanceOf(IOException.class);
+  }
+
+  private static byte[] parseHex(String hex) {
+    return HexFormat.of().parseHex(hex.replace(" ", ""));
   }
 
   private static byte[] compress(Compression compression) throws IOException {
