@@ -8,5 +8,6 @@ user after both commands had exited with 0.
 **Fix.** Only a node's own answer confirms a withdrawal.
 
 **Cost.** While a gateway is stopped, a withdrawal is stored and applied, but reported as pending until that node returns or is removed.
+For devices, [a lease](660-gateway-lease.md) bounds that.
 
 **Test.** `AccessEnforcementTest.shouldReportGatewayPendingWhetherItRefusesConnectionsOrIsSilent`, which replaces a case that demanded the inference.

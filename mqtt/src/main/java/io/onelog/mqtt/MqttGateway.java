@@ -96,6 +96,15 @@ public final class MqttGateway {
     return !context.closedPublishers.hasWritesInFlight(clientId);
   }
 
+  /** Closes the connections that have had their CONNACK, with a retriable reason. */
+  public void closeEstablishedConnections() {
+    for (MqttConnection connection : context.connections.getConnections()) {
+      if (connection.isEstablished()) {
+        connection.close(CloseCause.SESSION_LOST);
+      }
+    }
+  }
+
   public int getConnectionCount() {
     return context.connections.getSize();
   }

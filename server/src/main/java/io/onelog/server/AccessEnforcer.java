@@ -25,8 +25,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Has the nodes confirm that they enforce a committed withdrawal of access. Every gateway is asked,
  * because one that is cut off may hold a connection that its session shard has forgotten. A refused
- * connection is no confirmation, since a firewall in front of a running node refuses too. Confined
- * to the main loop.
+ * connection is no confirmation, since a firewall in front of a running node refuses too. For a
+ * device, the expiry of the node's {@link GatewayLease} replaces the confirmation. Confined to the
+ * main loop.
  */
 public final class AccessEnforcer {
   private static final Duration RESEND_INTERVAL = Duration.ofMillis(100);
@@ -55,14 +56,17 @@ public final class AccessEnforcer {
   private final Messenger messenger;
   private final MetadataService service;
   private final MetadataClient metadata;
+  private final GatewayLeaseMonitor leaseMonitor;
   private final List<Enforcer> enforcers = new ArrayList<>();
   private final Map<Long, Call> calls = new TreeMap<>();
 
-  AccessEnforcer(EventLoop loop, Messenger messenger, MetadataService service) {
+  AccessEnforcer(
+      EventLoop loop, Messenger messenger, MetadataService service, Duration failureTimeout) {
     this.loop = loop;
     this.messenger = messenger;
     this.service = service;
     metadata = service.getClient();
+    leaseMonitor = new GatewayLeaseMonitor(loop, metadata, failureTimeout);
     messenger.register(Request.class, this::handleRequest);
     messenger.register(
         Confirmation.class, (peer, confirmation) -> confirmNode(confirmation.requestId(), peer));
@@ -96,7 +100,16 @@ public final class AccessEnforcer {
             loop.getRandom().nextLong(),
             clientId == null ? image.getAccessControl().version() : 0,
             clientId);
-    Runnable sender = () -> pendingIds.forEach(id -> messenger.send(Endpoint.ofNode(id), request));
+    long startNanos = loop.getMonotonicNanos();
+    Runnable sender =
+        () -> {
+          pendingIds.removeIf(
+              id -> clientId != null && leaseMonitor.hasLeaseExpired(id, startNanos));
+          pendingIds.forEach(id -> messenger.send(Endpoint.ofNode(id), request));
+          if (pendingIds.isEmpty()) {
+            completeCall(request.requestId());
+          }
+        };
     calls.put(
         request.requestId(),
         new Call(request, pendingIds, loop.schedulePeriodic(RESEND_INTERVAL, sender), callback));

@@ -9,7 +9,7 @@ import io.onelog.security.SecurityConfig;
 import io.onelog.server.config.ModuleConfigs;
 import io.onelog.server.config.NodeConfig;
 import io.onelog.session.client.GatewaySessionClient;
-import io.onelog.stream.client.PublishClient;
+import io.onelog.stream.client.WriteDispatcher;
 import io.onelog.transport.Messenger;
 
 /**
@@ -20,6 +20,7 @@ public final class GatewayRole implements DeviceRelease.Gateway {
   private final NodeConfig config;
   private final HostPort address;
   private final Network network;
+  private final WriteDispatcher dispatcher;
   private final MqttGateway gateway;
 
   /**
@@ -52,18 +53,29 @@ public final class GatewayRole implements DeviceRelease.Gateway {
     MutableMetadataView metadata =
         new MutableMetadataView(node.getMetadataService().getClient()::isUpToDate);
     node.forwardMetadata(environment.loop(), metadata::publish);
+    dispatcher = new WriteDispatcher(environment, modules.publish(), messenger, metadata);
     gateway =
         new MqttGateway(
             environment,
             modules.mqtt(),
             config.nodeId(),
             metadata,
-            PublishClient.create(environment, modules.publish(), messenger, metadata),
+            dispatcher.getPublishClient(),
             new GatewaySessionClient(environment, modules.session(), messenger, metadata),
             ClientAuthenticators.create(environment, security, metadata),
             node.getClientHistory());
+    GatewayLease lease =
+        new GatewayLease(environment.loop(), metadata, config.nodeId(), this::handleLeaseExpiry);
+    // After a pause, a send may precede the timer of the lease.
+    dispatcher.setBeforeSendHook(lease::checkExpiry);
     resumeAccepting();
     node.addGateway(environment.loop(), this);
+  }
+
+  /** Any of the devices may have been revoked without this gateway's confirmation. */
+  private void handleLeaseExpiry() {
+    gateway.closeEstablishedConnections();
+    dispatcher.cancelPublishes();
   }
 
   boolean revokeConnections(String clientId) {

@@ -92,7 +92,9 @@ public final class Node {
             metadata.getClient(),
             fileSystem);
     clock.start();
-    accessEnforcer = new AccessEnforcer(environment.loop(), messenger, metadata);
+    accessEnforcer =
+        new AccessEnforcer(
+            environment.loop(), messenger, metadata, config.modules().metadata().failureTimeout());
     credentials =
         new CredentialClient(
             environment.loop(), config.modules().session(), messenger, metadata.getClient());

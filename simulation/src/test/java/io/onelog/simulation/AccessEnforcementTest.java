@@ -107,12 +107,7 @@ class AccessEnforcementTest {
   void shouldReportGatewayPendingWhileClosedConnectionHasUnfinishedWrite() {
     requestNodeId = 4;
     scenario.simulator.getNetwork().partition(List.of("node3"), List.of("node0", "node1", "node2"));
-    for (char topic = 'a'; topic <= 'p'; topic++) {
-      // A retained QoS 1 PUBLISH whose topic and packet id are one character.
-      String packetHex = "33060001%02x00%02x31".formatted((int) topic, (int) topic);
-      requireNonNull(deviceSocket).write(ByteBuffer.wrap(HexFormat.of().parseHex(packetHex)));
-    }
-    scenario.simulator.runFor(TIMEOUT);
+    publishRetainedMessages();
     assertThat(isClosed).isFalse();
 
     assertThat(enforceRevocation()).containsExactly(3);
@@ -121,6 +116,23 @@ class AccessEnforcementTest {
     scenario.simulation.recover();
     scenario.simulator.runFor(Duration.ofSeconds(5));
     assertThat(enforceRevocation()).isEmpty();
+  }
+
+  @Test
+  void shouldConfirmRevocationOnceLeaseOfIsolatedGatewayHasExpired() {
+    scenario.simulator.getNetwork().partition(GATEWAY_HOSTS, List.of("node0", "node1", "node2"));
+    scenario.simulator.runFor(Duration.ofSeconds(23));
+    assertThat(enforceAccess("r", Duration.ofSeconds(3))).containsExactly(3, 4);
+    publishRetainedMessages();
+    assertThat(isClosed).isFalse();
+
+    scenario.simulator.runFor(Duration.ofSeconds(3));
+    assertThat(isClosed).isTrue();
+    assertThat(enforceAccess("r", Duration.ofSeconds(3))).isEmpty();
+
+    scenario.simulation.recover();
+    scenario.simulator.runFor(Duration.ofSeconds(5));
+    assertNoRetainedMessage();
   }
 
   /** A firewall in front of a running gateway refuses connections as an ended process does. */
@@ -198,6 +210,26 @@ class AccessEnforcementTest {
     expectFailure("write-commits-after-rule-removal", () -> assertThat(latePubackBytes).isZero());
   }
 
+  private void publishRetainedMessages() {
+    for (char topic = 'a'; topic <= 'p'; topic++) {
+      // A retained QoS 1 PUBLISH whose topic and packet id are one character.
+      String packetHex = "33060001%02x00%02x31".formatted((int) topic, (int) topic);
+      requireNonNull(deviceSocket).write(ByteBuffer.wrap(HexFormat.of().parseHex(packetHex)));
+    }
+    scenario.simulator.runFor(TIMEOUT);
+  }
+
+  private void assertNoRetainedMessage() {
+    sendConnect(ClusterShape.MQTT_PORT, CONNECT_HEX);
+    receivedBytes = 0;
+    // A SUBSCRIBE to "+".
+    requireNonNull(deviceSocket)
+        .write(ByteBuffer.wrap(HexFormat.of().parseHex("8206000100012b00")));
+    scenario.simulator.runFor(Duration.ofSeconds(5));
+    int subackBytes = 5;
+    assertThat(receivedBytes).isEqualTo(subackBytes);
+  }
+
   private SimulatedNode getNode(int nodeId) {
     return scenario.cluster.getNodes().get(nodeId);
   }
@@ -220,11 +252,15 @@ class AccessEnforcementTest {
   }
 
   private List<Integer> enforceAccess(@Nullable String clientId) {
+    return enforceAccess(clientId, TIMEOUT);
+  }
+
+  private List<Integer> enforceAccess(@Nullable String clientId, Duration timeout) {
     List<List<Integer>> results = new ArrayList<>();
     requireNonNull(getNode(requestNodeId).getNode())
         .getAccessEnforcer()
-        .enforceAccess(clientId, TIMEOUT, results::add);
-    scenario.simulator.runFor(TIMEOUT.multipliedBy(2));
+        .enforceAccess(clientId, timeout, results::add);
+    scenario.simulator.runFor(timeout.multipliedBy(2));
     return results.getFirst();
   }
 }

@@ -22,6 +22,7 @@ import io.onelog.transport.tls.JdkTls;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -260,17 +261,26 @@ class DeviceSecurityIT {
 
     node.freeze();
     try {
-      for (String command : List.of("device revoke d11", "user delete former")) {
-        assertThatThrownBy(() -> runCommand(command))
-            .hasMessageContaining("pending on the nodes [0]");
-      }
+      long startNanos = System.nanoTime();
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .ignoreExceptions()
+          .untilAsserted(() -> runCommand("device revoke d11"));
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .as("the wait for the lease")
+          .isGreaterThan(Duration.ofSeconds(30));
+      assertThatThrownBy(() -> runCommand("user delete former"))
+          .hasMessageContaining("pending on the nodes [0]");
     } finally {
       node.resume();
     }
 
     CLUSTER.awaitRecovery();
-    runCommand("device revoke d11");
-    assertThat(device.awaitDisconnect()).isEqualTo(NOT_AUTHORIZED);
+    int serverBusy = 0x89;
+    assertThat(device.awaitDisconnect()).isIn(NOT_AUTHORIZED, serverBusy);
+    clients.add(new LoginClient(node.getMqttAddress(), CLUSTER.getCredentials().caFile(), "d11"));
+    assertThat(clients.getLast().connect("d11", PASSWORD_PREFIX + "d11", null))
+        .isEqualTo(NOT_AUTHORIZED);
   }
 
   @Test

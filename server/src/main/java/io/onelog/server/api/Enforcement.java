@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 final class Enforcement {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
+  /** These attempts outlast the lease of a gateway that has just died. */
+  private static final int MAX_DEVICE_ATTEMPT_COUNT = 12;
+
   private Enforcement() {}
 
   /**
@@ -16,12 +19,21 @@ final class Enforcement {
    * node has this node's users and rules. Throws {@link ApiException.Code#PENDING} after a timeout.
    */
   static void awaitEnforcement(ApiContext context, @Nullable String clientId) {
-    List<Integer> pendingIds =
-        context
-            .mainLoop()
-            .awaitResult(
-                callback ->
-                    context.node().getAccessEnforcer().enforceAccess(clientId, TIMEOUT, callback));
+    int remainingAttemptCount = clientId == null ? 1 : MAX_DEVICE_ATTEMPT_COUNT;
+    List<Integer> pendingIds;
+    do {
+      pendingIds =
+          context
+              .mainLoop()
+              .awaitResult(
+                  callback ->
+                      context
+                          .node()
+                          .getAccessEnforcer()
+                          .enforceAccess(clientId, TIMEOUT, callback));
+    } while (--remainingAttemptCount > 0
+        && !pendingIds.isEmpty()
+        && pendingIds.stream().noneMatch(context.mainLoop().getMetadata()::isAlive));
     if (!pendingIds.isEmpty()) {
       throw new ApiException(
           ApiException.Code.PENDING,

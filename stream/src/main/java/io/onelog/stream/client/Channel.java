@@ -52,6 +52,7 @@ final class Channel extends OperationQueue {
   private int leaderEpoch;
   private long attempt;
   private long publishEndSequence;
+  private long cancelledEndSequence;
   private long lastProgressNanos;
   private int windowBytes;
   private long backoffNanos;
@@ -79,6 +80,14 @@ final class Channel extends OperationQueue {
   void finishPublish(PublishListener listener, int token) {
     finishOperation(listener, token);
     publishEndSequence = getEndSequence();
+  }
+
+  /** See {@link WriteDispatcher#cancelPublishes}. */
+  void cancelPublishes() {
+    if (cancelledEndSequence < publishEndSequence) {
+      cancelledEndSequence = publishEndSequence;
+      markPublishesCancelled();
+    }
   }
 
   /** An empty channel has capacity, so a waiter is always followed by a completion. */

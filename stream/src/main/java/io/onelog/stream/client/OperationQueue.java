@@ -104,6 +104,16 @@ class OperationQueue {
     }
   }
 
+  final void markPublishesCancelled() {
+    int slot = firstSlot;
+    for (int index = 0; index < operationCount; index++) {
+      if (WriteOperationType.fromCode(store.getFirstByte(slot)).isPublish()) {
+        store.setFirstByte(slot, WriteOperationType.PUBLISH_CANCELLED.getCode());
+      }
+      slot = store.getNextSlot(slot);
+    }
+  }
+
   final void markAllUnsent() {
     unsentSlot = firstSlot;
     sentCount = 0;

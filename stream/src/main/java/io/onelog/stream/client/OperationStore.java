@@ -113,6 +113,10 @@ final class OperationStore {
     output.writeRaw(bytes.reserve(0), getStart(slot), getLength(slot));
   }
 
+  void setFirstByte(int slot, int value) {
+    bytes.reserve(0).put(getStart(slot), (byte) value);
+  }
+
   /** Frees {@code slot}, then calls its listener, which may add operations. */
   void completeOperation(int slot, PublishOutcome outcome) {
     PublishListener listener = getListener(slot);

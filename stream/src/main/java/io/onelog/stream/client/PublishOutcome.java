@@ -8,8 +8,9 @@ public enum PublishOutcome {
   FENCED,
   /**
    * Nothing was written, because the connection's will has been published, or its gateway had not
-   * heard from the session shard for too long, or the shard has no memory for another QoS 2 packet
-   * id, or the topic belongs to a stream that the gateway did not know. The device must reconnect.
+   * heard from the session shard or the controller for too long, or the shard has no memory for
+   * another QoS 2 packet id, or the topic belongs to a stream that the gateway did not know. The
+   * device must reconnect.
    */
   OWNERSHIP_EXPIRED,
   /** Nothing was written, because the shard has no space for the retained message. */

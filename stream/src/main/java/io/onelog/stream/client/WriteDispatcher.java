@@ -60,6 +60,7 @@ public final class WriteDispatcher {
 
   private final List<PublishListener> prefetchedListeners = new ArrayList<>();
   private boolean isProgressCheckScheduled;
+  private Runnable beforeSendHook = () -> {};
 
   @SuppressWarnings("UnusedVariable") // Keeps the loads of prefetchListeners.
   private int prefetchSum;
@@ -109,6 +110,19 @@ public final class WriteDispatcher {
     return publishClient;
   }
 
+  /** Runs {@code hook} before each round of sends. It may call {@link #cancelPublishes}. */
+  public void setBeforeSendHook(Runnable hook) {
+    beforeSendHook = hook;
+  }
+
+  /**
+   * Cancels the buffered publishes of {@link #getPublishClient}. Those that their shard has not
+   * executed yet end with {@link PublishOutcome#OWNERSHIP_EXPIRED} once it is reachable.
+   */
+  public void cancelPublishes() {
+    publishWriter.copyChannels().forEach(Channel::cancelPublishes);
+  }
+
   /** Returns the client of a new leader epoch of a session shard, and cancels the previous one. */
   public FenceClient createFenceClient(int sessionShardIndex, int leaderEpoch) {
     long writerId = ChannelHeader.getSessionShardWriterId(sessionShardIndex);
@@ -153,6 +167,7 @@ public final class WriteDispatcher {
   }
 
   private void sendQueuedChannels() {
+    beforeSendHook.run();
     ClusterMetadata metadata = view.getMetadata();
     long nowNanos = loop.getCycleNanos();
     // Channels that a listener enqueues meanwhile wait for the next run.

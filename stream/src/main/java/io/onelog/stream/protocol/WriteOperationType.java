@@ -14,7 +14,9 @@ public enum WriteOperationType {
    * Passes the fence and changes nothing else. It is refused if the shard holds its message;
    * without a packet id, if the shard awaits any resend.
    */
-  PROBE(5);
+  PROBE(5),
+  /** A publish that only fills its sequence. It is refused, unless an earlier send was executed. */
+  PUBLISH_CANCELLED(6);
 
   private static final WriteOperationType[] BY_CODE = values();
 
@@ -25,10 +27,10 @@ public enum WriteOperationType {
   }
 
   public boolean isPublish() {
-    return this == PUBLISH || this == PUBLISH_RETAINED;
+    return this == PUBLISH || this == PUBLISH_RETAINED || this == PUBLISH_CANCELLED;
   }
 
-  int getCode() {
+  public int getCode() {
     return code;
   }
 

@@ -187,6 +187,11 @@ final class ShardBatchHandler {
           return false;
         }
       }
+      case PUBLISH_CANCELLED -> {
+        newlyFenced.addLong(sequence);
+        newlyRefused.addLong(sequence);
+        return false;
+      }
       case PROBE -> {
         if (operation.getPacketId() == 0 && state.getSessions().awaitsResend(sessionId)) {
           newlyRefused.addLong(sequence);
