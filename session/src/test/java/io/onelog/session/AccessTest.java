@@ -248,6 +248,26 @@ class AccessTest {
   }
 
   @Test
+  void shouldDiscardDelayedWillOfDeletedUserWhoseNameIsReused() {
+    Device service = createUser("dispatch", "s1");
+    AccessChange grant =
+        new AccessChange.AddRules(
+            List.of(
+                new AccessRule(Subject.parse("user:dispatch"), WRITE, Resource.STREAM, "mqtt")));
+    cluster.changeAccess(grant);
+    service.will = new Will(createMessage("status/s1", 1, "offline"), 20);
+    service.connect(0);
+
+    cluster.changeAccess(new AccessChange.DeleteUser("dispatch"));
+    service.dropConnection();
+    createUser("dispatch", "s2");
+    cluster.changeAccess(grant);
+    cluster.runForSeconds(30);
+
+    assertThat(cluster.getStreams().getPublishedWills()).isEmpty();
+  }
+
+  @Test
   void shouldPublishWillThatOnlyStaleMetadataDenies() {
     List<AccessRule> rules =
         List.of(new AccessRule(DEVICES, WRITE, Resource.STREAM, "readings", "{client_id}"));

@@ -18,10 +18,12 @@ public final class AccessEditor {
   static final int MAX_RULE_COUNT = 5_000;
 
   private final AccessControl base;
+  private final boolean recordsFirstLogin;
   private final SortedMap<String, User> users;
   private final Set<AccessRule> rules;
 
-  private AccessEditor(AccessControl base) {
+  private AccessEditor(AccessControl base, boolean recordsFirstLogin) {
+    this.recordsFirstLogin = recordsFirstLogin;
     this.base = base;
     users = new TreeMap<>(base.users());
     rules = new LinkedHashSet<>(base.rules());
@@ -30,11 +32,12 @@ public final class AccessEditor {
   /**
    * Passes the changed state to {@code onAccepted} unless {@code change} is refused.
    *
+   * @param recordsFirstLogin whether a new user gets a {@link User#firstLoginVersion}
    * @return the outcome, whose value is the new version
    */
   public static CommandResult applyChange(
-      AccessControl base, AccessChange change, Consumer<AccessControl> onAccepted) {
-    AccessEditor editor = new AccessEditor(base);
+      AccessControl base, AccessChange change, boolean recordsFirstLogin, Consumer<AccessControl> onAccepted) {
+    AccessEditor editor = new AccessEditor(base, recordsFirstLogin);
     CommandResult result = editor.editCopy(change);
     return result.isOk() ? editor.commitCopy(onAccepted) : result;
   }
@@ -64,12 +67,13 @@ public final class AccessEditor {
 
   private CommandResult putUser(User user) {
     User previous = users.get(user.name());
+    long firstLoginVersion = recordsFirstLogin ? base.version() + 1 : 0;
     users.put(
         user.name(),
-        user.withLoginVersion(
+        user.withLoginVersions(
             previous != null && previous.login().equals(user.login())
                 ? previous.loginVersion()
-                : base.version() + 1));
+                : base.version() + 1, previous == null ? firstLoginVersion : previous.firstLoginVersion()));
     return CommandResult.OK;
   }
 

@@ -1,5 +1,6 @@
 package io.onelog.metadata.access;
 
+import io.onelog.core.codec.AddedIn;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,8 +11,16 @@ import org.jspecify.annotations.Nullable;
  * @param loginVersion changes with {@code login}, and differs from that of any deleted user of the
  *     same name. A connection is valid while the value is the one that it authenticated under. The
  *     controller sets it.
+ * @param firstLoginVersion the {@code loginVersion} at the user's creation, so lower ones belong to
+ *     deleted users of the same name; 0 for a user from before format version 5
  */
-public record User(String name, List<String> roles, Login login, Quota quota, long loginVersion) {
+public record User(
+    String name,
+    List<String> roles,
+    Login login,
+    Quota quota,
+    long loginVersion,
+    @AddedIn(formatVersion = 5) long firstLoginVersion) {
   private static final int MAX_ROLE_COUNT = 32;
 
   /**
@@ -57,6 +66,10 @@ public record User(String name, List<String> roles, Login login, Quota quota, lo
     }
   }
 
+  public User(String name, List<String> roles, Login login, Quota quota, long loginVersion) {
+    this(name, roles, login, quota, loginVersion, 0);
+  }
+
   /** Returns whether the user has the administrator role and a way to authenticate. */
   public boolean isAdministrator() {
     return roles.contains(AccessControl.ADMIN_ROLE)
@@ -64,18 +77,18 @@ public record User(String name, List<String> roles, Login login, Quota quota, lo
   }
 
   public User withRoles(List<String> newRoles) {
-    return new User(name, newRoles, login, quota, loginVersion);
+    return new User(name, newRoles, login, quota, loginVersion, firstLoginVersion);
   }
 
   public User withLogin(Login newLogin) {
-    return new User(name, roles, newLogin, quota, loginVersion);
+    return new User(name, roles, newLogin, quota, loginVersion, firstLoginVersion);
   }
 
   public User withQuota(Quota newQuota) {
-    return new User(name, roles, login, newQuota, loginVersion);
+    return new User(name, roles, login, newQuota, loginVersion, firstLoginVersion);
   }
 
-  User withLoginVersion(long newLoginVersion) {
-    return new User(name, roles, login, quota, newLoginVersion);
+  User withLoginVersions(long newLoginVersion, long newFirstLoginVersion) {
+    return new User(name, roles, login, quota, newLoginVersion, newFirstLoginVersion);
   }
 }

@@ -185,7 +185,10 @@ public final class ControllerStateMachine {
     List<AccessControl> accepted = new ArrayList<>();
     CommandResult result =
         AccessEditor.applyChange(
-            state.getMetadataWithoutStreams().getAccessControl(), change, accepted::add);
+            state.getMetadataWithoutStreams().getAccessControl(),
+            change,
+            state.rulesVersion >= 5,
+            accepted::add);
     if (!result.isOk()) {
       return result;
     }

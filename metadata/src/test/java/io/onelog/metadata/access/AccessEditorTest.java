@@ -115,6 +115,6 @@ class AccessEditorTest {
   }
 
   private Status applyChange(AccessChange change) {
-    return AccessEditor.applyChange(access, change, changed -> access = changed).status();
+    return AccessEditor.applyChange(access, change, true, changed -> access = changed).status();
   }
 }

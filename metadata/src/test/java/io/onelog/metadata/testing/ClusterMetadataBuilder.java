@@ -138,7 +138,7 @@ public final class ClusterMetadataBuilder {
   /** Applies {@code change}, which must be accepted. */
   public ClusterMetadataBuilder changeAccess(AccessChange change) {
     CommandResult result =
-        AccessEditor.applyChange(accessControl, change, changed -> accessControl = changed);
+        AccessEditor.applyChange(accessControl, change, true, changed -> accessControl = changed);
     if (!result.isOk()) {
       throw new IllegalArgumentException(result.message());
     }

@@ -109,12 +109,17 @@ public final class SessionAccess {
     return getPermissions(session).canReceiveAll(filter, streamId);
   }
 
-  /** A will outlasts a change of its user's login, and follows that user's current rules. */
+  /**
+   * A will outlasts a change of its user's login, but not its deletion, and follows that user's
+   * current rules.
+   */
   public boolean canPublish(Session session, String topic) {
     Principal principal = session.getPrincipal();
-    if (principal instanceof Principal.AuthenticatedUser) {
+    if (principal instanceof Principal.AuthenticatedUser owner) {
       User user = view.getMetadata().getAccessControl().getUser(principal.name());
-      principal = user == null ? principal : new Principal.AuthenticatedUser(user);
+      if (user != null && user.firstLoginVersion() <= owner.loginVersion()) {
+        principal = new Principal.AuthenticatedUser(user);
+      }
     }
     return session.isAnonymous()
         || authorizer.getPermissions(principal, session.getClientId()).canPublish(topic);
