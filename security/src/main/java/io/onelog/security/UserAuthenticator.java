@@ -131,7 +131,7 @@ public final class UserAuthenticator {
   /** Returns the user's credential, or else one that looks alike and that no password matches. */
   ScramCredential getCredential(String name, @Nullable User user, Mechanism mechanism) {
     // A salt that differed between nodes would reveal that the user does not exist.
-    byte[] saltKey = ("salt:" + view.getMetadata().getClusterId()).getBytes(UTF_8);
+    byte[] saltKey = ("salt:" + view.getMetadata().getAccessControl().decoyKey()).getBytes(UTF_8);
     byte[] salt = Scram.computeHmac(mechanism, saltKey, name);
     ScramCredential decoy =
         Scram.createCredential(

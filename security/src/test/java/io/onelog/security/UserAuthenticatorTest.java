@@ -168,6 +168,17 @@ class UserAuthenticatorTest {
   }
 
   @Test
+  void shouldDeriveSaltOfUnknownUserFromDecoyKey() {
+    ScramCredential.Mechanism mechanism = ScramCredential.Mechanism.SHA_256;
+    AccessFixture other = new AccessFixture();
+    fixture.changeAccess(new AccessChange.InitializeDecoyKey("first"));
+    other.changeAccess(new AccessChange.InitializeDecoyKey("second"));
+
+    assertThat(createAuthenticator(other.view).getCredential("nobody", null, mechanism).salt())
+        .isNotEqualTo(authenticator.getCredential("nobody", null, mechanism).salt());
+  }
+
+  @Test
   void shouldDeriveTheKeysOfTheExampleInRfc7677() {
     ScramCredential.Mechanism mechanism = ScramCredential.Mechanism.SHA_256;
     byte[] salt = Base64.getDecoder().decode("W22ZaJ0SNY7soEsUEjb6gQ==");

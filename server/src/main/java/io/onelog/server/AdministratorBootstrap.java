@@ -57,6 +57,9 @@ final class AdministratorBootstrap {
         image -> {
           if (!hasStarted && image.getVersion() > 0) {
             hasStarted = true;
+            if (config.authenticatesKafka()) {
+              DecoyKeyInitializer.initializeKey(loop, metadata);
+            }
             checkAdministrator(loop, metadata);
           }
         };

@@ -29,6 +29,10 @@ public sealed interface AccessChange {
   @TypeId(165)
   record RemoveRules(List<AccessRule> rules) implements AccessChange {}
 
+  /** Sets {@link AccessControl#decoyKey}. It is refused with {@code ALREADY_EXISTS} once set. */
+  @TypeId(189)
+  record InitializeDecoyKey(String key) implements AccessChange {}
+
   /**
    * Adds or replaces {@code user}, who is an administrator.
    *

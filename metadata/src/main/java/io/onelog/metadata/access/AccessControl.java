@@ -4,6 +4,7 @@ import static io.onelog.metadata.access.AccessOperation.DESCRIBE;
 import static io.onelog.metadata.access.AccessOperation.READ;
 import static io.onelog.metadata.access.AccessOperation.WRITE;
 
+import io.onelog.core.codec.AddedIn;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +15,13 @@ import org.jspecify.annotations.Nullable;
  * @param version counts the changes
  * @param users by ascending name; unmodifiable
  * @param rules in the order of their creation
+ * @param decoyKey the secret from which the SCRAM salts of unknown users derive; empty until set
  */
-public record AccessControl(long version, Map<String, User> users, List<AccessRule> rules) {
+public record AccessControl(
+    long version,
+    Map<String, User> users,
+    List<AccessRule> rules,
+    @AddedIn(formatVersion = 5) String decoyKey) {
   /** May do everything. It needs no rule, so no change of rules can lock its holders out. */
   public static final String ADMIN_ROLE = "admin";
 
@@ -29,7 +35,8 @@ public record AccessControl(long version, Map<String, User> users, List<AccessRu
   public static final String DEVICE_ROLE = "device";
 
   /** The state of a new cluster. Its rules are ordinary ones, which can be removed. */
-  public static final AccessControl INITIAL = new AccessControl(0, Map.of(), createInitialRules());
+  public static final AccessControl INITIAL =
+      new AccessControl(0, Map.of(), createInitialRules(), "");
 
   public @Nullable User getUser(String name) {
     return users.get(name);

@@ -21,12 +21,14 @@ public final class AccessEditor {
   private final boolean recordsFirstLogin;
   private final SortedMap<String, User> users;
   private final Set<AccessRule> rules;
+  private String decoyKey;
 
   private AccessEditor(AccessControl base, boolean recordsFirstLogin) {
     this.recordsFirstLogin = recordsFirstLogin;
     this.base = base;
     users = new TreeMap<>(base.users());
     rules = new LinkedHashSet<>(base.rules());
+    decoyKey = base.decoyKey();
   }
 
   /**
@@ -36,7 +38,10 @@ public final class AccessEditor {
    * @return the outcome, whose value is the new version
    */
   public static CommandResult applyChange(
-      AccessControl base, AccessChange change, boolean recordsFirstLogin, Consumer<AccessControl> onAccepted) {
+      AccessControl base,
+      AccessChange change,
+      boolean recordsFirstLogin,
+      Consumer<AccessControl> onAccepted) {
     AccessEditor editor = new AccessEditor(base, recordsFirstLogin);
     CommandResult result = editor.editCopy(change);
     return result.isOk() ? editor.commitCopy(onAccepted) : result;
@@ -58,11 +63,20 @@ public final class AccessEditor {
         yield CommandResult.OK;
       }
       case AccessChange.RemoveRules(List<AccessRule> removed) -> removeRules(removed);
+      case AccessChange.InitializeDecoyKey(String key) -> initializeDecoyKey(key);
       case AccessChange.BootstrapAdministrator(User user, boolean isReset) ->
           isReset || !base.hasAdministrator()
               ? putUser(user)
               : CommandResult.createFailure(Status.ALREADY_EXISTS, "an administrator exists");
     };
+  }
+
+  private CommandResult initializeDecoyKey(String key) {
+    if (!decoyKey.isEmpty()) {
+      return CommandResult.createFailure(Status.ALREADY_EXISTS, "decoyKey is already set");
+    }
+    decoyKey = key;
+    return CommandResult.OK;
   }
 
   private CommandResult putUser(User user) {
@@ -73,7 +87,8 @@ public final class AccessEditor {
         user.withLoginVersions(
             previous != null && previous.login().equals(user.login())
                 ? previous.loginVersion()
-                : base.version() + 1, previous == null ? firstLoginVersion : previous.firstLoginVersion()));
+                : base.version() + 1,
+            previous == null ? firstLoginVersion : previous.firstLoginVersion()));
     return CommandResult.OK;
   }
 
@@ -105,7 +120,7 @@ public final class AccessEditor {
     }
     AccessControl changed =
         new AccessControl(
-            base.version() + 1, Collections.unmodifiableMap(users), List.copyOf(rules));
+            base.version() + 1, Collections.unmodifiableMap(users), List.copyOf(rules), decoyKey);
     if (base.hasAdministrator() && !changed.hasAdministrator()) {
       return CommandResult.createFailure(
           Status.UNSAFE, "the change would leave the cluster without an administrator");
