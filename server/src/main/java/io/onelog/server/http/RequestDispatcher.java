@@ -9,7 +9,6 @@ import java.net.URI;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +25,7 @@ final class RequestDispatcher {
   private final Logins logins;
   private final CrossSiteGuard crossSiteGuard;
   private final MeterRegistry metrics;
-  private final Semaphore bodyBudget;
+  private final RequestBodyBudget bodyBudget;
   private final Set<Routes.Route> failedRoutes = ConcurrentHashMap.newKeySet();
 
   RequestDispatcher(
@@ -42,7 +41,7 @@ final class RequestDispatcher {
     this.logins = logins;
     this.crossSiteGuard = crossSiteGuard;
     this.metrics = metrics;
-    this.bodyBudget = new Semaphore(config.maxBufferedBodyBytes());
+    this.bodyBudget = new RequestBodyBudget(config.maxBufferedBodyBytes());
   }
 
   /** Returns the response, also for a refused request. Throws if the body cannot be read. */
@@ -74,7 +73,7 @@ final class RequestDispatcher {
       ApiRequest.checkPermission(caller, route.permission(), "");
     }
     int bodyBytes = getBodyLength(head.headers(), route);
-    if (!bodyBudget.tryAcquire(bodyBytes)) {
+    if (!bodyBudget.tryAcquireBytes(caller.getName(), bodyBytes)) {
       throw new ApiException(Code.UNAVAILABLE, "too many request bodies are in progress");
     }
     try {
@@ -87,7 +86,7 @@ final class RequestDispatcher {
               RequestParser.parseQuery(uri),
               exchange.readBody(bodyBytes)));
     } finally {
-      bodyBudget.release(bodyBytes);
+      bodyBudget.releaseBytes(caller.getName(), bodyBytes);
     }
   }
 
