@@ -105,13 +105,13 @@ public final class CredentialRoutes {
           "devices[%d]: %s; nothing was changed".formatted(changes.size(), e.getMessage()));
     }
     request.setChangeDescription(changes.size() + " passwords");
-    return applyChanges(changes);
+    return applyChanges(request, changes);
   }
 
   private CredentialOutcome setPassword(ApiRequest request) {
     String password = request.readBody(Password.class).password();
     try {
-      return applyChanges(List.of(digestPassword(getManagedClientId(request), password)));
+      return applyChanges(request, List.of(digestPassword(getManagedClientId(request), password)));
     } catch (IllegalArgumentException e) {
       throw new ApiException(Code.INVALID_REQUEST, String.valueOf(e.getMessage()));
     }
@@ -124,7 +124,7 @@ public final class CredentialRoutes {
     } catch (IllegalArgumentException e) {
       throw new ApiException(Code.INVALID_REQUEST, String.valueOf(e.getMessage()));
     }
-    CredentialOutcome outcome = applyChanges(List.of(CredentialChange.of(kind, clientId)));
+    CredentialOutcome outcome = applyChanges(request, List.of(CredentialChange.of(kind, clientId)));
     if (kind != Kind.RESTORE) {
       Enforcement.awaitEnforcement(context, clientId);
     }
@@ -146,7 +146,7 @@ public final class CredentialRoutes {
         clientId, config.passwordDigester().digestPassword(clientId, password.getBytes(UTF_8)));
   }
 
-  private CredentialOutcome applyChanges(List<CredentialChange> changes) {
+  private CredentialOutcome applyChanges(ApiRequest request, List<CredentialChange> changes) {
     CredentialOutcome result =
         context
             .mainLoop()
@@ -165,6 +165,9 @@ public final class CredentialRoutes {
                         Code.TIMEOUT,
                         "a session shard did not commit the change in time; it may still be applied,"
                             + " and repeating it is safe"));
+    if (result.refusedCount() < changes.size()) {
+      request.markChangeStored();
+    }
     if (result.refusedCount() > 0) {
       throw new ApiException(
           Code.CONFLICT,

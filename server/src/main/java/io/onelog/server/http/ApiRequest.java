@@ -20,6 +20,7 @@ public final class ApiRequest {
   private final Map<String, String> queryParameters;
   private final byte[] body;
   private String changeDescription = "";
+  private boolean isChangeStored;
 
   ApiRequest(
       Caller caller,
@@ -39,6 +40,15 @@ public final class ApiRequest {
   /** Tells the {@link ChangeLog} what the path does not. It must hold no secret. */
   public void setChangeDescription(String description) {
     changeDescription = description;
+  }
+
+  /** Makes the {@link ChangeLog} log this request even if it ends in a refusal. */
+  public void markChangeStored() {
+    isChangeStored = true;
+  }
+
+  boolean isChangeStored() {
+    return isChangeStored;
   }
 
   String getChangeDescription() {

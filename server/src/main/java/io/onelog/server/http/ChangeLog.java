@@ -2,6 +2,7 @@ package io.onelog.server.http;
 
 import io.onelog.security.AuditLog;
 import io.onelog.server.http.ApiException.Code;
+import java.util.Optional;
 
 /** Logs who changed what through the API. A body may hold a secret, and is never logged. */
 final class ChangeLog {
@@ -13,15 +14,25 @@ final class ChangeLog {
     try {
       result = route.handler().handleRequest(request);
     } catch (RuntimeException e) {
-      if (!(e instanceof ApiException refusal) || refusal.getCode() == Code.TIMEOUT) {
-        logChange(route, rawPath, request, "may have applied");
-      } else if (refusal.getCode() == Code.PENDING) {
-        logChange(route, rawPath, request, "applied, pending enforcement,");
-      }
+      describeFailure(request, e).ifPresent(outcome -> logChange(route, rawPath, request, outcome));
       throw e;
     }
     logChange(route, rawPath, request, "applied");
     return result;
+  }
+
+  /**
+   * Returns the outcome to log for a request that ended in {@code failure}, unless it had no
+   * effect.
+   */
+  static Optional<String> describeFailure(ApiRequest request, RuntimeException failure) {
+    if (!(failure instanceof ApiException refusal) || refusal.getCode() == Code.TIMEOUT) {
+      return Optional.of("may have applied");
+    }
+    if (refusal.getCode() == Code.PENDING) {
+      return Optional.of("applied, pending enforcement,");
+    }
+    return request.isChangeStored() ? Optional.of("partly applied") : Optional.empty();
   }
 
   private static void logChange(
