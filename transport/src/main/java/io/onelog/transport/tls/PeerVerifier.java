@@ -9,7 +9,6 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.Arrays;
 import java.util.Date;
 import java.util.List;
 import java.util.Set;
@@ -74,18 +73,9 @@ final class PeerVerifier {
     return identifyPeer(chain, chooseDate(chain));
   }
 
-  /**
-   * Returns the time until a certificate of the verified {@code chain} of {@code peer} expires. An
-   * intermediate one that has already expired was not needed for the verification.
-   */
-  Duration computeRemainingValidity(VerifiedPeer peer, X509Certificate[] chain) {
-    long nowMillis = clock.getTimeMillis();
-    long expiryMillis =
-        Arrays.stream(chain)
-            .mapToLong(link -> link.getNotAfter().toInstant().toEpochMilli())
-            .filter(notAfterMillis -> notAfterMillis >= nowMillis)
-            .reduce(peer.notAfterMillis(), Math::min);
-    return Duration.ofMillis(Math.max(0, expiryMillis - nowMillis));
+  /** Returns the time until a certificate of the chain of {@code peer} expires. */
+  Duration computeRemainingValidity(VerifiedPeer peer) {
+    return Duration.ofMillis(Math.max(0, peer.notAfterMillis() - clock.getTimeMillis()));
   }
 
   /**
@@ -161,9 +151,19 @@ final class PeerVerifier {
     }
     return new VerifiedPeer(
         readIdentity(certificate),
-        certificate.getNotAfter().toInstant().toEpochMilli(),
+        computeExpiryMillis(chain, date),
         clock.getMonotonicMillis(),
         listKeys(Issuers.selectIssuers(chain, authorities)));
+  }
+
+  /** A certificate that had expired at {@code date} was not needed for the verification. */
+  private static long computeExpiryMillis(List<X509Certificate> chain, Instant date) {
+    long dateMillis = date.truncatedTo(ChronoUnit.SECONDS).toEpochMilli();
+    return chain.stream()
+        .mapToLong(link -> link.getNotAfter().toInstant().toEpochMilli())
+        .filter(notAfterMillis -> notAfterMillis >= dateMillis)
+        .min()
+        .orElseThrow();
   }
 
   private static List<PublicKey> listKeys(List<X509Certificate> certificates) {

@@ -155,7 +155,7 @@ final class TlsSession {
     try {
       X509Certificate[] chain = decodeChain(encodedChain).toArray(X509Certificate[]::new);
       session.peer = session.context.getVerifier().verifyChain(chain, !session.isServer);
-      session.limitSessionLifetime(session.peer, chain);
+      session.limitSessionLifetime(session.peer);
       return CertificateVerifier.X509_V_OK;
     } catch (CertificateException | RuntimeException e) {
       HandshakeFailure failure = classifyRefusal(e);
@@ -181,9 +181,8 @@ final class TlsSession {
    * Makes the session's tickets, also renewed ones, expire with the certificate. BoringSSL then
    * ignores them, and a full handshake lets the client present a new certificate.
    */
-  private void limitSessionLifetime(VerifiedPeer verified, X509Certificate[] chain) {
-    long remainingSeconds =
-        context.getVerifier().computeRemainingValidity(verified, chain).toSeconds();
+  private void limitSessionLifetime(VerifiedPeer verified) {
+    long remainingSeconds = context.getVerifier().computeRemainingValidity(verified).toSeconds();
     if (remainingSeconds < TicketKeys.MAX_SESSION_LIFETIME.toSeconds()) {
       SSL.setTimeout(ssl, Math.min(remainingSeconds, TicketKeys.TICKET_LIFETIME.toSeconds()));
     }

@@ -7,6 +7,7 @@ import java.util.List;
 /**
  * A peer's identity, with the conditions under which its connection may stay open.
  *
+ * @param notAfterMillis the first expiry in the chain after its verification
  * @param verifiedAtMillis the monotonic time of the verification
  * @param authorityKeys the keys that must remain in the CA file
  */

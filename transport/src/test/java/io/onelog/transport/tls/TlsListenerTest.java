@@ -29,6 +29,7 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -296,6 +297,21 @@ class TlsListenerTest {
     waitUntil(() -> Instant.now().isAfter(expiry.plusSeconds(1)));
 
     expectRefusal(client, address, TLS_1_3, "expired");
+  }
+
+  @Test
+  void shouldDistrustPeerOnceItsIntermediateHasExpired() throws Exception {
+    fixture.setClusterTime(Duration.ZERO, true);
+    PeerVerifier verifier = openEndpoint(writeSettings(ClientCertificates.REQUIRED)).getVerifier();
+    CertificateAuthority intermediate =
+        ExternalPki.createIntermediate(new Validity(Instant.EPOCH, Instant.now().plusSeconds(600)));
+    CertifiedKey device = issueCertificate(intermediate, Kind.DEVICE, "d");
+    VerifiedPeer peer = verifier.verifyChain(device.chain().toArray(X509Certificate[]::new), false);
+    assertThat(verifier.isStillTrusted(peer)).isTrue();
+
+    fixture.setClusterTime(Duration.ofMinutes(20), true);
+
+    assertThat(verifier.isStillTrusted(peer)).isFalse();
   }
 
   @Test
