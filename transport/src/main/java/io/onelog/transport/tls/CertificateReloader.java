@@ -24,16 +24,19 @@ final class CertificateReloader {
 
   /** Puts material into use, or throws and keeps the previous material. */
   interface Installer {
-    void installMaterial(TlsMaterial material) throws IOException;
+    /** With {@code checksIdentity}, the cluster port refuses what other nodes would refuse. */
+    void installMaterial(TlsMaterial material, boolean checksIdentity) throws IOException;
   }
 
   private final String listenerName;
+  private final boolean isClusterPort;
   private final TlsSettings settings;
   private final ClusterClock clock;
   private final Installer installer;
   private final Counter successCounter;
   private final Counter failureCounter;
   private volatile TlsMaterial material;
+  private boolean isIdentityChecked = true;
   private TlsMaterial.Contents previousContents;
   private TlsMaterial.@Nullable Contents validContents;
   private volatile @Nullable String lastError;
@@ -44,12 +47,14 @@ final class CertificateReloader {
    */
   CertificateReloader(
       String listenerName,
+      boolean isClusterPort,
       TlsSettings settings,
       ClusterClock clock,
       MeterRegistry metrics,
       Installer installer)
       throws IOException {
     this.listenerName = listenerName;
+    this.isClusterPort = isClusterPort;
     this.settings = settings;
     this.clock = clock;
     this.installer = installer;
@@ -57,7 +62,7 @@ final class CertificateReloader {
       previousContents = TlsMaterial.Contents.read(settings);
       material = parseStrictly(previousContents);
       validContents = previousContents;
-      installer.installMaterial(material);
+      installer.installMaterial(material, true);
     } catch (IOException e) {
       throw new IOException("tls." + listenerName + ": " + e.getMessage(), e);
     }
@@ -147,24 +152,30 @@ final class CertificateReloader {
   }
 
   /**
-   * Installs as much of {@code parsed} as the installer accepts. The last candidate is for the
-   * cluster port, whose CA file must not cut this node off.
+   * Installs {@code parsed}, or else its authorities and ticket secret with the identity in use.
    */
   private void installFirstAccepted(TlsMaterial parsed, List<String> errors) {
-    for (TlsMaterial candidate :
-        List.of(
-            parsed,
-            parsed.withIdentity(material.identity()),
-            parsed.withIdentityAndIssuers(material))) {
-      try {
-        if (!candidate.equals(material)) {
-          installer.installMaterial(candidate);
-          material = candidate;
-        }
-        return;
-      } catch (IOException | RuntimeException e) {
-        errors.add(String.valueOf(e.getMessage()));
+    if (!tryInstall(parsed, true, errors)) {
+      tryInstall(
+          parsed.authorities().isEmpty() && isClusterPort
+              ? parsed.withIdentityAndIssuers(material)
+              : parsed.withIdentity(material.identity()),
+          false,
+          errors);
+    }
+  }
+
+  private boolean tryInstall(TlsMaterial candidate, boolean checksIdentity, List<String> errors) {
+    try {
+      if (!candidate.equals(material) || (checksIdentity && !isIdentityChecked)) {
+        installer.installMaterial(candidate, checksIdentity);
+        material = candidate;
+        isIdentityChecked = checksIdentity;
       }
+      return true;
+    } catch (IOException | RuntimeException e) {
+      errors.add(String.valueOf(e.getMessage()));
+      return false;
     }
   }
 

@@ -37,7 +37,13 @@ public final class JdkEndpoint {
     this.clock = clock;
     this.handshakeMetrics = new HandshakeMetrics(listenerName, metrics);
     this.reloader =
-        new CertificateReloader(listenerName, settings, clock, metrics, this::installMaterial);
+        new CertificateReloader(
+            listenerName,
+            false,
+            settings,
+            clock,
+            metrics,
+            (material, _) -> installMaterial(material));
   }
 
   /** Reads the files, which blocks. */

@@ -76,7 +76,8 @@ public final class TlsEndpoint {
         .tag("listener", listenerName)
         .register(metrics);
     this.reloader =
-        new CertificateReloader(listenerName, settings, clock, metrics, this::installMaterial);
+        new CertificateReloader(
+            listenerName, clusterNodeId != null, settings, clock, metrics, this::installMaterial);
   }
 
   /** Reads the files of a listener for devices or clients. */
@@ -105,7 +106,7 @@ public final class TlsEndpoint {
     reloader.checkFiles();
   }
 
-  private void installMaterial(TlsMaterial material) throws IOException {
+  private void installMaterial(TlsMaterial material, boolean checksIdentity) throws IOException {
     PeerVerifier verifier =
         new PeerVerifier(material, settings.defaultKind(), clusterNodeId != null, clock);
     if (clusterNodeId == null) {
@@ -113,12 +114,16 @@ public final class TlsEndpoint {
       replaceContext(
           new NativeContext(material, settings.clientCertificates(), verifier, ticketKeys, clock));
     } else {
-      checkOwnCertificate(material, verifier, clusterNodeId);
+      if (checksIdentity) {
+        checkOwnCertificate(material, verifier, clusterNodeId);
+      }
       NativeContext candidate =
           new NativeContext(
               material, TlsSettings.ClientCertificates.REQUIRED, verifier, null, clock);
       try {
-        checkOwnHandshake(candidate);
+        if (checksIdentity) {
+          checkOwnHandshake(candidate);
+        }
         replaceContext(candidate.retain());
       } finally {
         candidate.release();

@@ -1,6 +1,5 @@
 package io.onelog.transport.tls;
 
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static io.onelog.transport.tls.TlsFixture.CA;
 import static io.onelog.transport.tls.TlsFixture.OTHER_CA;
 import static io.onelog.transport.tls.TlsFixture.createClient;
@@ -249,9 +248,16 @@ class NodeAuthenticationTest {
     endpoint.checkFiles();
 
     assertThat(fixture.metrics.get("onelog.tls.files.invalid").gauge().value()).isEqualTo(1);
-    expectFailure(
-        "invalid-tls-files-keep-old-trust",
-        () -> assertThat(endpoint.getVerifier().isStillTrusted(peer)).isFalse());
+    assertThat(endpoint.getVerifier().isStillTrusted(peer)).isFalse();
+    endpoint.checkFiles();
+    assertThat(fixture.metrics.get("onelog.tls.files.invalid").gauge().value()).isEqualTo(1);
+
+    Files.writeString(settings.caFile(), Pem.formatCertificates(CA.signer().chain()));
+    endpoint.checkFiles();
+    endpoint.checkFiles();
+
+    assertThat(fixture.metrics.get("onelog.tls.files.invalid").gauge().value()).isZero();
+    assertThat(endpoint.getVerifier().isStillTrusted(peer)).isTrue();
   }
 
   private static VerifiedPeer verifyNode(PeerVerifier verifier) throws Exception {
