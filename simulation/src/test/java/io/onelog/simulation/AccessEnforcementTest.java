@@ -16,6 +16,7 @@ import io.onelog.metadata.access.AccessOperation;
 import io.onelog.metadata.access.AccessRule;
 import io.onelog.metadata.access.Resource;
 import io.onelog.metadata.access.Subject;
+import io.onelog.metadata.access.User;
 import io.onelog.security.device.PasswordDigester;
 import io.onelog.session.CredentialChange;
 import io.onelog.simulation.cluster.ClusterShape;
@@ -208,6 +209,27 @@ class AccessEnforcementTest {
 
     int latePubackBytes = isConfirmed ? receivedBytes - earlierBytes : 0;
     expectFailure("write-commits-after-rule-removal", () -> assertThat(latePubackBytes).isZero());
+  }
+
+  @Test
+  void shouldRefuseAdministratorThatOnlyGatewayIdentityAuthorizes() {
+    User user =
+        new User(
+            "added",
+            List.of(AccessControl.ADMIN_ROLE),
+            new User.Login(List.of(), true),
+            User.Quota.UNLIMITED,
+            0);
+
+    requireNonNull(getNode(3).getNode())
+        .getMetadataService()
+        .getClient()
+        .submit(new Command.ChangeAccess(new AccessChange.CreateUser(user)), _ -> {});
+    scenario.simulator.runFor(Duration.ofSeconds(5));
+
+    AccessControl access = scenario.cluster.getMetadata().getAccessControl();
+    expectFailure(
+        "node-key-grants-full-control", () -> assertThat(access.getUser("added")).isNull());
   }
 
   private void publishRetainedMessages() {
