@@ -44,7 +44,7 @@ public final class AccessEnforcer {
   public record Confirmation(long requestId) implements Message {}
 
   /** A loop that applies users and rules. */
-  private record Enforcer(EventLoop loop, Predicate<String> connectionCloser) {}
+  private record Enforcer(EventLoop loop, Predicate<Request> handler) {}
 
   private record Call(
       Request request,
@@ -72,9 +72,9 @@ public final class AccessEnforcer {
         Confirmation.class, (peer, confirmation) -> confirmNode(confirmation.requestId(), peer));
   }
 
-  /** {@code connectionCloser} returns whether all writes of the client id have an outcome. */
-  void addGateway(EventLoop gatewayLoop, Predicate<String> connectionCloser) {
-    enforcers.add(new Enforcer(gatewayLoop, connectionCloser));
+  /** {@code handler} returns whether all writes under the withdrawn access have an outcome. */
+  void addGateway(EventLoop gatewayLoop, Predicate<Request> handler) {
+    enforcers.add(new Enforcer(gatewayLoop, handler));
   }
 
   /** Adds a loop that applies users and rules, and has no MQTT connections. */
@@ -144,10 +144,7 @@ public final class AccessEnforcer {
           loop,
           enforcers,
           Enforcer::loop,
-          (enforcer, callback) ->
-              callback.accept(
-                  request.clientId() == null
-                      || enforcer.connectionCloser().test(request.clientId())),
+          (enforcer, callback) -> callback.accept(enforcer.handler().test(request)),
           results -> {
             if (!results.contains(false)) {
               messenger.send(peer, new Confirmation(request.requestId()));

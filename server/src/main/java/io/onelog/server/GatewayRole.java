@@ -78,8 +78,11 @@ public final class GatewayRole implements DeviceRelease.Gateway {
     dispatcher.cancelPublishes();
   }
 
-  boolean revokeConnections(String clientId) {
-    return gateway.revokeConnections(clientId);
+  /** Returns false while a publish that the withdrawn access allowed may still be committed. */
+  boolean enforceAccess(AccessEnforcer.Request request) {
+    return request.clientId() == null
+        ? !dispatcher.hasPublishesUnderOlderAccess()
+        : gateway.revokeConnections(request.clientId());
   }
 
   public int getConnectionCount() {

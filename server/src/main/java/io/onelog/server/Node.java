@@ -200,7 +200,7 @@ public final class Node {
 
   /** Thread-safe. */
   void addGateway(EventLoop loop, GatewayRole gateway) {
-    environment.loop().execute(() -> accessEnforcer.addGateway(loop, gateway::revokeConnections));
+    environment.loop().execute(() -> accessEnforcer.addGateway(loop, gateway::enforceAccess));
     environment.loop().execute(() -> deviceRelease.addGateway(loop, gateway));
   }
 

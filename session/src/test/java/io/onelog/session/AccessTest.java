@@ -3,6 +3,7 @@ package io.onelog.session;
 import static io.onelog.metadata.access.AccessOperation.READ;
 import static io.onelog.metadata.access.AccessOperation.WRITE;
 import static io.onelog.session.testing.SessionCluster.createMessage;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.metadata.access.AccessChange;
@@ -265,6 +266,23 @@ class AccessTest {
     cluster.runForSeconds(30);
 
     assertThat(cluster.getStreams().getPublishedWills()).isEmpty();
+  }
+
+  @Test
+  void shouldDiscardDueWillWhoseRuleIsRemoved() {
+    cluster.getStreams().setWillsBlocked(true);
+    device.will = new Will(createMessage("devices/d1/readings/status", 1, "offline"), 0);
+    device.connect(0).dropConnection();
+    cluster.settle();
+
+    cluster.changeAccess(
+        new AccessChange.RemoveRules(
+            List.of(new AccessRule(DEVICES, WRITE, Resource.STREAM, "readings", "{client_id}"))));
+    cluster.getStreams().setWillsBlocked(false);
+    cluster.settle();
+
+    List<String> wills = cluster.getStreams().getPublishedWills();
+    expectFailure("write-commits-after-rule-removal", () -> assertThat(wills).isEmpty());
   }
 
   @Test

@@ -208,7 +208,8 @@ class AccessEnforcementTest {
     scenario.simulator.runFor(Duration.ofSeconds(5));
 
     int latePubackBytes = isConfirmed ? receivedBytes - earlierBytes : 0;
-    expectFailure("write-commits-after-rule-removal", () -> assertThat(latePubackBytes).isZero());
+    assertThat(latePubackBytes).isZero();
+    assertThat(enforceAccess(null)).isEmpty();
   }
 
   @Test

@@ -53,6 +53,7 @@ final class Channel extends OperationQueue {
   private long attempt;
   private long publishEndSequence;
   private long cancelledEndSequence;
+  private long olderAccessEndSequence;
   private long lastProgressNanos;
   private int windowBytes;
   private long backoffNanos;
@@ -88,6 +89,14 @@ final class Channel extends OperationQueue {
       cancelledEndSequence = publishEndSequence;
       markPublishesCancelled();
     }
+  }
+
+  void onAccessChanged() {
+    olderAccessEndSequence = publishEndSequence;
+  }
+
+  boolean hasPublishesUnderOlderAccess() {
+    return getFirstSequence() < olderAccessEndSequence;
   }
 
   /** An empty channel has capacity, so a waiter is always followed by a completion. */

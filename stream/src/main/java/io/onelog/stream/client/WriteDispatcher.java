@@ -60,6 +60,7 @@ public final class WriteDispatcher {
 
   private final List<PublishListener> prefetchedListeners = new ArrayList<>();
   private boolean isProgressCheckScheduled;
+  private long accessVersion;
   private Runnable beforeSendHook = () -> {};
 
   @SuppressWarnings("UnusedVariable") // Keeps the loads of prefetchListeners.
@@ -121,6 +122,11 @@ public final class WriteDispatcher {
    */
   public void cancelPublishes() {
     publishWriter.copyChannels().forEach(Channel::cancelPublishes);
+  }
+
+  /** Returns whether a publish from before the last change of users or rules has no outcome yet. */
+  public boolean hasPublishesUnderOlderAccess() {
+    return publishWriter.copyChannels().stream().anyMatch(Channel::hasPublishesUnderOlderAccess);
   }
 
   /** Returns the client of a new leader epoch of a session shard, and cancels the previous one. */
@@ -213,6 +219,10 @@ public final class WriteDispatcher {
 
   private void onMetadataChanged(ClusterMetadata metadata) {
     adaptToClusterSize(metadata);
+    if (accessVersion != metadata.getAccessControl().version()) {
+      accessVersion = metadata.getAccessControl().version();
+      publishWriter.copyChannels().forEach(Channel::onAccessChanged);
+    }
     publishWriter.initializeEpoch(metadata.getIncarnation(nodeId));
     copyChannels().forEach(channel -> channel.onMetadataChanged(metadata));
   }

@@ -1,0 +1,14 @@
+# 667: A buffered publish was stored after its rule was removed
+
+**Found by** a review of the code (a model). A gateway that was cut off from a shard's leader confirmed `rule remove`, and delivered the publish afterwards.
+
+**Cause.** The confirmation covered only the gateway's rules, not the publishes that the old ones had admitted.
+
+**Fix.** Each channel records its end sequence at a change of access, and the gateway confirms once all are completed.
+
+**Cost.** A withdrawal is pending while any client's earlier publish waits for a shard.
+
+**Test.** `AccessEnforcementTest.shouldReportRulesPendingWhileGatewayHasUnfinishedWrite`.
+
+**Open** as `write-commits-after-rule-removal`, with no fix attempted: a due will stores no principal, so it cannot be checked again, and no node
+waits for its Kafka and HTTP writes in progress. `AccessTest.shouldDiscardDueWillWhoseRuleIsRemoved` shows the first.
