@@ -7,6 +7,7 @@ isolated gateway kept its connections and buffered publishes without a time limi
 
 **Fix.** A gateway holds a lease of 30 s, which an up-to-date image renews if the node is alive in it. When it expires, the gateway closes its
 connections and cancels its buffered publishes. A cancelled publish keeps its sequence, so one that the shard had executed keeps its outcome.
+As at the hold timeout, a connection whose reading is paused first discards its input for up to 5 s, to find a DISCONNECT.
 The lease is also checked before each send, which covers a paused process. The asking node counts a gateway as confirmed once it has
 seen it dead for 33 s without losing the controller itself.
 

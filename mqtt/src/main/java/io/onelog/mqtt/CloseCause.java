@@ -18,11 +18,11 @@ enum CloseCause {
   CONNECT_OVERLOAD(ReasonCode.SERVER_BUSY),
   /** The session shard has no memory for the session, or for its growth. */
   SESSION_MEMORY_LIMIT(ReasonCode.QUOTA_EXCEEDED),
+  /** A packet has waited too long for the cluster, or the gateway's lease has expired. */
   HOLD_TIMEOUT(ReasonCode.SERVER_BUSY),
   STREAM_DELETED(ReasonCode.SERVER_BUSY),
   /** A retained message was refused, and no negative acknowledgment can say so. */
   RETAINED_QUOTA_EXCEEDED(ReasonCode.QUOTA_EXCEEDED),
-  /** The session shard has ended the connection, or the gateway's lease has expired. */
   SESSION_LOST(ReasonCode.SERVER_BUSY),
   /** A stream shard has seen a newer connection of the session, or the end of the session. */
   PUBLISH_FENCED(ReasonCode.SESSION_TAKEN_OVER),

@@ -2,7 +2,6 @@ package io.onelog.mqtt;
 
 import static java.util.Objects.requireNonNull;
 
-import io.onelog.core.loop.WorkBudget;
 import io.onelog.core.net.Connection;
 import io.onelog.core.net.ConnectionHandler;
 import io.onelog.core.net.IncompleteFrame;
@@ -292,10 +291,8 @@ final class MqttConnection implements ConnectionHandler {
 
   /** Defers later packets until {@link #resume}, for at most the hold timeout. */
   void suspend() {
-    if (!isSuspended) {
-      isSuspended = true;
-      suspendedSinceNanos = context.loop.getMonotonicNanos();
-    }
+    suspendedSinceNanos = isSuspended ? suspendedSinceNanos : context.loop.getMonotonicNanos();
+    isSuspended = true;
   }
 
   /** Handles deferred packets until one has to wait again. */
@@ -417,13 +414,18 @@ final class MqttConnection implements ConnectionHandler {
   private long checkTimeout(long startNanos, long timeoutNanos, long nowNanos, CloseCause cause) {
     long deadlineNanos =
         Math.max(startNanos, context.pauseDetector.getLastPauseEndNanos()) + timeoutNanos;
-    boolean hasExpired = deadlineNanos <= nowNanos;
-    if (hasExpired && cause == CloseCause.HOLD_TIMEOUT && isEstablished() && !isReading) {
-      closeAfterInput(() -> close(cause));
-    } else if (hasExpired) {
-      close(cause);
+    if (deadlineNanos <= nowNanos) {
+      closeOnTimeout(cause);
     }
     return deadlineNanos;
+  }
+
+  void closeOnTimeout(CloseCause cause) {
+    if (!isClosing && cause == CloseCause.HOLD_TIMEOUT && isEstablished() && !isReading) {
+      closeAfterInput(() -> close(cause));
+    } else if (!isClosing) {
+      close(cause);
+    }
   }
 
   /** Unread input may hold a DISCONNECT, and would make the close reset the connection. */
@@ -449,7 +451,6 @@ final class MqttConnection implements ConnectionHandler {
 
   private void receivePackets(ByteBuffer data) {
     MqttConfig.ClientLimits limits = context.config.client();
-    WorkBudget budget = context.loop.getWorkBudget();
     while (!isClosed()) {
       boolean isFirstPacket = state == State.AWAITING_CONNECT;
       int maxPacketBytes = isFirstPacket ? limits.maxConnectPacketBytes() : limits.maxPacketBytes();
@@ -472,8 +473,8 @@ final class MqttConnection implements ConnectionHandler {
         defer(data, packetBytes);
       }
       data.position(data.position() + packetBytes);
-      budget.chargeBytes(packetBytes);
-      if (budget.isExhausted()) {
+      context.loop.getWorkBudget().chargeBytes(packetBytes);
+      if (context.loop.getWorkBudget().isExhausted()) {
         isWaitingForTurn = true;
         context.busyConnections.addTask(this::startTurn);
         return;

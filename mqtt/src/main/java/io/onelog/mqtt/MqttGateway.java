@@ -100,7 +100,7 @@ public final class MqttGateway {
   public void closeEstablishedConnections() {
     for (MqttConnection connection : context.connections.getConnections()) {
       if (connection.isEstablished()) {
-        connection.close(CloseCause.SESSION_LOST);
+        connection.closeOnTimeout(CloseCause.HOLD_TIMEOUT);
       }
     }
   }
