@@ -8,5 +8,7 @@ import io.onelog.core.ShardId;
  * @param leaderEpoch the epoch of the election
  * @param lastEpoch the epoch of the replica's last entry; 0 if it has none
  * @param lastIndex the index of the replica's last entry; 0 if it has none
+ * @param commitIndex the last index that the replica knows to be committed
  */
-public record LogEnd(ShardId shardId, int leaderEpoch, int lastEpoch, long lastIndex) {}
+public record LogEnd(
+    ShardId shardId, int leaderEpoch, int lastEpoch, long lastIndex, long commitIndex) {}

@@ -66,7 +66,7 @@ final class Election {
         continue;
       }
       if (!votes.containsKey(nodeId)) {
-        isVoteMissing |= shard.isIntactIsrMember(nodeId) && nodeId != shard.resignedLeaderId();
+        isVoteMissing |= shard.isIntactIsrMember(nodeId);
       } else if (countVotesUpTo(getVote(nodeId)) >= requiredCount) {
         if (nodeId == shard.successorId()) {
           return nodeId;
@@ -82,11 +82,17 @@ final class Election {
   /** Returns a positive value if {@code firstId} is the better leader. */
   private int compareCandidates(
       ShardInfo shard, Map<Integer, Integer> leaderCounts, int firstId, int secondId) {
-    int resignedId = shard.resignedLeaderId();
+    LogEnd first = getVote(firstId);
+    LogEnd second = getVote(secondId);
+    // Only a disk that has lost a sync can be eligible without a committed entry.
+    boolean isCommitMissing =
+        Math.min(first.lastIndex(), second.lastIndex())
+            < Math.max(first.commitIndex(), second.commitIndex());
+    int resignedId = isCommitMissing ? NO_NODE : shard.resignedLeaderId();
     int preferredId = shard.getPreferredLeaderId();
     int order = Boolean.compare(firstId != resignedId, secondId != resignedId);
     if (order == 0) {
-      order = compareLogs(getVote(firstId), getVote(secondId));
+      order = compareLogs(first, second);
     }
     if (order == 0) {
       order = Boolean.compare(firstId == preferredId, secondId == preferredId);

@@ -75,6 +75,18 @@ class ElectionTest {
     assertThat(chooseLeader(SHARD.withElection(1, 0), false)).isEqualTo(0);
   }
 
+  @Test
+  void shouldReelectResignedLeaderWhoseOnlyFollowerHasLostCommittedEntry() {
+    ShardInfo shard =
+        new ShardInfo(REPLICAS, 0, 8, List.of(0, 1), List.of(), 0).withElection(NO_NODE, 0);
+    addVote(1, 1, 54);
+    assertThat(chooseLeader(shard, false)).isEqualTo(NO_NODE);
+
+    election.addVote(0, new LogEnd(new ShardId(1, 0), 9, 1, 55, 55));
+
+    assertThat(chooseLeader(shard, false)).isZero();
+  }
+
   @Property(seed = "1", tries = 5000)
   void shouldElectOnlyReplicaThatHoldsEveryCommittedEntry(@ForAll Random random) {
     int isrSize = random.nextInt(2, 6);
@@ -89,7 +101,7 @@ class ElectionTest {
       nodes.updateNode(nodeId, node -> node.withAlive(random.nextInt(4) > 0));
       if (random.nextInt(4) > 0) {
         randomElection.addVote(
-            nodeId, new LogEnd(new ShardId(1, 0), 9, 1, lastIndexes.get(nodeId)));
+            nodeId, new LogEnd(new ShardId(1, 0), 9, 1, lastIndexes.get(nodeId), 0));
       }
     }
     ShardInfo shard =
@@ -111,7 +123,7 @@ class ElectionTest {
   }
 
   private void addVote(int nodeId, int lastEpoch, long lastIndex) {
-    election.addVote(nodeId, new LogEnd(new ShardId(1, 0), 9, lastEpoch, lastIndex));
+    election.addVote(nodeId, new LogEnd(new ShardId(1, 0), 9, lastEpoch, lastIndex, 0));
   }
 
   private int chooseLeader(ShardInfo shard, boolean isOverdue) {

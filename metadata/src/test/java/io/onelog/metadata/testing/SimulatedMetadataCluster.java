@@ -197,7 +197,7 @@ public final class SimulatedMetadataCluster {
           metadata.forEachShard(
               (shardId, shard) -> {
                 if (!shard.hasLeader() && shard.isIntactIsrMember(client.getNodeId())) {
-                  votes.add(new LogEnd(shardId, shard.leaderEpoch(), 0, 0));
+                  votes.add(new LogEnd(shardId, shard.leaderEpoch(), 0, 0, 0));
                 }
               });
           client.reportLogEnds(votes);

@@ -276,7 +276,13 @@ final class ReplicaRole {
     }
     votedEpoch = epoch;
     votedIncarnation = incarnation;
-    LogEnd end = new LogEnd(log.getShardId(), epoch, storedLog.getLastEpoch(), log.getLastIndex());
+    LogEnd end =
+        new LogEnd(
+            log.getShardId(),
+            epoch,
+            storedLog.getLastEpoch(),
+            log.getLastIndex(),
+            storedLog.getCommitIndex());
     context.getMetadataClient().reportLogEnds(List.of(end));
   }
 }
