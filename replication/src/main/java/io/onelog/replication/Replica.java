@@ -54,6 +54,9 @@ public interface Replica extends RecordSource {
    */
   boolean isAvailableForRemovals();
 
+  /** Returns the disk space that both this leader and an in-sync follower last had for records. */
+  long getWritableBytes();
+
   /** Returns the greatest leader epoch that this replica knows. */
   int getLeaderEpoch();
 

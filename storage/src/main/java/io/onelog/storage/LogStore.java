@@ -47,6 +47,9 @@ public interface LogStore extends AutoCloseable {
    */
   WriteCapacity getWriteCapacity();
 
+  /** Returns the free disk space above {@code minFreeBytes}, as last measured. */
+  long getWritableBytes();
+
   /** Returns whether the disk has been executing one read of entries for over {@code duration}. */
   boolean hasReadOlderThan(Duration duration);
 

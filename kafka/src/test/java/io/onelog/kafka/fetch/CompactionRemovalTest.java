@@ -3,6 +3,7 @@ package io.onelog.kafka.fetch;
 import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.onelog.core.loop.EventLoop;
 import io.onelog.kafka.testing.KafkaCluster;
 import io.onelog.replication.Replica;
 import io.onelog.testkit.SimulatedDisk;
@@ -194,6 +195,32 @@ class CompactionRemovalTest extends CompactedTopicFixture {
   }
 
   @Test
+  void shouldPostponePassUntilItsResultFitsTheDisks() {
+    writeLargeRecords(50);
+    limitFreeDiskSpace();
+    cluster.setTopicSetting(NAME, "cleanup.policy", "compact");
+
+    cluster.runFor(Duration.ofMinutes(1));
+    assertThat(getCopiedBytes()).isZero();
+    assertThat(cluster.getNodes().findLeader(shardId).isWritable()).isTrue();
+
+    setFreeDiskBytes(1 << 30);
+    cluster.runFor(Duration.ofMinutes(3));
+    assertThat(getCopiedBytes()).isGreaterThan(5_000_000);
+  }
+
+  @Test
+  void shouldCompactLogAboveFreeSpaceIfItsResultFits() {
+    writeLargeRecords(2);
+    limitFreeDiskSpace();
+    cluster.setTopicSetting(NAME, "cleanup.policy", "compact");
+
+    cluster.runFor(Duration.ofMinutes(1));
+
+    assertThat(readAll().headMap(50L).keySet()).containsExactly(48L, 49L);
+  }
+
+  @Test
   void shouldFreeChunksOfPassThatFillsTheDisks() {
     startPassOnNearlyFullDisks();
 
@@ -210,28 +237,50 @@ class CompactionRemovalTest extends CompactedTopicFixture {
 
     for (int round = 0; round < 10; round++) {
       double copiedBytes = getCopiedBytes();
-      limitFreeDiskSpace();
-      cluster.runFor(Duration.ofSeconds(30));
+      EventLoop loop = cluster.getProcess(0).getEnvironment().loop();
+      long endNanos = loop.getMonotonicNanos() + Duration.ofSeconds(30).toNanos();
+      setFreeDiskBytes(1 << 30);
+      cluster
+          .getSimulator()
+          .runUntil(
+              () -> getCopiedBytes() > copiedBytes || loop.getMonotonicNanos() >= endNanos,
+              KafkaCluster.TIMEOUT);
+      setFreeDiskBytes(2 << 20);
+      cluster
+          .getSimulator()
+          .runUntil(() -> loop.getMonotonicNanos() >= endNanos, KafkaCluster.TIMEOUT);
       attemptCount += getCopiedBytes() > copiedBytes ? 1 : 0;
     }
 
     assertThat(attemptCount).isBetween(1, 4);
   }
 
+  /** Other data takes the free space after the pass has checked it. */
   private void startPassOnNearlyFullDisks() {
-    createTopic("cleanup.policy", "delete");
-    IntStream.range(0, 50).forEach(key -> writeRecord("k" + key, "x".repeat(100_000)));
-    compactOtherKeys();
-    limitFreeDiskSpace();
+    writeLargeRecords(50);
     cluster.setTopicSetting(NAME, "cleanup.policy", "compact");
+    cluster.getSimulator().runUntil(() -> getCopiedBytes() > 0, KafkaCluster.TIMEOUT);
+    limitFreeDiskSpace();
     cluster.runFor(SEVERAL_CHECKS);
-    assertThat(getCopiedBytes()).isPositive();
   }
 
+  private void writeLargeRecords(int keyCount) {
+    createTopic("cleanup.policy", "delete");
+    IntStream.range(0, 50)
+        .forEach(index -> writeRecord("k" + index % keyCount, "x".repeat(100_000)));
+    compactOtherKeys();
+  }
+
+  /** Returns once the nodes have measured their free space. */
   private void limitFreeDiskSpace() {
+    setFreeDiskBytes(2 << 20);
+    cluster.runFor(Duration.ofSeconds(2));
+  }
+
+  private void setFreeDiskBytes(long freeBytes) {
     for (int nodeId = 0; nodeId < KafkaCluster.NODE_COUNT; nodeId++) {
       SimulatedDisk disk = cluster.getProcess(nodeId).getHost().getDisk();
-      disk.setCapacityBytes(disk.getUsedBytes() + (2 << 20));
+      disk.setCapacityBytes(disk.getUsedBytes() + freeBytes);
     }
   }
 

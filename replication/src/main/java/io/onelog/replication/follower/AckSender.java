@@ -55,7 +55,12 @@ public final class AckSender {
         context.send(
             outbox.nodeId,
             Lane.LIVE,
-            new AckFrame(incarnation, capacity, hasStalledRead, outbox.acks));
+            new AckFrame(
+                incarnation,
+                capacity,
+                context.getStore().getWritableBytes(),
+                hasStalledRead,
+                outbox.acks));
         outbox.acks.clear();
       }
     }

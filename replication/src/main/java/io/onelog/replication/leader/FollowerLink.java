@@ -133,6 +133,10 @@ final class FollowerLink {
     return channel.getTransferSlots().isInUse();
   }
 
+  long getWritableBytes() {
+    return channel.getWritableBytes();
+  }
+
   boolean hasStalledRead() {
     return channel.hasStalledRead();
   }

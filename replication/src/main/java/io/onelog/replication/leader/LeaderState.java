@@ -115,6 +115,17 @@ public final class LeaderState {
         && hasResponsiveMember();
   }
 
+  /** See {@link io.onelog.replication.Replica#getWritableBytes}. */
+  public long getWritableBytes() {
+    return Math.min(
+        context.getStore().getWritableBytes(),
+        inSyncSet.getIntactMembers().stream()
+            .filter(FollowerLink::isResponsive)
+            .mapToLong(FollowerLink::getWritableBytes)
+            .max()
+            .orElse(0));
+  }
+
   /** Every request asks this, so a true result is cached instead of reading the links again. */
   private boolean hasInSyncFollower() {
     long version = context.getLinkStateVersion();

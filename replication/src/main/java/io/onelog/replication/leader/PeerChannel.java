@@ -27,6 +27,7 @@ public final class PeerChannel {
   private final int windowBytes;
   private long inFlightBytes;
   private WriteCapacity writeCapacity = WriteCapacity.NORMAL;
+  private long writableBytes;
   private boolean hasStalledRead;
   private boolean blockedByWindow;
 
@@ -40,7 +41,9 @@ public final class PeerChannel {
   }
 
   /** Records what the node's latest acknowledgment frame said about its disk. */
-  public void setDiskState(WriteCapacity writeCapacity, boolean hasStalledRead) {
+  public void setDiskState(
+      WriteCapacity writeCapacity, long writableBytes, boolean hasStalledRead) {
+    this.writableBytes = writableBytes;
     this.hasStalledRead = hasStalledRead;
     if (writeCapacity != this.writeCapacity) {
       this.writeCapacity = writeCapacity;
@@ -50,6 +53,10 @@ public final class PeerChannel {
 
   WriteCapacity getWriteCapacity() {
     return writeCapacity;
+  }
+
+  long getWritableBytes() {
+    return writableBytes;
   }
 
   boolean hasStalledRead() {

@@ -10,10 +10,15 @@ import java.util.List;
  *
  * @param incarnation the sender's incarnation, which ISR proposals name
  * @param writeCapacity the room in the sender's store
+ * @param writableBytes the sender's free disk space above its reserve
  * @param hasStalledRead whether a read of the sender's disk is overdue, or its loop is still
  *     replaying logs, so that it could not serve as a leader
  */
 @TypeId(201)
 public record AckFrame(
-    long incarnation, WriteCapacity writeCapacity, boolean hasStalledRead, List<Ack> acks)
+    long incarnation,
+    WriteCapacity writeCapacity,
+    long writableBytes,
+    boolean hasStalledRead,
+    List<Ack> acks)
     implements Message {}

@@ -40,6 +40,7 @@ final class Disk {
   private final List<Consumer<IOException>> failureHandlers = new CopyOnWriteArrayList<>();
   private final AtomicBoolean inService = new AtomicBoolean(true);
   private volatile WriteCapacity capacity = WriteCapacity.NORMAL;
+  private volatile long writableBytes;
   private Cancellable pollTimer = () -> {};
   private boolean polling;
 
@@ -81,6 +82,10 @@ final class Disk {
 
   WriteCapacity getCapacity() {
     return isInService() ? capacity : WriteCapacity.NONE;
+  }
+
+  long getWritableBytes() {
+    return writableBytes;
   }
 
   /** Adds a handler for the first failure, which runs on the thread that meets it. */
@@ -157,6 +162,7 @@ final class Disk {
   }
 
   private synchronized void updateFreeBytes(long freeBytes) {
+    writableBytes = Math.max(0, freeBytes - config.minFreeBytes());
     boolean wasLow = capacity != WriteCapacity.NORMAL;
     boolean lowOnSpace = freeBytes < config.minFreeBytes();
     if (freeBytes < config.minFreeBytes() / RESERVE_FLOOR_DIVISOR) {

@@ -104,6 +104,11 @@ final class DiskLogStore implements LogStore {
   }
 
   @Override
+  public long getWritableBytes() {
+    return journal.getLoop().getDisk().getWritableBytes();
+  }
+
+  @Override
   public boolean hasReadOlderThan(Duration duration) {
     StoreLoop loop = journal.getLoop();
     return loop.getDisk().getReadMonitor().getOldestStartNanos()

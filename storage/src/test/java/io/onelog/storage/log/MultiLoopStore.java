@@ -74,6 +74,11 @@ record MultiLoopStore(List<LogStore> views) implements LogStore {
   }
 
   @Override
+  public long getWritableBytes() {
+    return views.getFirst().getWritableBytes();
+  }
+
+  @Override
   public boolean hasReadOlderThan(Duration duration) {
     return views.getFirst().hasReadOlderThan(duration);
   }

@@ -14,6 +14,9 @@ import java.util.List;
 
 /** Appends the records that one pass keeps, as chunks. */
 final class ChunkWriter {
+  /** The greatest size of a record's length, attributes, timestamp delta and offset delta. */
+  private static final int MAX_RECORD_PREFIX_BYTES = 21;
+
   private final Environment environment;
   private final CompactionConfig config;
   private final CompactionLog log;
@@ -39,11 +42,7 @@ final class ChunkWriter {
   /** Copies the current record of {@code reader}, or returns false if no entry can hold it. */
   boolean tryAddRecord(RecordReader reader) {
     Compression sent = reader.getBatch().getCompression();
-    // Such a record is an MQTT publish, or was written before the stream became compacted. An
-    // uncompressed one fitted an entry as it is.
-    boolean needsCompression =
-        sent != Compression.NONE
-            && reader.getBody().getLength() > SparseBatchWriter.MAX_RECORD_BYTES;
+    boolean needsCompression = needsCompression(reader);
     if (needsCompression
         || writer.getSizeBytes() >= config.chunkBytes()
         || !writer.canAppend(reader)) {
@@ -70,6 +69,23 @@ final class ChunkWriter {
       }
     }
     return false;
+  }
+
+  /** Returns about the bytes that {@link #tryAddRecord} would write. */
+  static int estimateRecordBytes(RecordReader reader) {
+    int sizeBytes = MAX_RECORD_PREFIX_BYTES + reader.getBody().getLength();
+    return needsCompression(reader)
+        ? Math.min(sizeBytes, reader.getBatch().getSizeBytes())
+        : sizeBytes;
+  }
+
+  /**
+   * Such a record is an MQTT publish, or was written before the stream became compacted. An
+   * uncompressed one fitted an entry as it is.
+   */
+  private static boolean needsCompression(RecordReader reader) {
+    return reader.getBatch().getCompression() != Compression.NONE
+        && reader.getBody().getLength() > SparseBatchWriter.MAX_RECORD_BYTES;
   }
 
   List<CompactedChunk> finishChunks() {

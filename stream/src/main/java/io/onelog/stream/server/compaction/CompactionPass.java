@@ -20,6 +20,8 @@ import java.util.function.Consumer;
  *   <li>It reads the records from the last pass's end offset to its own, to find the {@link
  *       SupersededRecords}. If their keys exceed the memory limit, it reads them and the last
  *       pass's chunks once for each range of keys.
+ *   <li>Unless all of them fit the disks, it reads them to measure the survivors, and ends if these
+ *       do not fit.
  *   <li>It reads those chunks and records again, and appends the survivors as new chunks.
  *   <li>It appends its {@link PassResult}.
  * </ol>
@@ -35,9 +37,18 @@ final class CompactionPass {
   /** Keeps the encoded index within the size limit of an entry. */
   private static final int MAX_CHUNK_COUNT = 100_000;
 
+  enum PassOutcome {
+    COMPLETED,
+    /** Failed before it had copied a record. */
+    CANCELLED,
+    /** Failed in a way that makes a repetition expensive. */
+    FAILED
+  }
+
   private enum Phase {
     READ_NEW_KEYS,
     READ_OLD_KEYS,
+    MEASURE,
     COPY
   }
 
@@ -54,8 +65,7 @@ final class CompactionPass {
   private final CompactionLog log;
   private final Plan plan;
 
-  /** Gets whether the pass has failed in a way that makes a repetition expensive. */
-  private final Consumer<Boolean> endListener;
+  private final Consumer<PassOutcome> endListener;
 
   private final int leaderEpoch;
   private final AgeReference now;
@@ -81,6 +91,9 @@ final class CompactionPass {
   private int oldRecordIndex;
   private int writabilityPollCount;
 
+  /** The chunk bytes that the records counted in this phase would take. */
+  private long measuredBytes;
+
   CompactionPass(
       Environment environment,
       CompactionConfig config,
@@ -89,7 +102,7 @@ final class CompactionPass {
       Replica replica,
       CompactionLog log,
       Plan plan,
-      Consumer<Boolean> endListener) {
+      Consumer<PassOutcome> endListener) {
     this.environment = environment;
     this.config = config;
     this.reader = reader;
@@ -165,13 +178,16 @@ final class CompactionPass {
 
   /** Returns false if it has started another phase or ended the pass. */
   private boolean processRecord() {
+    if (phase == Phase.READ_NEW_KEYS || (phase == Phase.MEASURE && shouldKeepRecord())) {
+      measuredBytes += ChunkWriter.estimateRecordBytes(reader);
+    }
     if (phase == Phase.READ_OLD_KEYS) {
       superseded.addOldRecord(reader, oldRecordIndex++);
     } else if (phase == Phase.READ_NEW_KEYS && !superseded.addNewRecord(reader)) {
       startPhase(Phase.READ_NEW_KEYS);
       return false;
     } else if (phase == Phase.COPY && !copyOrRemoveRecord()) {
-      end("oversized_record", true);
+      end("oversized_record", PassOutcome.FAILED);
       return false;
     }
     return true;
@@ -218,6 +234,7 @@ final class CompactionPass {
 
   private void startPhase(Phase newPhase) {
     phase = newPhase;
+    measuredBytes = 0;
     nextOffset = phase == Phase.READ_NEW_KEYS ? previous.endOffset() : 0;
     batchesEndOffset = 0;
     oldRecordIndex = 0;
@@ -227,10 +244,22 @@ final class CompactionPass {
 
   private void endPhase() {
     switch (phase) {
-      case READ_NEW_KEYS -> startPhase(superseded.isLastRange() ? Phase.COPY : Phase.READ_OLD_KEYS);
+      case READ_NEW_KEYS -> {
+        long maxResultBytes = previous.sumBytesUpTo(Long.MAX_VALUE) + measuredBytes;
+        Phase afterLastRange =
+            maxResultBytes <= replica.getWritableBytes() ? Phase.COPY : Phase.MEASURE;
+        startPhase(superseded.isLastRange() ? afterLastRange : Phase.READ_OLD_KEYS);
+      }
       case READ_OLD_KEYS -> {
         superseded.startNextRange();
         startPhase(Phase.READ_NEW_KEYS);
+      }
+      case MEASURE -> {
+        if (measuredBytes <= replica.getWritableBytes()) {
+          startPhase(Phase.COPY);
+        } else {
+          end("insufficient_space", PassOutcome.FAILED);
+        }
       }
       case COPY -> completePass();
     }
@@ -253,7 +282,7 @@ final class CompactionPass {
             new CompactedChunkIndex(previous.startOffset(), endOffset, mark, writer.finishChunks()),
             plan.ages(),
             uncounted));
-    end("completed", false);
+    end("completed", PassOutcome.COMPLETED);
   }
 
   private void readBatches() {
@@ -304,14 +333,14 @@ final class CompactionPass {
   }
 
   private void abortPass() {
-    end("aborted", writer.getChunkCount() > 0);
+    end("aborted", writer.getChunkCount() > 0 ? PassOutcome.FAILED : PassOutcome.CANCELLED);
   }
 
-  private void end(String outcome, boolean needsBackoff) {
+  private void end(String metricLabel, PassOutcome outcome) {
     environment
         .metrics()
-        .counter("onelog.stream.compaction.passes", "outcome", outcome)
+        .counter("onelog.stream.compaction.passes", "outcome", metricLabel)
         .increment();
-    endListener.accept(needsBackoff);
+    endListener.accept(outcome);
   }
 }

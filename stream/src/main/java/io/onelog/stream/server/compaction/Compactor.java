@@ -105,8 +105,8 @@ public final class Compactor {
                     replica,
                     log,
                     plan,
-                    needsBackoff -> {
-                      updateBackoff(replica.getShardId(), leaderEpoch, stream, needsBackoff);
+                    outcome -> {
+                      updateBackoff(replica.getShardId(), leaderEpoch, stream, outcome);
                       finishPass(replica);
                     })
                 .start();
@@ -119,9 +119,11 @@ public final class Compactor {
   }
 
   private void updateBackoff(
-      ShardId shardId, int leaderEpoch, StreamConfig stream, boolean needsBackoff) {
-    Failure last = failuresByShardId.remove(shardId);
-    if (needsBackoff) {
+      ShardId shardId, int leaderEpoch, StreamConfig stream, CompactionPass.PassOutcome outcome) {
+    if (outcome == CompactionPass.PassOutcome.COMPLETED) {
+      failuresByShardId.remove(shardId);
+    } else if (outcome == CompactionPass.PassOutcome.FAILED) {
+      Failure last = failuresByShardId.get(shardId);
       long backoffNanos =
           last == null
               ? MIN_BACKOFF_NANOS

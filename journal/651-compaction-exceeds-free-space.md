@@ -1,0 +1,19 @@
+# A compaction pass filled the disks
+
+**Found by:** a model that read the journal; see [156](156-open-produce-and-compaction-bugs.md).
+
+**Symptom:** A pass whose result exceeded the free space left the disks full, and writes were refused.
+
+**Cause:** It copied without knowing either size, and only a completed pass frees chunks.
+
+**Fix:** Followers report their free space in `AckFrame`. A pass copies only if its result fits the leader and an in-sync follower.
+
+**Tests:** `CompactionRemovalTest.shouldPostponePassUntilItsResultFitsTheDisks`, which has the workload of the former expected failure, and `shouldCompactLogAboveFreeSpaceIfItsResultFits`.
+
+`shouldBackOffAfterPassesThatFailWhileCopying` now fills the disks after each pass has begun to copy. It then counted 10 attempts against its limit of 4,
+because a pass that ended before its first chunk cleared the backoff. Only a completed pass does that now.
+
+**Cost:** One more read of the partition if its whole input would not fit.
+
+**Still open:** The space is not reserved, so other writes, or passes on other leaders, can take it during the copy. `compaction-pass-fills-disk` now tests that.
+A fix must delete chunks from the middle of a log, which was not attempted.
