@@ -133,6 +133,27 @@ class TakeoverTest {
     assertThat(wills).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldKeepEndedSessionOpenInStreamShardUntilItsPublishesAreStored(boolean isCleanStart) {
+    first.handle.useShard(new ShardId(SessionCluster.READINGS, 2), () -> {});
+    first.hasPendingPublishes = true;
+    cluster.settle();
+
+    if (isCleanStart) {
+      second.cleanStart = true;
+      second.connect(1);
+    } else {
+      first.handle.disconnect(false, 0);
+    }
+    cluster.settle();
+    assertThat(cluster.getStreams().getOpenSessions()).hasSize(1);
+    first.hasPendingPublishes = false;
+    cluster.runForSeconds(1);
+
+    assertThat(cluster.getStreams().getOpenSessions()).isEmpty();
+  }
+
   @Test
   void shouldKeepOldConnectionIfWaitingConnectIsCanceled() {
     first.hasUnhandledSessionPackets = true;

@@ -118,8 +118,8 @@ public final class ShardLeader {
             context, replica, state, log, cursors, policy, memory, attachments, dispatcher, groups);
     FenceClient fences =
         context.fenceClients().createFenceClient(state.getShardIndex(), leaderEpoch);
-    usedShards = new UsedShardManager(state, log, fences);
     ClientTaskQueue clientTasks = new ClientTaskQueue();
+    usedShards = new UsedShardManager(state, log, fences, clientTasks);
     ownership = new OwnershipConfirmer(state, log);
     wills = new WillPublisher(context, state, log, fences, usedShards, clientTasks);
     lifecycle = new SessionLifecycle(context, state, log, attachments, wills, usedShards, members);

@@ -334,7 +334,7 @@ public final class SessionLifecycle {
     connectOrder.recordEndedSession(session);
     context.metrics().endedSessionMessages.increment(session.getInbox().getEntryCount());
     log.appendOperation(new SessionOperation.EndSession(session.getSessionId()));
-    usedShards.closeEndedSession(session.getSessionId());
+    usedShards.closeAfterDrain(session);
     members.requestReports(session);
   }
 

@@ -20,8 +20,11 @@ public final class UsedShardManager {
   private final SessionShardState state;
   private final OperationLog log;
   private final FenceClient fences;
+  private final ClientTaskQueue tasks;
 
-  public UsedShardManager(SessionShardState state, OperationLog log, FenceClient fences) {
+  public UsedShardManager(
+      SessionShardState state, OperationLog log, FenceClient fences, ClientTaskQueue tasks) {
+    this.tasks = tasks;
     this.state = state;
     this.log = log;
     this.fences = fences;
@@ -59,6 +62,14 @@ public final class UsedShardManager {
     EndedSession ended = state.getEndedSessions().get(sessionId);
     if (ended != null) {
       log.runAfterCommit(() -> closeShards(ended, 0));
+    }
+  }
+
+  /** As {@link #closeEndedSession}, after the last QoS 2 publishes, which a close would fence. */
+  void closeAfterDrain(Session session) {
+    long sessionId = session.getSessionId();
+    if (state.getEndedSessions().containsKey(sessionId)) {
+      tasks.runAfterTasks(session.getClientId(), () -> closeEndedSession(sessionId));
     }
   }
 
