@@ -7,7 +7,9 @@ import static io.onelog.stream.client.PublishClient.NO_PACKET_ID;
 import static io.onelog.stream.client.PublishClient.NO_SESSION;
 import static io.onelog.stream.client.PublishOutcome.COMMITTED;
 import static io.onelog.stream.client.PublishOutcome.STREAM_DELETED;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.onelog.core.ShardId;
@@ -15,6 +17,7 @@ import io.onelog.metadata.Command;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.replication.Replica;
 import io.onelog.replication.ReplicationConfig;
+import io.onelog.storage.StorageConfig;
 import io.onelog.stream.StreamCluster.Connection;
 import io.onelog.stream.client.PublishClient;
 import io.onelog.stream.client.PublishConfig;
@@ -164,6 +167,21 @@ class PublishClientTest {
       case 3 -> cluster.getProcess(FIRST_GATEWAY).resetConnections();
       default -> cluster.restartAllAfterPowerLoss();
     }
+  }
+
+  @Test
+  void shouldSurvivePublishThatExceedsLeadersWriteAheadLog() {
+    StreamCluster cluster = new StreamCluster(1, PublishConfig.DEFAULT);
+    Connection connection = cluster.new Connection(FIRST_GATEWAY, NO_SESSION, 0);
+    connection.publish("connect", NO_PACKET_ID);
+
+    connection.submitPublish("x".repeat(StorageConfig.SMALL.walBytes()), NO_PACKET_ID, _ -> {});
+
+    expectFailure(
+        "publish-exceeds-smaller-wal",
+        () ->
+            assertThatNoException()
+                .isThrownBy(() -> cluster.simulator.runFor(Duration.ofSeconds(1))));
   }
 
   @Test
