@@ -219,14 +219,17 @@ final class FetchOperation {
     if (--pendingPartCount > 0) {
       return;
     }
+    boolean hadPermit = hasPermit;
+    hasPermit = false;
     if (state == State.ENDED) {
       stopWaitingParts();
-    } else if (hasPermit) {
+    } else if (hadPermit && (copiedBytes > 0 || hasStatus(Status.COLD))) {
       respond();
     } else {
+      cancelLeaderPoll();
       evaluateRound();
     }
-    if (hasPermit) {
+    if (hadPermit) {
       context.coldFetches().releasePermit();
     }
   }
@@ -349,7 +352,7 @@ final class FetchOperation {
     }
   }
 
-  /** Starts the last round, in which the first cold partitions are read from disk. */
+  /** Starts a round in which the first cold partitions are read from disk. */
   private void readFromDisk() {
     if (state == State.ENDED) {
       context.coldFetches().releasePermit();
@@ -475,6 +478,13 @@ final class FetchOperation {
     }
   }
 
+  private void cancelLeaderPoll() {
+    if (leaderPollTimer != null) {
+      leaderPollTimer.cancel();
+      leaderPollTimer = null;
+    }
+  }
+
   private void stopWaitingParts() {
     waitingParts.forEach(part -> part.getReader().loop().execute(part::stopWaiting));
     waitingParts.clear();
@@ -485,9 +495,7 @@ final class FetchOperation {
       context.coldFetches().removeFetch(this);
     }
     state = State.ENDED;
-    if (leaderPollTimer != null) {
-      leaderPollTimer.cancel();
-    }
+    cancelLeaderPoll();
     cancelTimer();
     stopWaitingParts();
   }

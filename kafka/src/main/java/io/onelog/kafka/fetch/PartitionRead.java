@@ -15,6 +15,7 @@ import io.onelog.replication.RecordSource;
 import io.onelog.replication.Replica;
 import io.onelog.storage.Entry;
 import io.onelog.storage.IoClass;
+import io.onelog.stream.record.RecordBatch;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,6 +44,19 @@ final class PartitionRead implements StreamedRecords {
     AVAILABLE
   }
 
+  /** A batch without records, which covers offsets that were skipped after an accepted loss. */
+  private record EmptyBatch(ByteBuffer bytes) implements StreamedRecords {
+    @Override
+    public int sizeInBytes() {
+      return bytes.remaining();
+    }
+
+    @Override
+    public void writeTo(Connection connection) {
+      connection.write(bytes.duplicate());
+    }
+  }
+
   private static final int NO_DISK_READ = -1;
 
   private final FetchPartition query;
@@ -50,6 +64,13 @@ final class PartitionRead implements StreamedRecords {
   private final long acceptedNanos;
   private final long receivedNanos;
   private final List<ByteBuffer> copiedRecords = new ArrayList<>(1);
+
+  /** The fetch offset, or the end of {@link #skippedBatch}. */
+  private long startOffset;
+
+  /** It is sent only if no record follows, and does not end a long poll. */
+  private @Nullable EmptyBatch skippedBatch;
+
   private boolean isFromDisk;
   private Status status = Status.WAITING;
   private Errors error = Errors.NONE;
@@ -77,6 +98,7 @@ final class PartitionRead implements StreamedRecords {
   PartitionRead(FetchPartition query, ShardId shardId, long acceptedNanos, long receivedNanos) {
 
     this.query = query;
+    this.startOffset = query.fetchOffset();
     this.shardId = shardId;
     this.acceptedNanos = acceptedNanos;
     this.receivedNanos = receivedNanos;
@@ -138,13 +160,13 @@ final class PartitionRead implements StreamedRecords {
   }
 
   long getRecordCount() {
-    return sizeBytes == 0 ? 0 : nextOffset - query.fetchOffset();
+    return sizeBytes == 0 ? 0 : nextOffset - startOffset;
   }
 
   /** Returns whether committed records remain after the selected ones. */
   boolean hasBacklog() {
     return (status == Status.COLD || status == Status.AVAILABLE)
-        && query.fetchOffset() + getRecordCount() < commitOffset;
+        && startOffset + getRecordCount() < commitOffset;
   }
 
   ShardAccess.@Nullable LeaderHint getLeaderHint() {
@@ -175,8 +197,12 @@ final class PartitionRead implements StreamedRecords {
       }
       case ShardAccess.Granted granted -> {
         access = granted;
-        confirmation = checkConfirmation(reader.confirmations(), granted);
-        inspectReplica(granted.replica(), reader.sharedReads(), remainingBytes, isResponseEmpty);
+        long inspectedOffset;
+        do {
+          inspectedOffset = startOffset;
+          confirmation = checkConfirmation(reader.confirmations(), granted);
+          inspectReplica(granted.replica(), reader.sharedReads(), remainingBytes, isResponseEmpty);
+        } while (startOffset > inspectedOffset);
       }
     }
   }
@@ -188,7 +214,7 @@ final class PartitionRead implements StreamedRecords {
         confirmed -> {
           if (!confirmed) {
             asyncError = Errors.NOT_LEADER_OR_FOLLOWER;
-          } else if (query.fetchOffset() > replica.getEndOffset()) {
+          } else if (startOffset > replica.getEndOffset()) {
             asyncError = Errors.OFFSET_OUT_OF_RANGE;
           }
           onDone.run();
@@ -203,6 +229,10 @@ final class PartitionRead implements StreamedRecords {
         new ReadListener() {
           @Override
           public boolean visitEntry(Entry entry) {
+            if (trySkipEmptyBatch(entry)) {
+              diskBytes = maxReadBytes;
+              return false;
+            }
             ByteBuffer batches = selectBatches(entry);
             isFromDisk = true;
             copiedRecords.add(ByteBuffer.allocate(batches.remaining()).put(batches).flip());
@@ -220,7 +250,7 @@ final class PartitionRead implements StreamedRecords {
             onDone.run();
           }
         };
-    getRecords().readRecords(query.fetchOffset(), maxReadBytes, IoClass.HISTORICAL, listener);
+    getRecords().readRecords(startOffset, maxReadBytes, IoClass.HISTORICAL, listener);
   }
 
   void fail(Errors newError) {
@@ -233,6 +263,7 @@ final class PartitionRead implements StreamedRecords {
    * replica.
    */
   void captureResult(ShardReader reader) {
+    diskBytes = NO_DISK_READ;
     if (access == null) {
       return;
     }
@@ -248,7 +279,7 @@ final class PartitionRead implements StreamedRecords {
     if (sizeBytes > 0 && copiedRecords.isEmpty()) {
       ByteBuffer records = copyCachedRecords();
       copiedRecords.add(records);
-      reader.sharedReads().addRecords(replica, query.fetchOffset(), nextOffset, records);
+      reader.sharedReads().addRecords(replica, startOffset, nextOffset, records);
     }
   }
 
@@ -267,6 +298,9 @@ final class PartitionRead implements StreamedRecords {
           .setHighWatermark(endOffset)
           .setLastStableOffset(endOffset)
           .setLogStartOffset(logStartOffset);
+      if (sizeBytes == 0 && skippedBatch != null) {
+        result.setRecords(skippedBatch);
+      }
     }
     return result;
   }
@@ -291,7 +325,7 @@ final class PartitionRead implements StreamedRecords {
           copy.put(selectBatches(entry));
           return entry.getEndOffset() < nextOffset;
         };
-    long endOffset = getRecords().readCachedRecords(query.fetchOffset(), maxReadBytes, writer);
+    long endOffset = getRecords().readCachedRecords(startOffset, maxReadBytes, writer);
     checkInvariant(
         endOffset >= nextOffset, "copied up to offset=%d but measured %d", endOffset, nextOffset);
     return copy.flip();
@@ -303,7 +337,7 @@ final class PartitionRead implements StreamedRecords {
       return Outcome.FAILED;
     }
     long sinceNanos =
-        query.fetchOffset() < granted.replica().getCommitOffset() ? acceptedNanos : receivedNanos;
+        startOffset < granted.replica().getCommitOffset() ? acceptedNanos : receivedNanos;
     Outcome outcome = confirmations.getOutcome(granted.replica(), sinceNanos);
     if (outcome == Outcome.FAILED) {
       confirmations.retryConfirmation(granted.replica());
@@ -313,7 +347,7 @@ final class PartitionRead implements StreamedRecords {
 
   private void inspectReplica(
       Replica replica, SharedReads sharedReads, int remainingBytes, boolean isResponseEmpty) {
-    long offset = query.fetchOffset();
+    long offset = startOffset;
     if (offset < getRecords().getLogStartOffset()) {
       fail(Errors.OFFSET_OUT_OF_RANGE);
     } else if (asyncError != null) {
@@ -342,14 +376,29 @@ final class PartitionRead implements StreamedRecords {
       copiedRecords.add(sharedRecords);
       sizeBytes = sharedRecords.remaining();
       nextOffset = getReplica().getCommitOffset();
-    } else if (getRecords().readCachedRecords(query.fetchOffset(), maxReadBytes, this::measureEntry)
+    } else if (getRecords().readCachedRecords(startOffset, maxReadBytes, this::measureEntry)
         == RecordSource.CACHE_MISS) {
       status = Status.COLD;
     }
   }
 
+  /** KafkaJS does not advance over an empty batch, so it needs the next batch in its place. */
+  private boolean trySkipEmptyBatch(Entry entry) {
+    if (sizeBytes > 0 || entry.getRecordsLength() > RecordBatch.HEADER_BYTES) {
+      return false;
+    }
+    skippedBatch =
+        new EmptyBatch(
+            ByteBuffer.allocate(entry.getRecordsLength()).put(entry.sliceRecords()).flip());
+    startOffset = entry.getEndOffset();
+    return true;
+  }
+
   /** Adds the selected batches of {@code entry}, and returns whether they reach its end. */
   private boolean measureEntry(Entry entry) {
+    if (trySkipEmptyBatch(entry)) {
+      return false;
+    }
     if (isSelectedWhole(entry)) {
       sizeBytes += entry.getRecordsLength();
       nextOffset = entry.getEndOffset();
@@ -364,12 +413,12 @@ final class PartitionRead implements StreamedRecords {
   private ByteBuffer selectBatches(Entry entry) {
     return isSelectedWhole(entry)
         ? entry.sliceRecords()
-        : BatchSlicer.sliceBatches(entry.sliceRecords(), query.fetchOffset(), maxReadBytes);
+        : BatchSlicer.sliceBatches(entry.sliceRecords(), startOffset, maxReadBytes);
   }
 
   /** Only the first entry of a read can start before the offset or exceed the limit. */
   private boolean isSelectedWhole(Entry entry) {
-    return entry.getBaseOffset() >= query.fetchOffset() && entry.getRecordsLength() <= maxReadBytes;
+    return entry.getBaseOffset() >= startOffset && entry.getRecordsLength() <= maxReadBytes;
   }
 
   private RecordSource getRecords() {
