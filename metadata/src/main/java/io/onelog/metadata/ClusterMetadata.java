@@ -50,7 +50,7 @@ public final class ClusterMetadata {
   private final List<NodeInfo> nodes;
   private final List<StreamInfo> streams;
   private final List<StreamDeletion> recentDeletions;
-  private final List<StreamIdRange> skippedStreamIds;
+  private final List<IdentifierSkip> identifierSkips;
   private final List<Integer> deletedBuiltInStreamIds;
   private final Int2ObjectHashMap<NodeInfo> nodesById = new Int2ObjectHashMap<>();
   private final Int2ObjectHashMap<StreamInfo> streamsById = new Int2ObjectHashMap<>();
@@ -68,8 +68,8 @@ public final class ClusterMetadata {
       Collection<NodeInfo> nodes,
       Collection<StreamInfo> streams,
       List<StreamDeletion> recentDeletions,
-      List<StreamIdRange> skippedStreamIds) {
-    this.skippedStreamIds = List.copyOf(skippedStreamIds);
+      List<IdentifierSkip> identifierSkips) {
+    this.identifierSkips = List.copyOf(identifierSkips);
     this.recentDeletions = List.copyOf(recentDeletions);
     this.version = version;
     this.clusterId = clusterId;
@@ -201,16 +201,17 @@ public final class ClusterMetadata {
   }
 
   /**
-   * Returns the ids that accepted losses have skipped. They count as {@linkplain #isStreamDeleted
-   * deleted}, but may belong to a stream whose creation the controller has lost.
+   * Returns the skips after losses in the controller, oldest first. Their stream ids count as
+   * {@linkplain #isStreamDeleted deleted}, but may belong to a stream whose creation the controller
+   * has lost.
    */
-  public List<StreamIdRange> getSkippedStreamIds() {
-    return skippedStreamIds;
+  public List<IdentifierSkip> getIdentifierSkips() {
+    return identifierSkips;
   }
 
   public boolean isStreamIdSkipped(int streamId) {
     return isStreamDeleted(streamId)
-        && skippedStreamIds.stream().anyMatch(range -> range.contains(streamId));
+        && identifierSkips.stream().anyMatch(skip -> skip.containsStreamId(streamId));
   }
 
   /** Returns how many streams have ever been deleted. */

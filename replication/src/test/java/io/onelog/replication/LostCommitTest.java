@@ -9,9 +9,11 @@ import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamConfig;
+import io.onelog.metadata.TopicTemplate;
 import io.onelog.metadata.testing.ClusterMetadataBuilder;
 import io.onelog.metadata.testing.SimulatedMetadataCluster;
 import io.onelog.replication.testing.SimulatedReplicationCluster.Options;
+import io.onelog.storage.EpochStart;
 import io.onelog.testkit.ExpectedFailure;
 import io.onelog.testkit.SimulatedDisk;
 import java.time.Duration;
@@ -231,6 +233,59 @@ class LostCommitTest {
       assertThat(cluster.getNode(nodeId).store().openLog(shardIds.getFirst()).getLastIndex())
           .isPositive();
     }
+  }
+
+  @Test
+  void shouldContinueLogOfShardThatIsAddedAgain() {
+    List<Integer> sourceIds = cluster.getShard().replicas();
+    StreamConfig config = StreamConfig.createDefault("grown").withTemplate(TopicTemplate.NONE);
+    long streamId =
+        executeCommand(new Command.CreateStream("grown", 1, config, false, List.of())).value();
+    ShardId addedId = new ShardId((int) streamId, 1);
+    startTargetNodes();
+    rollBackController(
+        () -> executeCommand(new Command.AddShards("grown", 2, false, List.of(TARGET_NODE_IDS))),
+        List.of());
+    List<EpochStart> lostEpochs =
+        cluster.getNode(TARGET_NODE_IDS.getFirst()).store().openLog(addedId).getEpochHistory();
+
+    executeCommand(new Command.AddShards("grown", 2, false, List.of(sourceIds)));
+    cluster.runFor(SETTLE_DURATION.multipliedBy(10));
+
+    assertThat(listDivergedNodeIds()).isEmpty();
+    for (int nodeId : sourceIds) {
+      assertThat(cluster.getNode(nodeId).store().openLog(addedId).getEpochHistory())
+          .startsWith(lostEpochs.getFirst());
+    }
+    for (int nodeId : TARGET_NODE_IDS) {
+      assertThat(cluster.getNode(nodeId).store().getShardIds()).doesNotContain(addedId);
+    }
+  }
+
+  @Test
+  void shouldKeepVoteOfRestoredVoterAtItsNextRestart() {
+    SimulatedMetadataCluster metadata = cluster.getCluster().getMetadataCluster();
+    int nodeId = metadata.getLatestMetadata().getMembership().voters().voterIds().getFirst();
+    Runnable restartVoter =
+        () -> {
+          cluster.crashNode(nodeId);
+          metadata.startNode(ClusterMetadataBuilder.createDescriptor(nodeId, NodeRole.CONTROLLER));
+          cluster.runFor(SETTLE_DURATION.multipliedBy(3));
+        };
+    startTargetNodes();
+    rollBackController(() -> IntStream.range(0, 2).forEach(_ -> restartVoter.run()), List.of());
+
+    restartVoter.run();
+
+    assertThat(metadata.getNode(nodeId).getClient().isControllerReachable()).isTrue();
+    assertThat(
+            metadata
+                .getNode(nodeId)
+                .getEnvironment()
+                .metrics()
+                .counter("onelog.metadata.disk.replacements")
+                .count())
+        .isZero();
   }
 
   @Test

@@ -6,10 +6,10 @@ import io.onelog.core.ShardId;
 import io.onelog.core.codec.AddedIn;
 import io.onelog.metadata.ClusterMembership;
 import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.IdentifierSkip;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamDeletion;
-import io.onelog.metadata.StreamIdRange;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.access.AccessControl;
 import java.util.ArrayList;
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param streams the new streams, and those whose settings or shard count changed
  * @param shards the changed shards of the other streams
  * @param recentDeletions null if they did not change
- * @param skippedStreamIds all those of the target
+ * @param identifierSkips all those of the target
  */
 public record MetadataDelta(
     long version,
@@ -43,7 +43,7 @@ public record MetadataDelta(
     Map<ShardId, ShardInfo> shards,
     List<Integer> deletedStreamIds,
     @AddedIn(formatVersion = 5) @Nullable List<StreamDeletion> recentDeletions,
-    @AddedIn(formatVersion = 5) List<StreamIdRange> skippedStreamIds) {
+    @AddedIn(formatVersion = 5) List<IdentifierSkip> identifierSkips) {
 
   /** Returns the delta that turns {@code base} into {@code target}. */
   public static MetadataDelta between(ClusterMetadata base, ClusterMetadata target) {
@@ -82,7 +82,7 @@ public record MetadataDelta(
         target.getRecentDeletions().equals(base.getRecentDeletions())
             ? null
             : target.getRecentDeletions(),
-        target.getSkippedStreamIds());
+        target.getIdentifierSkips());
   }
 
   public MetadataDelta withStreams(List<StreamInfo> newStreams) {
@@ -98,7 +98,7 @@ public record MetadataDelta(
         shards,
         deletedStreamIds,
         recentDeletions,
-        skippedStreamIds);
+        identifierSkips);
   }
 
   /** Returns the target image, with {@code controllerId} as its controller. */
@@ -135,6 +135,6 @@ public record MetadataDelta(
         newNodes.values(),
         newStreams.values(),
         recentDeletions == null ? base.getRecentDeletions() : recentDeletions,
-        skippedStreamIds);
+        identifierSkips);
   }
 }

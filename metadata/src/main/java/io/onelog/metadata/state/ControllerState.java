@@ -11,11 +11,11 @@ import io.onelog.metadata.ControllerSizes;
 import io.onelog.metadata.GroupDirectory;
 import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.GroupSize;
+import io.onelog.metadata.IdentifierSkip;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamDeletion;
-import io.onelog.metadata.StreamIdRange;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.metadata.VoterSet;
@@ -70,7 +70,7 @@ final class ControllerState {
   private ClusterMembership membership = ClusterMembership.EMPTY;
   private int nextStreamId;
   private List<StreamDeletion> recentDeletions = List.of();
-  private List<StreamIdRange> skippedStreamIds = List.of();
+  private List<IdentifierSkip> identifierSkips = List.of();
   private AccessControl accessControl = AccessControl.INITIAL;
   private long metadataVersion;
   private long brokersVersion;
@@ -102,7 +102,7 @@ final class ControllerState {
       @AddedIn(formatVersion = 4) byte[] deletedStreamNames,
       @AddedIn(formatVersion = 5) long retiredIncarnation,
       @AddedIn(formatVersion = 5) List<StreamDeletion> recentDeletions,
-      @AddedIn(formatVersion = 5) List<StreamIdRange> skippedStreamIds) {}
+      @AddedIn(formatVersion = 5) List<IdentifierSkip> identifierSkips) {}
 
   static ControllerState decodeSnapshot(byte[] bytes) {
     Snapshot snapshot = SNAPSHOT_CODEC.decode(bytes);
@@ -125,7 +125,7 @@ final class ControllerState {
     state.retiredProducerIdLimit = snapshot.retiredProducerIdLimit();
     state.retiredIncarnation = snapshot.retiredIncarnation();
     state.recentDeletions = snapshot.recentDeletions();
-    state.skippedStreamIds = snapshot.skippedStreamIds();
+    state.identifierSkips = snapshot.identifierSkips();
     state.accessControl = snapshot.accessControl();
     state.membership = snapshot.membership();
     return state;
@@ -155,7 +155,7 @@ final class ControllerState {
             deletedStreamNames.toByteArray(),
             retiredIncarnation,
             recentDeletions,
-            skippedStreamIds);
+            identifierSkips);
     return () -> SNAPSHOT_CODEC.encode(snapshot);
   }
 
@@ -226,11 +226,14 @@ final class ControllerState {
     return nextStreamId;
   }
 
-  /** The skipped ids count as those of deleted streams. */
+  /**
+   * The skipped ids count as those of deleted streams. Also publishes {@link #retiredIncarnation}.
+   */
   void skipStreamIds(int count) {
-    StreamIdRange range = new StreamIdRange(nextStreamId, nextStreamId + count);
-    skippedStreamIds = Stream.concat(skippedStreamIds.stream(), Stream.of(range)).toList();
-    nextStreamId = range.endId();
+    IdentifierSkip skip =
+        new IdentifierSkip(nextStreamId, nextStreamId + count, retiredIncarnation);
+    identifierSkips = Stream.concat(identifierSkips.stream(), Stream.of(skip)).toList();
+    nextStreamId = skip.endStreamId();
     invalidateMetadata();
   }
 
@@ -350,7 +353,7 @@ final class ControllerState {
         nodes.values(),
         includedStreams,
         recentDeletions,
-        skippedStreamIds);
+        identifierSkips);
   }
 
   private void invalidateMetadata() {

@@ -70,11 +70,7 @@ public final class DataLossRules {
                 .reduce(state.retiredIncarnation, Math::max)
             + count;
     state.skipStreamIds(count);
-    List<Integer> storageIds =
-        metadata.getNodes().stream()
-            .filter(node -> node.hasRole(NodeRole.STORAGE))
-            .map(NodeInfo::id)
-            .toList();
+    List<Integer> storageIds = listStorageIds(metadata);
     for (StreamInfo stream : metadata.getStreams()) {
       state.putStream(
           stream.withShards(
@@ -93,6 +89,28 @@ public final class DataLossRules {
    */
   private static ShardInfo extendIsr(ShardInfo shard, List<Integer> storageIds) {
     return shard.withIsr(storageIds, shard.damaged()).withTarget(shard.getTargetReplicas());
+  }
+
+  /**
+   * Returns the first state of {@code shard}, which is being added to {@code streamId}. If a lost
+   * entry may have added it before, it continues the greatest log on the running storage nodes. An
+   * empty leader would make each holder of that log diverge.
+   */
+  static ShardInfo prepareAddedShard(ClusterMetadata metadata, int streamId, ShardInfo shard) {
+    if (metadata.getIdentifierSkips().stream().noneMatch(skip -> streamId < skip.firstStreamId())) {
+      return shard;
+    }
+    List<Integer> storageIds = listStorageIds(metadata);
+    return restartElection(
+        extendIsr(shard, storageIds),
+        storageIds.stream().filter(id -> !metadata.isAlive(id)).toList());
+  }
+
+  private static List<Integer> listStorageIds(ClusterMetadata metadata) {
+    return metadata.getNodes().stream()
+        .filter(node -> node.hasRole(NodeRole.STORAGE))
+        .map(NodeInfo::id)
+        .toList();
   }
 
   static CommandResult acceptDataLossV1(ControllerState state, List<Integer> lostIds) {

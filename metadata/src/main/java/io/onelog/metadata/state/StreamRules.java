@@ -147,7 +147,9 @@ final class StreamRules {
     validation = ReplicaCapacity.checkNewShards(state, addedShards);
     if (validation.isOk() && !command.validateOnly()) {
       List<ShardInfo> shards = new ArrayList<>(stream.shards());
-      shards.addAll(addedShards);
+      ClusterMetadata metadata = state.getMetadataWithoutStreams();
+      addedShards.forEach(
+          shard -> shards.add(DataLossRules.prepareAddedShard(metadata, stream.id(), shard)));
       state.putStream(
           stream.withShards(shards).withConfig(pinIfAssigned(stream.config(), command.replicas())));
     }
