@@ -110,6 +110,25 @@ class RetainedTransferTest {
     assertThat(listCatchAllTopics()).containsExactly(ALARMS + "current");
   }
 
+  /** Node 0 survives with the transfer to a stream id that the controller has yet to issue. */
+  @Test
+  void shouldKeepMessagesOfStreamWhoseCreationIsLost() {
+    publishRetained(ALARMS + "old");
+    ShardId shard = new ShardId(getStreamId("mqtt"), 0);
+    int lostStreamId = cluster.metadata.getLatestMetadata().getNextStreamId();
+    ((RetainedSource) cluster.getReplica(0, shard).getStateMachine())
+        .getRetainedTable()
+        .applyChange(
+            new RetainedTable.Transfer(
+                1, lostStreamId, StreamConfig.createDefault("alarms").template()));
+
+    cluster.acceptLossOfTwoReplicas(0, () -> {});
+    publishRetained("other");
+
+    assertThat(listCatchAllTopics()).containsExactly(ALARMS + "old", "other");
+    assertThat(getRetainedTable("mqtt").listTransferStreamIds()).isEmpty();
+  }
+
   /** Both commands are in one entry of the controller, so no image has the stream. */
   @Test
   void shouldRemoveMessagesOfStreamThatTheShardHasNeverSeen() {

@@ -186,7 +186,11 @@ final class StreamCluster {
   }
 
   Replica getReplica(int nodeId) {
-    return requireNonNull(storage.getNode(nodeId).replication().getReplica(shard));
+    return getReplica(nodeId, shard);
+  }
+
+  Replica getReplica(int nodeId, ShardId shardId) {
+    return requireNonNull(storage.getNode(nodeId).replication().getReplica(shardId));
   }
 
   void waitUntil(BooleanSupplier condition) {

@@ -1,9 +1,7 @@
 package io.onelog.stream.server.retained;
 
-import io.onelog.core.codec.DecodeException;
 import io.onelog.core.codec.RecordCodec;
 import io.onelog.core.codec.TypeId;
-import io.onelog.core.codec.WireReader;
 import io.onelog.core.time.ClusterClock;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.stream.mapping.MqttMessage;
@@ -42,8 +40,6 @@ public final class RetainedTable {
   private static final int EXPIRY_BATCH_COUNT = 512;
 
   static final long NEVER = Long.MAX_VALUE;
-  private static final RecordCodec<Stored> STORED_CODEC = RecordCodec.of(Stored.class);
-  private static final RecordCodec<Policy> POLICY_CODEC = RecordCodec.of(Policy.class);
 
   /**
    * The conditions under which the leader accepted a retained record.
@@ -125,6 +121,15 @@ public final class RetainedTable {
   /** Removes the messages of the {@link Transfer} to {@code streamId}, which has been deleted. */
   @TypeId(5)
   public record TransferRemoval(long endOffset, int streamId) implements Change {
+    @Override
+    public long getOffset() {
+      return endOffset - 1;
+    }
+  }
+
+  /** Ends the {@link Transfer} to {@code streamId}, whose creation the controller has lost. */
+  @TypeId(21)
+  public record TransferCancellation(long endOffset, int streamId) implements Change {
     @Override
     public long getOffset() {
       return endOffset - 1;
@@ -420,32 +425,6 @@ public final class RetainedTable {
     return changes;
   }
 
-  /**
-   * Fills an empty table from a snapshot of version 0.1.0, all of which is committed by the time it
-   * is used. Its records are in {@link RecordCodec} encoding.
-   *
-   * <pre>
-   * unsigned varint count, Stored in topic order
-   * unsigned varint count, Stored and Policy of each uncommitted change
-   * </pre>
-   */
-  public void readSnapshot(WireReader input) {
-    for (int count = input.readLength(); count > 0; count--) {
-      Stored stored = STORED_CODEC.read(input);
-      if (messagesByTopic.containsKey(stored.topic())) {
-        throw new DecodeException("the snapshot repeats topic=" + stored.topic());
-      }
-      putMessage(StoredMessageCodec.limitUserProperties(stored), Publication.NO_CLIENT);
-    }
-    for (int count = input.readLength(); count > 0; count--) {
-      applyChange(
-          new Update(
-              StoredMessageCodec.limitUserProperties(STORED_CODEC.read(input)),
-              POLICY_CODEC.read(input),
-              Publication.NO_CLIENT));
-    }
-  }
-
   /** Applies a committed {@code change}, and returns false if its message did not fit. */
   public boolean applyChange(Change change) {
     resetExpiredUsage();
@@ -472,6 +451,10 @@ public final class RetainedTable {
       }
       case TransferRemoval removal -> {
         removeTransferredMessages(removal.streamId());
+        yield true;
+      }
+      case TransferCancellation cancellation -> {
+        transfersByStreamId.remove(cancellation.streamId());
         yield true;
       }
       case Supersession supersession -> {
@@ -568,7 +551,7 @@ public final class RetainedTable {
     }
   }
 
-  private void putMessage(Stored stored, long clientKey) {
+  void putMessage(Stored stored, long clientKey) {
     messagesByTopic.put(stored.topic(), stored);
     messagesByOffset.put(stored.offset(), stored);
     if (stored.expiresAtMs() != NEVER) {

@@ -60,7 +60,11 @@ final class RetainedTransfers {
     for (int streamId : List.copyOf(streamIds)) {
       if (metadata.isStreamDeleted(streamId)) {
         streamIds.remove(streamId);
-        logChange(endOffset -> new RetainedTable.TransferRemoval(endOffset, streamId));
+        logChange(
+            endOffset ->
+                metadata.isStreamIdSkipped(streamId)
+                    ? new RetainedTable.TransferCancellation(endOffset, streamId)
+                    : new RetainedTable.TransferRemoval(endOffset, streamId));
       }
     }
     metadata.getRecentDeletions().forEach(this::logDeletionIfNew);

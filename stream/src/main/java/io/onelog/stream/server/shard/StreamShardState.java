@@ -13,6 +13,7 @@ import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.server.compaction.CompactedChunkIndex;
 import io.onelog.stream.server.compaction.CompactionState;
 import io.onelog.stream.server.compaction.PassResult;
+import io.onelog.stream.server.retained.RetainedSnapshotV1;
 import io.onelog.stream.server.retained.RetainedTable;
 import java.nio.ByteBuffer;
 import java.util.Objects;
@@ -265,7 +266,7 @@ final class StreamShardState {
           retained.addChange(RetainedTable.Change.CODEC.read(input));
       case StateChanges.RETAINED_CHANGE ->
           retained.applyChange(RetainedTable.Change.CODEC.read(input));
-      case StateChanges.RETAINED_TABLE -> retained.readSnapshot(input);
+      case StateChanges.RETAINED_TABLE -> RetainedSnapshotV1.readSnapshot(input, retained);
       case StateChanges.UNRETAINED_WILL -> unretainedOffsets.add(id);
       default -> throw new DecodeException("shard state change type=" + type + " is unknown");
     }

@@ -209,8 +209,8 @@ class RetainedTableTest {
 
     assertThatThrownBy(
             () ->
-                new RetainedTable(TopicTemplate.CATCH_ALL)
-                    .readSnapshot(new WireReader(snapshot.getView())))
+                RetainedSnapshotV1.readSnapshot(
+                    new WireReader(snapshot.getView()), new RetainedTable(TopicTemplate.CATCH_ALL)))
         .isInstanceOf(DecodeException.class);
   }
 
