@@ -88,6 +88,26 @@ class LostCommitTest {
     assertThat(strict.waitForWritableLeader().getEndOffset()).isEqualTo(10);
   }
 
+  @Test
+  void shouldAcceptWritesAfterLossIfOldEntryOfOnlySurvivorIsDamaged() {
+    List<Integer> lostIds = cluster.getFollowerIds();
+    cluster.writeBatches(1500);
+    cluster.runFor(SETTLE_DURATION);
+    lostIds.forEach(cluster::crashNode);
+    lostIds.forEach(nodeId -> cluster.getHost(nodeId).getDisk().erase());
+    cluster.damageFiles(holderId, ".segment", 1);
+    lostIds.forEach(cluster.getCluster()::startNode);
+    cluster.runFor(SETTLE_DURATION);
+
+    executeCommand(new Command.AcceptDataLoss(lostIds));
+    cluster.runFor(Duration.ofMinutes(1));
+
+    Replica leader = cluster.getCluster().findLeader(SHARD);
+    ExpectedFailure.expectFailure(
+        "damaged-last-copy-stops-shard",
+        () -> assertThat(leader != null && leader.isWritable()).isTrue());
+  }
+
   /** No identity file has recorded the last commit, so only the holder's vote protects it. */
   @Test
   void shouldWaitForVoteOfMemberThatIsStarting() {
