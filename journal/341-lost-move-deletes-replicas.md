@@ -17,4 +17,9 @@ A booting node that has witnessed later generations of most voters now requests 
 `LostCommitTest.shouldNotElectEmptyReplicaAfterControllerHasLostMove` fails without either part. Every shard now waits if two storage nodes are absent or damaged.
 
 **Still open.** The controller cannot ask nodes whose addition it has lost. They are diverged and keep the records for export, but the shard continues without them.
-Admitting them was not attempted. `LostCommitTest.shouldNotElectEmptyReplicaAfterControllerHasLostTargetNodes` is expected to fail.
+`LostCommitTest.shouldNotElectEmptyReplicaAfterControllerHasLostTargetNodes` is expected to fail.
+
+**Failed attempt.** `RegisterNode` carried the ids that the node had witnessed, and the controller added unknown ones as dead nodes and extended every ISR. An unknown
+node waited one failure timeout before it diverged. The simulated shard then kept its records when all nodes started together. When the known nodes started 12 s later, the added
+ones had diverged, and the shard waited for them. An unmoved shard also waited if the added nodes were gone. A complete fix needs an isolation that ends
+when the node is added again, and the node's roles and disk id, which witnesses do not store.

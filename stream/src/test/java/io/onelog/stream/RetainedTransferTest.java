@@ -110,19 +110,24 @@ class RetainedTransferTest {
     assertThat(listCatchAllTopics()).containsExactly(ALARMS + "current");
   }
 
-  /** Node 0 survives with the transfer to a stream id that the controller has yet to issue. */
+  /** The replicas get the transfer in memory, as if they had applied it before the loss. */
   @Test
   void shouldKeepMessagesOfStreamWhoseCreationIsLost() {
     publishRetained(ALARMS + "old");
     ShardId shard = new ShardId(getStreamId("mqtt"), 0);
     int lostStreamId = cluster.metadata.getLatestMetadata().getNextStreamId();
-    ((RetainedSource) cluster.getReplica(0, shard).getStateMachine())
-        .getRetainedTable()
-        .applyChange(
-            new RetainedTable.Transfer(
-                1, lostStreamId, StreamConfig.createDefault("alarms").template()));
-
     cluster.acceptLossOfTwoReplicas(0, () -> {});
+    var transfer =
+        new RetainedTable.Transfer(
+            1, lostStreamId, StreamConfig.createDefault("alarms").template());
+    for (int nodeId : List.of(0, 1, 2)) {
+      ((RetainedSource) cluster.getReplica(nodeId, shard).getStateMachine())
+          .getRetainedTable()
+          .applyChange(transfer);
+    }
+
+    int leaderId = requireNonNull(cluster.metadata.getLatestMetadata().getShard(shard)).leaderId();
+    cluster.getProcess(leaderId).crash();
     publishRetained("other");
 
     assertThat(listCatchAllTopics()).containsExactly(ALARMS + "old", "other");
