@@ -2,6 +2,7 @@ package io.onelog.stream.record;
 
 import static io.onelog.stream.KafkaBatches.DECOMPRESSOR;
 import static io.onelog.stream.KafkaBatches.createBatch;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -40,6 +41,20 @@ class RecordReaderMemoryTest {
     assertThat(buffer.refersTo(null)).isTrue();
     readBatch();
     assertThat(decompressionCount).isEqualTo(2);
+  }
+
+  /** A scan for subscribers can yield only between records. */
+  @Test
+  void shouldDecompressOnlyPartOfLargeBatchForItsFirstRecord() {
+    SimpleRecord[] records = new SimpleRecord[8192];
+    Arrays.fill(records, new SimpleRecord(new byte[1024]));
+
+    assertThat(reader.wrap(createBatch(Compression.ZSTD, records)).next()).isTrue();
+
+    long decompressedBytes = reader.getTotalDecompressedBytes();
+    expectFailure(
+        "batch-decompression-undivided",
+        () -> assertThat(decompressedBytes).isLessThanOrEqualTo(2 << 20));
   }
 
   private void readBatch() {
