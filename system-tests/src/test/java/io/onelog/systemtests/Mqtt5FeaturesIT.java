@@ -2,6 +2,7 @@ package io.onelog.systemtests;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.hivemq.client.mqtt.MqttGlobalPublishFilter;
 import com.hivemq.client.mqtt.datatypes.MqttQos;
@@ -113,12 +114,15 @@ class Mqtt5FeaturesIT {
     subscriber.subscribeWith().topicFilter("sizes").send();
     publisher.connect();
 
-    for (String payload : List.of("x".repeat(200), "first", "second")) {
+    for (String payload : List.of("x".repeat(200), "first", "y".repeat(200), "second")) {
       publisher.publish(createPublish("sizes", payload));
     }
 
     assertThat(takeDelivery().getPayloadAsBytes()).asString(UTF_8).isEqualTo("first");
     assertThat(takeDelivery().getPayloadAsBytes()).asString(UTF_8).isEqualTo("second");
+    await()
+        .atMost(LocalCluster.TIMEOUT)
+        .until(() -> CLUSTER.getNode(0).fetchMetric("onelog_mqtt_packets_discarded_total") >= 2);
   }
 
   @Test

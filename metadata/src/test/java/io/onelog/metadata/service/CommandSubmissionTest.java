@@ -17,6 +17,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CommandSubmissionTest extends ClusterTestBase {
   @Test
@@ -73,6 +75,31 @@ class CommandSubmissionTest extends ClusterTestBase {
     assertThat(expiring.getNode(1).getClient().getGroups().getGroups()).hasSize(1);
     simulator.runFor(Duration.ofSeconds(10));
     assertThat(expiring.getNode(1).getClient().getGroups().getGroups()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20, 100})
+  void shouldKeepBrieflyActiveGroupsForConfiguredRetentionAndCountEach(int retentionSeconds) {
+    Duration retention = Duration.ofSeconds(retentionSeconds);
+    SimulatedMetadataCluster expiring =
+        new SimulatedMetadataCluster(
+            simulator,
+            3,
+            MetadataConfig.DEFAULT.withClusterSettings(SETTINGS).withGroupRetention(retention));
+    expiring.startVoters();
+    for (String groupId : List.of("a", "b")) {
+      expiring.executeCommand(0, new Command.CommitOffsets(groupId, -1, createCommit(1).offsets()));
+    }
+    SimulatedMetadataCluster.Node leader = expiring.getNode(expiring.getControllerLeaderId());
+    var expiredGroups = leader.getEnvironment().metrics().counter("onelog.metadata.groups.expired");
+
+    simulator.runFor(retention.minusSeconds(2));
+    assertThat(leader.getClient().getGroups().getGroups()).hasSize(2);
+    assertThat(expiredGroups.count()).isZero();
+
+    simulator.runFor(retention.dividedBy(2));
+    assertThat(leader.getClient().getGroups().getGroups()).isEmpty();
+    assertThat(expiredGroups.count()).isEqualTo(2);
   }
 
   @Test

@@ -54,6 +54,18 @@ class NodeConfigReaderTest {
   }
 
   @Test
+  void shouldAcceptLifetimesAboveDefaults() throws IOException {
+    NodeConfig config =
+        readConfig(
+            MINIMAL
+                + "tuning.metadata.group_retention = '365d'\n"
+                + "tuning.session.timeouts.max_session_expiry = '3650d'",
+            Map.of());
+    assertThat(config.modules().metadata().groupRetention()).hasDays(365);
+    assertThat(config.modules().session().timeouts().maxSessionExpiry()).hasDays(3650);
+  }
+
+  @Test
   void shouldPreferEnvironmentToFile() throws IOException {
     NodeConfig config =
         readConfig(
