@@ -13,7 +13,12 @@ Two planned restarts under load, one run each:
 
 **Cause.** `RefusedBatches` (journal 581) awaits the retry of a redirected batch for a minute, but that retry goes to the other leader.
 
-**No fix was built.** One client has read the redirect, and retried elsewhere or dropped the batch. Another has not read it yet. Both send the same bytes on
+**Partial fix.** A refusal that names a leader is kept for only 3 s, less than the 5 s before a handover to the preferred replica.
+`ProduceHandlerTest.shouldForgetRedirectBeforeLeadershipCanReturnToPreferredReplica` failed without it. A first attempt shortened every `NOT_LEADER_OR_FOLLOWER`,
+and so reopened journal 581 for a leader that resigns and is elected again.
+
+**Why the rest is open.** One client has read the redirect, and retried elsewhere or dropped the batch. Another has not read it yet. Both send the same bytes on
 this connection, and only the second must be refused. Exempting redirects would let its batch overtake the refused one again.
 
 **Test.** `followed-redirect-refuses-next-batch` in `ProduceHandlerTest`.
+With the fix, the tester's script had no failed send and no inversion in one run.

@@ -78,8 +78,13 @@ final class PartitionWrite {
   }
 
   /** Keeps the connection's later batches from overtaking the retry of this one. */
-  void recordRefusal(long nowNanos) {
-    checksum.ifPresent(value -> refusedBatches.addBatch(shardId, value, nowNanos));
+  void recordRefusal(long nowNanos, boolean hasLeaderHint) {
+    long expiryNanos =
+        nowNanos
+            + (hasLeaderHint
+                ? RefusedBatches.REDIRECT_RETENTION_NANOS
+                : RefusedBatches.RETENTION_NANOS);
+    checksum.ifPresent(value -> refusedBatches.addBatch(shardId, value, expiryNanos));
   }
 
   /** Runs on the shard loop. */
@@ -99,12 +104,12 @@ final class PartitionWrite {
         },
         result -> {
           boolean isRedirected = result.error() == ProduceError.NOT_LEADER_OR_FOLLOWER;
+          ShardAccess.LeaderHint leaderHint =
+              isRedirected ? redirectClient(dispatcher.getShards(), client) : null;
           if (isRedirected || result.error() == ProduceError.NOT_ENOUGH_REPLICAS) {
-            recordRefusal(loop.getCycleNanos());
+            recordRefusal(loop.getCycleNanos(), leaderHint != null);
           }
-          outcome =
-              new Outcome(
-                  result, isRedirected ? redirectClient(dispatcher.getShards(), client) : null);
+          outcome = new Outcome(result, leaderHint);
           onDone.run();
         });
   }

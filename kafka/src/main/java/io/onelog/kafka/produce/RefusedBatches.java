@@ -17,7 +17,13 @@ final class RefusedBatches implements KafkaConnectionState.Attachment {
    * The longest default request timeout of a client. By then it has read the refusal or closed the
    * connection.
    */
-  private static final long RETENTION_NANOS = Duration.ofMinutes(1).toNanos();
+  static final long RETENTION_NANOS = Duration.ofMinutes(1).toNanos();
+
+  /**
+   * The retry of a redirected batch usually goes to another node, so it is forgotten before a
+   * handover can return the leadership.
+   */
+  static final long REDIRECT_RETENTION_NANOS = Duration.ofSeconds(3).toNanos();
 
   private static final int MAX_BATCHES_PER_SHARD = 64;
   private static final int BATCH_BYTES = 256;
@@ -25,7 +31,7 @@ final class RefusedBatches implements KafkaConnectionState.Attachment {
   /** Stands for all batches beyond {@link #MAX_BATCHES_PER_SHARD}, and equals no checksum. */
   private static final long OVERFLOW_KEY = Long.MAX_VALUE;
 
-  /** The time of each checksum's latest refusal, in the order of the first refusals. */
+  /** The expiry time of each checksum, in the order of the first refusals. */
   private final Map<ShardId, LinkedHashMap<Long, Long>> refusalsByShard = new HashMap<>();
 
   private volatile int batchCount;
@@ -35,10 +41,10 @@ final class RefusedBatches implements KafkaConnectionState.Attachment {
     return (long) batchCount * BATCH_BYTES;
   }
 
-  synchronized void addBatch(ShardId shardId, int checksum, long nowNanos) {
+  synchronized void addBatch(ShardId shardId, int checksum, long expiryNanos) {
     Map<Long, Long> refusals = refusalsByShard.computeIfAbsent(shardId, _ -> new LinkedHashMap<>());
     long key = refusals.size() < MAX_BATCHES_PER_SHARD ? checksum : OVERFLOW_KEY;
-    if (refusals.put(key, nowNanos) == null) {
+    if (refusals.put(key, expiryNanos) == null) {
       batchCount++;
     }
   }
@@ -54,7 +60,7 @@ final class RefusedBatches implements KafkaConnectionState.Attachment {
         return true;
       }
       int previousCount = refusals.size();
-      refusals.values().removeIf(refusedNanos -> nowNanos - refusedNanos >= RETENTION_NANOS);
+      refusals.values().removeIf(expiryNanos -> nowNanos - expiryNanos >= 0);
       boolean isAdmitted = refusals.isEmpty() || refusals.firstEntry().getKey() == checksum;
       if (isAdmitted) {
         refusals.pollFirstEntry();

@@ -202,18 +202,27 @@ class ProduceHandlerTest {
 
   @Test
   void shouldAppendNextBatchAfterRedirectedOneWasStoredByOtherLeader() {
+    short errorCode = produceAfterFollowedRedirect(Duration.ZERO);
+
+    expectFailure(
+        "followed-redirect-refuses-next-batch", () -> assertError(errorCode, Errors.NONE));
+  }
+
+  @Test
+  void shouldForgetRedirectBeforeLeadershipCanReturnToPreferredReplica() {
+    assertError(produceAfterFollowedRedirect(Duration.ofSeconds(4)), Errors.NONE);
+  }
+
+  private short produceAfterFollowedRedirect(Duration failoverDelay) {
     List<WireClient> clients =
         IntStream.range(0, KafkaCluster.NODE_COUNT).mapToObj(cluster::connect).toList();
     clients.forEach(client -> produce(client, 0, createBatch("first")));
     assertThat(getValues(fetch(leader, 0))).containsExactly("first");
+    cluster.runFor(failoverDelay);
     cluster.crashNode(leaderId);
     cluster.waitUntilWritable();
-
-    short errorCode =
-        produce(clients.get(cluster.getShard(0).leaderId()), 0, createBatch("second")).errorCode();
-
-    expectFailure(
-        "followed-redirect-refuses-next-batch", () -> assertError(errorCode, Errors.NONE));
+    return produce(clients.get(cluster.getShard(0).leaderId()), 0, createBatch("second"))
+        .errorCode();
   }
 
   @Test

@@ -30,6 +30,9 @@ public final class ConsumerProtocolMember implements Client {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration MAX_HEARTBEAT_INTERVAL = Duration.ofMillis(800);
 
+  /** Less than a member's session timeout plus the retention of an empty group. */
+  private static final Duration MIN_EXPIRY_DELAY = Duration.ofSeconds(5);
+
   private final ClientContext context;
   private final List<ConsumerProtocolMember> group;
   private final Brokers brokers;
@@ -188,7 +191,7 @@ public final class ConsumerProtocolMember implements Client {
         context.coverage().increment("kafka.consumer_protocol_overlaps");
         ConsumerProtocolMember older = epoch < other.epoch ? this : other;
         ConsumerProtocolMember newer = epoch < other.epoch ? other : this;
-        if (older.joinResponseNanos > newer.epochRequestNanos) {
+        if (older.joinResponseNanos - newer.epochRequestNanos > MIN_EXPIRY_DELAY.toNanos()) {
           older.conflictingMembers.add(newer);
           newer.conflictingMembers.add(older);
         } else if (older.suspectedOverlap == null) {
