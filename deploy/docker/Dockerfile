@@ -1,5 +1,5 @@
 # Build in the unpacked release archive:
-#   docker build --file deploy/docker/Dockerfile --tag onelog:0.1.0 .
+#   docker build --file deploy/docker/Dockerfile --tag onelog:0.2.0 .
 FROM eclipse-temurin:25-jre
 
 # The Helm chart's preStop hook uses curl.

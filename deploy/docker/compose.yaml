@@ -2,7 +2,7 @@
 name: onelog
 
 x-node: &node
-  image: onelog:0.1.0
+  image: onelog:0.2.0
   depends_on:
     setup: {condition: service_completed_successfully}
   configs:
@@ -20,7 +20,7 @@ x-environment: &environment
 
 services:
   setup:
-    image: onelog:0.1.0
+    image: onelog:0.2.0
     build: {context: ../.., dockerfile: deploy/docker/Dockerfile}
     configs:
       - {source: setup, target: /setup.sh}

@@ -1,5 +1,5 @@
 # An image built from deploy/docker/Dockerfile.
-image: onelog:0.1.0
+image: onelog:0.2.0
 
 # A Secret with ca.pem, ticket.secret, admin.password, and node-ID.pem and node-ID.key for every node.
 secretName: onelog
