@@ -90,9 +90,13 @@ final class PeerVerifier {
     return !isExpired && (authorities.isEmpty() || authorityKeys.containsAll(peer.authorityKeys()));
   }
 
-  /** See {@link io.onelog.core.net.Connection#isPeerProvisional}. */
+  /**
+   * See {@link io.onelog.core.net.Connection#isPeerProvisional}. A certificate that expires after
+   * the handshake may have been renewed, so its connection works until it is closed.
+   */
   boolean isProvisional(VerifiedPeer peer) {
-    return clock.getHostMillis() > peer.notAfterMillis()
+    long ageMillis = clock.getMonotonicMillis() - peer.verifiedAtMillis();
+    return clock.getHostMillis() - ageMillis > peer.notAfterMillis()
         && !(clock.hasSeenAgreement() && isStillTrusted(peer));
   }
 

@@ -235,6 +235,22 @@ class NodeAuthenticationTest {
   }
 
   @Test
+  void shouldNotDropMessagesOfNodeWhoseCertificateExpiredAfterHandshake() throws Exception {
+    fixture.setClusterTime(Duration.ZERO, true);
+    PeerVerifier verifier = openEndpoint(2, issueCertificate(CA, Kind.NODE, "2")).getVerifier();
+    VerifiedPeer peer = verifyNode(verifier);
+    VerifiedPeer expiredPeer =
+        new VerifiedPeer(
+            peer.identity(),
+            fixture.loop.getClock().getHostMillis() - 1000,
+            peer.verifiedAtMillis() - 60_000,
+            peer.authorityKeys());
+
+    assertThat(verifier.isStillTrusted(expiredPeer)).isFalse();
+    assertThat(verifier.isProvisional(expiredPeer)).isFalse();
+  }
+
+  @Test
   void shouldDistrustRemovedAuthorityWhileOwnCertificateIsInvalid() throws Exception {
     TlsSettings settings =
         fixture.writeSettings(
