@@ -312,6 +312,24 @@ class ClockSynchronizerTest {
   }
 
   @Test
+  void shouldAgeMessageAcrossCorrectedBackwardStep() {
+    long startMillis = getClock(0).getTimeMillis();
+    NODE_IDS.forEach(id -> getHost(id).adjustClock(Duration.ofHours(-1)));
+    simulator.runFor(Duration.ofSeconds(40));
+    long slowMillis = getClock(0).getTimeMillis();
+    NODE_IDS.forEach(id -> getHost(id).correctClock());
+    simulator.runFor(Duration.ofSeconds(10));
+    assertTrueTimeFor(1, MAX_ERROR_MILLIS);
+
+    assertThat(getClock(0).getDeliveryReference().computeAgeMillis(slowMillis))
+        .isCloseTo(11_000, within(100L));
+    long ageMillis = getClock(0).getDeliveryReference().computeAgeMillis(startMillis);
+    expectFailure(
+        "corrected-step-restarts-expiry",
+        () -> assertThat(ageMillis).isCloseTo(51_000, within(100L)));
+  }
+
+  @Test
   void shouldReadSavedTimeOfVersion0() throws IOException {
     FileSystem fileSystem = nodes[GATEWAY_ID].process().getFileSystem();
     byte[] payload = ByteBuffer.allocate(16).putLong(1_700_000_000_000L).putLong(5).array();
