@@ -1,5 +1,6 @@
 package io.onelog.stream;
 
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -90,6 +91,28 @@ class AppendTimeTest {
     assertThat(produceRecords(command)).isEqualTo(ProduceError.NONE);
     subscribers.addStream(cluster.shard.streamId());
     assertThat(produceRecords(command)).isEqualTo(ProduceError.INVALID_TIMESTAMP);
+  }
+
+  @Test
+  void shouldStoreExpiredRecordInBatchWithCurrentTimestamp() {
+    assertThat(produceAfterExpiredCommand(clock.getTimeMillis())).isEqualTo(ProduceError.NONE);
+  }
+
+  @Test
+  void shouldStoreDelayedRecordInBatchWithExpiredRecord() {
+    ProduceError error = produceAfterExpiredCommand(clock.getTimeMillis() - 10_000);
+
+    expectFailure(
+        "expired-record-fails-batch", () -> assertThat(error).isEqualTo(ProduceError.NONE));
+  }
+
+  /** Produces an expired command and a record without expiry at {@code timestamp} as one batch. */
+  private ProduceError produceAfterExpiredCommand(long timestamp) {
+    getSubscribers().addStream(cluster.shard.streamId());
+    Header[] headers = {new RecordHeader("mqtt.message-expiry", "5".getBytes(UTF_8))};
+    return produceRecords(
+        new SimpleRecord(clock.getTimeMillis() - 10_000, new byte[1], new byte[1], headers),
+        new SimpleRecord(timestamp, new byte[1], new byte[1]));
   }
 
   @ParameterizedTest

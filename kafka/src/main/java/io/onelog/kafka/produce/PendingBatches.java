@@ -26,6 +26,9 @@ final class PendingBatches {
   /** The image in which the request's shards were found. */
   private final ClusterMetadata initialImage;
 
+  /** Kafka Streams and MirrorMaker 2 keep their input's timestamps, and stop at a refused batch. */
+  private final boolean hasCopiedTimestamps;
+
   private ShardTasks<BatchDispatcher> tasks;
   private int forwardedCount;
   private int validatedCount;
@@ -45,6 +48,9 @@ final class PendingBatches {
     this.completion = completion;
     this.onForwarded = onForwarded;
     this.initialImage = context.directory().getMetadata();
+    String clientId = request.getClientId();
+    this.hasCopiedTimestamps =
+        clientId.contains("-StreamThread-") || clientId.contains("MirrorSourceConnector");
     this.tasks = new ShardTasks<>(context.dispatchers());
     for (PartitionWrite write : writes) {
       unforwardedBytes += write.getBytes().remaining();
@@ -93,7 +99,8 @@ final class PendingBatches {
         .validateOnWorker(new ValidationQueue.Job(getImage(write), write, callback));
   }
 
-  private void addValidatedBatch(ProducedBatch batch) {
+  private void addValidatedBatch(ProducedBatch validated) {
+    ProducedBatch batch = hasCopiedTimestamps ? validated.withoutDeadlines() : validated;
     PartitionWrite write = writes.get(validatedCount++);
     int sizeBytes = batch.sent().remaining();
     write.releaseBytes();

@@ -7,4 +7,6 @@ package io.onelog.stream.mapping;
  * @param earliestMillis of all its commands
  * @param earliestRetainedMillis of those that later subscribers would get too
  */
-public record CommandDeadlines(long earliestMillis, long earliestRetainedMillis) {}
+public record CommandDeadlines(long earliestMillis, long earliestRetainedMillis) {
+  public static final CommandDeadlines NONE = new CommandDeadlines(Long.MAX_VALUE, Long.MAX_VALUE);
+}

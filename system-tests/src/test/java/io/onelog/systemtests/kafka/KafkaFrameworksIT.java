@@ -30,6 +30,7 @@ import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.streams.KafkaStreams;
 import org.apache.kafka.streams.StreamsBuilder;
+import org.apache.kafka.streams.kstream.Consumed;
 import org.apache.kafka.streams.kstream.Grouped;
 import org.apache.kafka.streams.kstream.KGroupedStream;
 import org.apache.kafka.streams.kstream.Materialized;
@@ -107,6 +108,39 @@ class KafkaFrameworksIT {
     // The new worker finds the connector in the compacted configuration topic.
     try (Program _ = startWorker(directory, port)) {
       assertArchived(archive, "after");
+    }
+  }
+
+  @Test
+  void shouldCopyExpiredCommandWithStreams(@TempDir Path directory) throws Exception {
+    try (Admin admin = clients.createAdmin()) {
+      admin
+          .createTopics(
+              List.of(new NewTopic("mirrored", 1, (short) 3), new NewTopic("audit", 1, (short) 3)))
+          .all()
+          .get();
+    }
+    var command = new ProducerRecord<>("mirrored", 0, 1L, "k", "stop");
+    command.headers().add("mqtt.retain", new byte[] {'1'});
+    command.headers().add("mqtt.message-expiry", new byte[] {'5'});
+    Properties settings = new Properties();
+    settings.put("bootstrap.servers", CLUSTER.getBootstrapServers());
+    settings.put("client.id", "connector-producer-MirrorSourceConnector-0");
+    try (var mirror =
+        new KafkaProducer<>(settings, Serdes.String().serializer(), Serdes.String().serializer())) {
+      mirror.send(command).get();
+    }
+
+    StreamsBuilder builder = new StreamsBuilder();
+    builder.stream("mirrored", Consumed.with(Serdes.String(), Serdes.String())).to("audit");
+    settings.put("client.id", "auditor");
+    settings.put("application.id", "auditor");
+    settings.put("state.dir", directory.toString());
+    try (KafkaStreams streams = new KafkaStreams(builder.build(), settings)) {
+      streams.start();
+      await()
+          .atMost(LocalCluster.TIMEOUT)
+          .until(() -> clients.readValues("audit", "k").contains("stop"));
     }
   }
 

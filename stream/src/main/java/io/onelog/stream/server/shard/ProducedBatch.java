@@ -39,16 +39,26 @@ public record ProducedBatch(
 
   /** Returns this batch with buffers of its own. */
   ProducedBatch copyBytes() {
+    return createCopy(copyBuffer(sent), copyBuffer(converted), deadlines);
+  }
+
+  /** Returns this batch as one that is stored even if its records' message expiry has passed. */
+  public ProducedBatch withoutDeadlines() {
+    return createCopy(sent, converted, CommandDeadlines.NONE);
+  }
+
+  private ProducedBatch createCopy(
+      ByteBuffer newSent, ByteBuffer newConverted, CommandDeadlines newDeadlines) {
     return new ProducedBatch(
         shardId,
         image,
-        copyBuffer(sent),
-        copyBuffer(converted),
+        newSent,
+        newConverted,
         minTimestamp,
         maxTimestamp,
         fingerprint,
         hasRetainedRecord,
-        deadlines,
+        newDeadlines,
         error,
         duplicateError,
         workUnits);

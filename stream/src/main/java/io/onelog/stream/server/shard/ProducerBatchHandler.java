@@ -142,7 +142,7 @@ final class ProducerBatchHandler {
       if (!isDuplicate) {
         stored = convertNewBatch(produced, config.get().batches(), nowMillis);
         checkProducer(lookup, produced.maxTimestamp());
-        checkDeadlines(produced.deadlines());
+        checkDeadlines(produced.deadlines(), produced.maxTimestamp());
       }
     } catch (InvalidBatchException e) {
       refuseInvalidBatch(e, callback);
@@ -222,10 +222,13 @@ final class ProducerBatchHandler {
     }
   }
 
-  /** Throws {@link InvalidBatchException} if a device would miss a command that has expired. */
-  private void checkDeadlines(CommandDeadlines deadlines) {
+  /** Throws {@link InvalidBatchException} if a slow clock may have expired a device's command. */
+  private void checkDeadlines(CommandDeadlines deadlines, long maxTimestamp) {
     long nowMillis = context.loop().getClock().getEarliestMillis();
-    if (batch.hasLogAppendTime() || deadlines.earliestMillis() >= nowMillis) {
+    // A current timestamp shows that the producer's clock is not behind.
+    if (batch.hasLogAppendTime()
+        || deadlines.earliestMillis() >= nowMillis
+        || maxTimestamp >= nowMillis - AppendTimes.TOLERANCE_MILLIS) {
       return;
     }
     Presence presence =
