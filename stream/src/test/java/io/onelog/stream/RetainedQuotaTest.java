@@ -57,6 +57,29 @@ class RetainedQuotaTest {
   }
 
   @Test
+  void shouldNotRetainWindowedResultThatDirectlyFollowsRetainedRecord() {
+    Header[] headers = {new RecordHeader("mqtt.retain", "1".getBytes(UTF_8))};
+    byte[] windowedKey = ByteBuffer.allocate(9).put((byte) 'a').putLong(1_800_000_000_000L).array();
+    int leaderId = cluster.waitForLeader();
+    StreamService leader = cluster.getService(leaderId);
+    long nowMillis =
+        cluster.metadata.getNode(leaderId).getEnvironment().loop().getClock().getTimeMillis();
+    List<ProduceError> errors = new ArrayList<>();
+
+    for (byte[] key : List.of(new byte[] {'a'}, windowedKey)) {
+      SimpleRecord record = new SimpleRecord(nowMillis, key, new byte[1], headers);
+      leader.produce(
+          cluster.shard,
+          KafkaBatches.createBatch(Compression.NONE, record),
+          result -> errors.add(result.error()));
+    }
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+
+    assertThat(errors).containsExactly(ProduceError.NONE, ProduceError.NONE);
+    assertThat(getRetainedCount()).isOne();
+  }
+
+  @Test
   void shouldLimitClientAcrossKeysAndFailoverUntilItsMessagesAreRemoved() {
     clientKey = 8;
     assertThat(publish("a", 1, NO_PACKET_ID)).isEqualTo(COMMITTED);

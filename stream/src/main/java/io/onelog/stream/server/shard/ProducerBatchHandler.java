@@ -329,6 +329,9 @@ final class ProducerBatchHandler {
                 || maxTimestamp > nowMillis + AppendTimes.TOLERANCE_MILLIS);
     if (needsAppendTime) {
       appender.startEntryWithAppendTime(produced.minTimestamp());
+    } else if (state.hasRetainedRecords() && !produced.hasRetainedRecord()) {
+      // The open entry's mark would apply to an mqtt.retain header that the validation has ignored.
+      appender.flush();
     }
     long delayNanos = rate.recordBatch(source.remaining(), context.loop().getCycleNanos());
     EntryBuffer entry = appender.getOpenEntry(delayNanos);
