@@ -32,6 +32,7 @@ final class ConnectAdmission {
   private boolean isDelayScheduled;
   private int admittedCount;
   private boolean isAdmissionScheduled;
+  private boolean isSuspended;
 
   ConnectAdmission(
       EventLoop loop,
@@ -70,6 +71,16 @@ final class ConnectAdmission {
    */
   void releaseSlot() {
     admittedCount--;
+    scheduleAdmission();
+  }
+
+  /** While {@code isSuspended}, every CONNECT waits in the queue. */
+  void setSuspended(boolean isSuspended) {
+    this.isSuspended = isSuspended;
+    scheduleAdmission();
+  }
+
+  private void scheduleAdmission() {
     if (!queue.isEmpty() && !isAdmissionScheduled) {
       isAdmissionScheduled = true;
       loop.execute(this::admitQueued);
@@ -102,7 +113,7 @@ final class ConnectAdmission {
   }
 
   private boolean hasFreeSlot() {
-    return admittedCount < capacity.maxConcurrentConnects();
+    return !isSuspended && admittedCount < capacity.maxConcurrentConnects();
   }
 
   private void admitQueued() {

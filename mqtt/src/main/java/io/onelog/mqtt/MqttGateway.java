@@ -96,13 +96,21 @@ public final class MqttGateway {
     return !context.closedPublishers.hasWritesInFlight(clientId);
   }
 
-  /** Closes the connections that have had their CONNACK, with a retriable reason. */
-  public void closeEstablishedConnections() {
+  /**
+   * Closes the connections that have had their CONNACK, with a retriable reason. New ones wait for
+   * {@link #resumeService}, for at most the hold timeout.
+   */
+  public void suspendService() {
+    context.admission.setSuspended(true);
     for (MqttConnection connection : context.connections.getConnections()) {
       if (connection.isEstablished()) {
         connection.closeOnTimeout(CloseCause.HOLD_TIMEOUT);
       }
     }
+  }
+
+  public void resumeService() {
+    context.admission.setSuspended(false);
   }
 
   public int getConnectionCount() {

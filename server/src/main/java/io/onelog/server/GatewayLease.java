@@ -19,13 +19,16 @@ final class GatewayLease {
   private final MetadataView view;
   private final int nodeId;
   private final Runnable onExpired;
+  private final Runnable onReacquired;
   private long renewalNanos;
 
-  GatewayLease(EventLoop loop, MetadataView view, int nodeId, Runnable onExpired) {
+  GatewayLease(
+      EventLoop loop, MetadataView view, int nodeId, Runnable onExpired, Runnable onReacquired) {
     this.loop = loop;
     this.view = view;
     this.nodeId = nodeId;
     this.onExpired = onExpired;
+    this.onReacquired = onReacquired;
     renewalNanos = loop.getMonotonicNanos();
     loop.schedulePeriodic(CHECK_INTERVAL, this::checkExpiry);
   }
@@ -36,12 +39,16 @@ final class GatewayLease {
    */
   void checkExpiry() {
     long nowNanos = loop.getMonotonicNanos();
-    if (nowNanos - renewalNanos >= DURATION.toNanos()) {
+    boolean isExpired = nowNanos - renewalNanos >= DURATION.toNanos();
+    if (isExpired) {
       onExpired.run();
     }
     if (view.getMetadata().getVersion() == 0
         || (view.isUpToDate() && view.getMetadata().isAlive(nodeId))) {
       renewalNanos = nowNanos;
+      if (isExpired) {
+        onReacquired.run();
+      }
     }
   }
 }

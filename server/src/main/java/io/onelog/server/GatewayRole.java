@@ -65,7 +65,12 @@ public final class GatewayRole implements DeviceRelease.Gateway {
             ClientAuthenticators.create(environment, security, metadata),
             node.getClientHistory());
     GatewayLease lease =
-        new GatewayLease(environment.loop(), metadata, config.nodeId(), this::handleLeaseExpiry);
+        new GatewayLease(
+            environment.loop(),
+            metadata,
+            config.nodeId(),
+            this::handleLeaseExpiry,
+            gateway::resumeService);
     // After a pause, a send may precede the timer of the lease.
     dispatcher.setBeforeSendHook(lease::checkExpiry);
     resumeAccepting();
@@ -74,7 +79,7 @@ public final class GatewayRole implements DeviceRelease.Gateway {
 
   /** Any of the devices may have been revoked without this gateway's confirmation. */
   private void handleLeaseExpiry() {
-    gateway.closeEstablishedConnections();
+    gateway.suspendService();
     dispatcher.cancelPublishes();
   }
 
