@@ -86,9 +86,14 @@ public final class AccessEnforcer {
    * Has every gateway close the connections of {@code clientId} or, if that is null, has every node
    * confirm this node's users and rules. {@code callback} gets the ids of the nodes that have not
    * confirmed within {@code timeout}.
+   *
+   * @param withdrawalAge the time since the withdrawal was committed, or less
    */
   public void enforceAccess(
-      @Nullable String clientId, Duration timeout, Consumer<List<Integer>> callback) {
+      @Nullable String clientId,
+      Duration withdrawalAge,
+      Duration timeout,
+      Consumer<List<Integer>> callback) {
     ClusterMetadata image = metadata.getMetadata();
     Set<Integer> pendingIds = new TreeSet<>();
     image.getNodes().stream()
@@ -100,11 +105,11 @@ public final class AccessEnforcer {
             loop.getRandom().nextLong(),
             clientId == null ? image.getAccessControl().version() : 0,
             clientId);
-    long startNanos = loop.getMonotonicNanos();
+    long withdrawalNanos = loop.getMonotonicNanos() - withdrawalAge.toNanos();
     Runnable sender =
         () -> {
           pendingIds.removeIf(
-              id -> clientId != null && leaseMonitor.hasLeaseExpired(id, startNanos));
+              id -> clientId != null && leaseMonitor.hasLeaseExpired(id, withdrawalNanos));
           pendingIds.forEach(id -> messenger.send(Endpoint.ofNode(id), request));
           if (pendingIds.isEmpty()) {
             completeCall(request.requestId());

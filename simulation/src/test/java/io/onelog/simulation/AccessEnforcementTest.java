@@ -43,6 +43,7 @@ class AccessEnforcementTest {
   private boolean isClosed;
   private int requestNodeId;
   private int receivedBytes;
+  private Duration withdrawalAge = Duration.ZERO;
   private @Nullable Connection deviceSocket;
 
   @BeforeEach
@@ -134,6 +135,18 @@ class AccessEnforcementTest {
     scenario.simulation.recover();
     scenario.simulator.runFor(Duration.ofSeconds(5));
     assertNoRetainedMessage();
+  }
+
+  @Test
+  void shouldConfirmExpiredLeaseInAttemptShorterThanTwoFailureTimeouts() {
+    scenario.simulator.getNetwork().partition(GATEWAY_HOSTS, List.of("node0", "node1", "node2"));
+    scenario.simulator.runFor(Duration.ofSeconds(40));
+    assertThat(enforceRevocation()).containsExactly(3, 4);
+
+    withdrawalAge = Duration.ofSeconds(3);
+    scenario.simulator.runFor(withdrawalAge);
+
+    assertThat(enforceRevocation()).isEmpty();
   }
 
   /** A firewall in front of a running gateway refuses connections as an ended process does. */
@@ -282,7 +295,7 @@ class AccessEnforcementTest {
     List<List<Integer>> results = new ArrayList<>();
     requireNonNull(getNode(requestNodeId).getNode())
         .getAccessEnforcer()
-        .enforceAccess(clientId, timeout, results::add);
+        .enforceAccess(clientId, withdrawalAge, timeout, results::add);
     scenario.simulator.runFor(timeout.multipliedBy(2));
     return results.getFirst();
   }

@@ -65,7 +65,8 @@ class ShardLoopFailureTest {
             () ->
                 requireNonNull(node.getNode())
                     .getAccessEnforcer()
-                    .enforceAccess(null, Duration.ofMillis(300), unconfirmedIds::addAll));
+                    .enforceAccess(
+                        null, Duration.ZERO, Duration.ofMillis(300), unconfirmedIds::addAll));
     scenario.simulator.runFor(ONE_SECOND);
 
     assertThat(unconfirmedIds).containsExactly(1);

@@ -20,8 +20,10 @@ final class Enforcement {
    */
   static void awaitEnforcement(ApiContext context, @Nullable String clientId) {
     int remainingAttemptCount = clientId == null ? 1 : MAX_DEVICE_ATTEMPT_COUNT;
+    long startNanos = System.nanoTime();
     List<Integer> pendingIds;
     do {
+      Duration withdrawalAge = Duration.ofNanos(System.nanoTime() - startNanos);
       pendingIds =
           context
               .mainLoop()
@@ -30,7 +32,7 @@ final class Enforcement {
                       context
                           .node()
                           .getAccessEnforcer()
-                          .enforceAccess(clientId, TIMEOUT, callback));
+                          .enforceAccess(clientId, withdrawalAge, TIMEOUT, callback));
     } while (--remainingAttemptCount > 0
         && !pendingIds.isEmpty()
         && pendingIds.stream().noneMatch(context.mainLoop().getMetadata()::isAlive));
