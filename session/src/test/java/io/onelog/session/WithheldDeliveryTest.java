@@ -220,6 +220,73 @@ class WithheldDeliveryTest {
     assertThat(device.payloads).containsExactly("retained", "queued", "retained");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void shouldKeepOrderWhenStreamTakesOverTopicOfPausedFilter(int offlineCount) {
+    List<AccessRule> tariffRules = subscribeToTariffs();
+    addOfflineSubscribers(offlineCount);
+    cluster.changeAccess(new AccessChange.RemoveRules(tariffRules));
+    publishMessages("tariffs/log", 1, 20);
+    cluster.runForSeconds(2);
+    cluster.publish("tariffs/zones/a", 1, "older");
+
+    createReadableZoneStream();
+    cluster.publish("tariffs/zones/a", 1, "newer");
+    cluster.runForSeconds(5);
+    cluster.changeAccess(new AccessChange.AddRules(tariffRules));
+    cluster.runForSeconds(5);
+
+    assertThat(device.payloads).hasSize(22).containsSubsequence("older", "newer");
+  }
+
+  @Test
+  void shouldNotPauseFilterInStreamThatPrecedesItsDeniedBacklog() {
+    List<AccessRule> tariffRules = subscribeToTariffs();
+    createReadableZoneStream();
+    cluster.runForSeconds(5);
+    cluster.changeAccess(new AccessChange.RemoveRules(tariffRules));
+    publishMessages("tariffs/log", 1, 20);
+    cluster.runForSeconds(2);
+
+    cluster.publish("tariffs/zones/a", 1, "allowed");
+    cluster.runForSeconds(2);
+
+    assertThat(device.payloads).containsExactly("allowed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void shouldPauseBacklogThatTheRulesOfANewStreamDeny(int offlineCount) {
+    subscribeToTariffs();
+    addOfflineSubscribers(offlineCount);
+    device.subscribe(CONFIG_TOPIC, 1).disconnect();
+    List<String> denied = publishMessages("tariffs/zones/a", 1, 200);
+    cluster.createStream(4, "zones", "tariffs/zones/{key}");
+    device.connect(0);
+    cluster.runForSeconds(10);
+
+    cluster.publish(CONFIG_TOPIC, 1, "allowed");
+    cluster.runForSeconds(5);
+
+    assertThat(device.payloads).containsExactly("allowed");
+    device.payloads.clear();
+    cluster.changeAccess(new AccessChange.AddRules(createRules("zones", "+")));
+    cluster.runForSeconds(20);
+    assertThat(device.payloads).isEqualTo(denied);
+  }
+
+  private List<AccessRule> subscribeToTariffs() {
+    List<AccessRule> rules = createRules("mqtt", "tariffs/#");
+    cluster.changeAccess(new AccessChange.AddRules(rules));
+    device.subscribe("tariffs/#", 1);
+    return rules;
+  }
+
+  private void createReadableZoneStream() {
+    cluster.changeAccess(new AccessChange.AddRules(createRules("zones", "+")));
+    cluster.createStream(4, "zones", "tariffs/zones/{key}");
+  }
+
   static IntStream streamSeeds() {
     return IntStream.range(0, Integer.getInteger("seedCount", 30));
   }

@@ -1,5 +1,7 @@
 package io.onelog.session.server.shard.delivery;
 
+import static java.util.Objects.requireNonNull;
+
 import io.onelog.core.ShardId;
 import io.onelog.session.server.routing.StreamInterest;
 import io.onelog.session.server.shard.SessionShardContext;
@@ -7,13 +9,17 @@ import io.onelog.session.server.shard.connection.Attachment;
 import io.onelog.session.server.shard.connection.AttachmentTable;
 import io.onelog.session.server.state.ActiveSubscription;
 import io.onelog.session.server.state.BacklogCursor;
+import io.onelog.session.server.state.FilterQueues;
 import io.onelog.session.server.state.RetainedScan;
 import io.onelog.session.server.state.Session;
+import io.onelog.session.server.state.SessionOperation;
+import io.onelog.session.server.state.SessionShardState;
 import io.onelog.stream.mapping.TopicFilter;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -23,17 +29,27 @@ import org.jspecify.annotations.Nullable;
  * its records stay in the log, behind the session's cursor. The other filters go on from start
  * offsets of their own. A filter that overlaps a paused one is paused too, or a record that matches
  * both would be delivered twice.
+ *
+ * <p>An <em>inherited backlog</em> is one in the catch-all stream that may have topics of a newer
+ * stream. It follows that stream's rules and precedes its records, so a filter is then paused in
+ * all those streams or in none.
  */
 final class FilterPauser {
+  /** What determines the paused filters, besides the rules and the subscriptions. */
+  record Scope(int streamId, boolean hasInheritedBacklog) {}
+
   private final SessionShardContext context;
+  private final SessionShardState state;
   private final AttachmentTable attachments;
   private final ToIntFunction<Session> getCapacity;
 
   FilterPauser(
       SessionShardContext context,
+      SessionShardState state,
       AttachmentTable attachments,
       ToIntFunction<Session> getCapacity) {
     this.context = context;
+    this.state = state;
     this.attachments = attachments;
     this.getCapacity = getCapacity;
   }
@@ -91,17 +107,57 @@ final class FilterPauser {
 
   private Set<String> getPausedFilters(Session session, int streamId) {
     WithheldEntries withheld = findWithheldEntries(session);
-    return withheld == null || withheld.getCount() < getCapacity.applyAsInt(session)
-        ? Set.of()
-        : withheld.getPausedFilters(
-            streamId, session.getSubscriptions(), () -> findPausedFilters(session, streamId));
+    if (withheld == null || withheld.getCount() < getCapacity.applyAsInt(session)) {
+      return Set.of();
+    }
+    Scope scope = new Scope(streamId, hasInheritedBacklog(session, streamId));
+    return withheld.getPausedFilters(
+        scope, session.getSubscriptions(), () -> findPausedFilters(session, scope));
   }
 
-  private Set<String> findPausedFilters(Session session, int streamId) {
-    Set<String> running = listFilters(session, streamId);
+  private boolean hasInheritedBacklog(Session session, int streamId) {
+    StreamInterest catchAll = context.router().getInterests().findCatchAll();
+    int newestStreamId = context.router().getInterests().getNextStreamId() - 1;
+    if (catchAll == null
+        || streamId < catchAll.getStreamId()
+        || newestStreamId == catchAll.getStreamId()) {
+      return false;
+    }
+    SessionOperation.SetTakeoverBounds bounds = state.getTakeoverBounds();
+    for (int index = 0; index < catchAll.getShardCount(); index++) {
+      ShardId source = new ShardId(catchAll.getStreamId(), index);
+      long endOffset =
+          bounds != null && newestStreamId < bounds.nextStreamId()
+              ? bounds.endOffsets()[index]
+              : Long.MAX_VALUE;
+      BacklogCursor cursor = session.findBacklogCursor(source);
+      if ((cursor != null && (cursor.offset() < endOffset || cursor.findFirstScan() != null))
+          || FilterQueues.findFirstQueuedOffset(session, source) < endOffset) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Set<String> findPausedFilters(Session session, Scope scope) {
+    Set<String> filters = listFilters(session, scope.streamId());
+    if (!scope.hasInheritedBacklog()) {
+      return selectDeniedAndOverlapping(
+          filters, filter -> context.access().canReceiveAll(session, filter, scope.streamId()));
+    }
+    int catchAllId = requireNonNull(context.router().getInterests().findCatchAll()).getStreamId();
+    filters.retainAll(
+        selectDeniedAndOverlapping(
+            listFilters(session, catchAllId),
+            filter -> context.access().canSubscribe(session, filter)));
+    return filters;
+  }
+
+  private static Set<String> selectDeniedAndOverlapping(
+      Set<String> filters, Predicate<String> isAllowed) {
+    Set<String> running = new HashSet<>(filters);
     List<String> paused = new ArrayList<>();
-    running.removeIf(
-        filter -> !context.access().canReceiveAll(session, filter, streamId) && paused.add(filter));
+    running.removeIf(filter -> !isAllowed.test(filter) && paused.add(filter));
     for (int index = 0; index < paused.size(); index++) {
       String pausedFilter = paused.get(index);
       running.removeIf(

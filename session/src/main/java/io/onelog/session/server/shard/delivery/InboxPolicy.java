@@ -44,7 +44,7 @@ public final class InboxPolicy {
     this.account = account;
     this.limits = context.config().limits();
     this.state = state;
-    pauser = new FilterPauser(context, attachments, this::getCapacity);
+    pauser = new FilterPauser(context, state, attachments, this::getCapacity);
   }
 
   /** Returns the number of records above which a filter's queue is compacted. */

@@ -26,8 +26,8 @@ public final class WithheldEntries {
 
   private long earliestExpiryMs = Long.MAX_VALUE;
 
-  /** By stream id, the results of {@link FilterPauser} for {@link #evaluatedSubscriptions}. */
-  private final Map<Integer, Set<String>> pausedFilters = new HashMap<>();
+  /** The results of {@link FilterPauser} for {@link #evaluatedSubscriptions}. */
+  private final Map<FilterPauser.Scope, Set<String>> pausedFilters = new HashMap<>();
 
   private List<ActiveSubscription> evaluatedSubscriptions = List.of();
 
@@ -40,12 +40,14 @@ public final class WithheldEntries {
    * change.
    */
   Set<String> getPausedFilters(
-      int streamId, List<ActiveSubscription> subscriptions, Supplier<Set<String>> finder) {
+      FilterPauser.Scope scope,
+      List<ActiveSubscription> subscriptions,
+      Supplier<Set<String>> finder) {
     if (!evaluatedSubscriptions.equals(subscriptions)) {
       evaluatedSubscriptions = subscriptions;
       pausedFilters.clear();
     }
-    return pausedFilters.computeIfAbsent(streamId, _ -> finder.get());
+    return pausedFilters.computeIfAbsent(scope, _ -> finder.get());
   }
 
   int getCount() {
