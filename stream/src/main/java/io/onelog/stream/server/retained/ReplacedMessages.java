@@ -19,6 +19,13 @@ import org.jspecify.annotations.Nullable;
 public final class ReplacedMessages {
   /** The memory that the tables of one loop share. The oldest replacement is evicted first. */
   public static final class Capacity {
+    private final VersionPool messages = new VersionPool();
+
+    /** Separate, so that new topics evict no replaced message. */
+    private final VersionPool firstChanges = new VersionPool();
+  }
+
+  private static final class VersionPool {
     private static final long MAX_BYTES = 2 << 20;
 
     private final Queue<Version> versions = new ArrayDeque<>();
@@ -90,11 +97,12 @@ public final class ReplacedMessages {
     }
     Stored stored = added.stored();
     versionsByTopic.computeIfAbsent(stored.topic(), _ -> new ArrayDeque<>(1)).add(added);
-    capacity.versions.add(added);
-    capacity.sizeBytes += stored.sizeBytes();
-    while (capacity.sizeBytes > Capacity.MAX_BYTES) {
-      Version oldest = capacity.versions.remove();
-      capacity.sizeBytes -= oldest.stored().sizeBytes();
+    VersionPool pool = stored.encoded().length == 0 ? capacity.firstChanges : capacity.messages;
+    pool.versions.add(added);
+    pool.sizeBytes += stored.sizeBytes();
+    while (pool.sizeBytes > VersionPool.MAX_BYTES) {
+      Version oldest = pool.versions.remove();
+      pool.sizeBytes -= oldest.stored().sizeBytes();
       oldest
           .owner()
           .versionsByTopic

@@ -115,6 +115,23 @@ class RetainedTableTest {
   }
 
   @Test
+  void shouldKeepReplacedMessageWhileOtherTopicsGetTheirFirst() {
+    table = new RetainedTable(READINGS);
+    table.getReplacedMessages().setCapacity(new ReplacedMessages.Capacity());
+    append("devices/a/readings", "old");
+    append("devices/a/readings", "new");
+    for (int index = 0; index < 20_000; index++) {
+      append("devices/d" + index + "/readings", "first");
+    }
+    table.commitChanges(endOffset);
+    List<Long> offsets = new ArrayList<>();
+
+    table.scanMessages("devices/a/readings", "", 1, 10, retained -> offsets.add(retained.offset()));
+
+    assertThat(offsets).containsExactly(0L);
+  }
+
+  @Test
   void shouldHideUncommittedChangesButSnapshotThem() {
     append("a", "old");
     append("b", "deleted");
