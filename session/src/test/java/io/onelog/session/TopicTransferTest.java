@@ -222,6 +222,29 @@ class TopicTransferTest {
     assertThat(device.payloads).hasSize(21).doesNotContain("deleted");
   }
 
+  /** The catch-all shard has yet to commit the removal of the transferred messages. */
+  @Test
+  void shouldNotDeliverInheritedMessageOfDeletedStream() {
+    InMemoryShard source =
+        cluster.getShard(
+            cluster.getStreams().resolveShard(SessionCluster.createMessage(LIMIT_TOPIC, 1, "")));
+    cluster.publishRetained(LIMIT_TOPIC, 1, "deleted");
+    cluster.createStream(4, "sites", "sites/{key}/#");
+    source.applyRetainedChange(
+        new RetainedTable.Transfer(1, 4, cluster.getMetadata().getStream(4).config().template()));
+    cluster.publishRetained(LIMIT_TOPIC, 1, "");
+    cluster.deleteStream(4);
+
+    Device first = new Device(cluster, "d1").connect(0).subscribe(LIMIT_TOPIC, 1);
+    cluster.runForSeconds(2);
+    cluster.publishRetained(LIMIT_TOPIC, 1, "later");
+    Device second = new Device(cluster, "d2").connect(0).subscribe(LIMIT_TOPIC, 1);
+    cluster.runForSeconds(2);
+
+    assertThat(first.payloads).containsExactly("later");
+    assertThat(second.payloads).containsExactly("later");
+  }
+
   private void publishAcrossCreation(int earlierCount) {
     for (int value = 0; value < 60; value++) {
       if (value == earlierCount) {

@@ -1,5 +1,6 @@
 package io.onelog.session.server.protocol;
 
+import io.onelog.stream.server.retained.RetainedTable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param afterTopic for retained messages, which are in topic order: where the next read continues,
  *     or null if none remains
  * @param changedTopics the answer to {@link Selection#ofChangedTopics}
+ * @param transfers for retained messages: the transfers that include some of them
  */
 public record MessagePage(
     int shardIndex,
@@ -17,16 +19,17 @@ public record MessagePage(
     long nextOffset,
     List<SourceMessage> messages,
     @Nullable String afterTopic,
-    List<String> changedTopics) {
+    List<String> changedTopics,
+    List<RetainedTable.Transfer> transfers) {
   /** Creates a page of the log. */
   public MessagePage(
       int shardIndex, long fromOffset, long nextOffset, List<SourceMessage> messages) {
-    this(shardIndex, fromOffset, nextOffset, messages, null, List.of());
+    this(shardIndex, fromOffset, nextOffset, messages, null, List.of(), List.of());
   }
 
   /** Returns a page of retained messages that has only {@code subset}. */
   public MessagePage withMessages(List<SourceMessage> subset, @Nullable String subsetAfterTopic) {
     return new MessagePage(
-        shardIndex, fromOffset, nextOffset, subset, subsetAfterTopic, changedTopics);
+        shardIndex, fromOffset, nextOffset, subset, subsetAfterTopic, changedTopics, transfers);
   }
 }

@@ -7,6 +7,7 @@ import io.onelog.session.server.protocol.Selection;
 import io.onelog.session.server.protocol.SourceMessage;
 import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.mapping.TopicResolver;
+import io.onelog.stream.server.retained.RetainedTable;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,10 +35,12 @@ public final class SupersededMessageFilter {
       Consumer<MessagePage> callback) {}
 
   private final LogReader reader;
+  private final MetadataView metadataView;
   private final TopicResolver resolver;
 
   SupersededMessageFilter(LogReader reader, MetadataView metadataView) {
     this.reader = reader;
+    this.metadataView = metadataView;
     this.resolver = new TopicResolver(metadataView);
   }
 
@@ -81,14 +84,25 @@ public final class SupersededMessageFilter {
    */
   private void recheckSource(Scan scan, MessagePage page, List<String> topics) {
     if (topics.isEmpty()) {
-      scan.callback().accept(page);
+      finishPage(scan, page);
       return;
     }
     reader.readRecords(
         scan.source(),
         Selection.ofChangedTopics(topics, page.nextOffset()),
         scan.isNeeded(),
-        answer -> scan.callback().accept(removeTopics(page, listOmittedTopics(topics, answer))));
+        answer -> finishPage(scan, removeTopics(page, listOmittedTopics(topics, answer))));
+  }
+
+  /** A stream's tombstones end with its deletion, which the source applies only later. */
+  private void finishPage(Scan scan, MessagePage page) {
+    List<SourceMessage> messages = new ArrayList<>(page.messages());
+    for (RetainedTable.Transfer transfer : page.transfers()) {
+      if (metadataView.getMetadata().isStreamDeleted(transfer.streamId())) {
+        messages.removeIf(each -> transfer.includesMessage(each.message().topic(), each.offset()));
+      }
+    }
+    scan.callback().accept(page.withMessages(messages, page.afterTopic()));
   }
 
   private static List<String> listOmittedTopics(List<String> probedTopics, MessagePage answer) {

@@ -71,7 +71,8 @@ final class RetainedReader {
               ? table::hasInheritableMessage
               : topic -> table.hasChangedTopicBelow(topic, selection.endOffset());
       List<String> changedTopics = scan.probedTopics().stream().filter(isChanged).toList();
-      return new MessagePage(shardIndex, 0, selection.endOffset(), List.of(), null, changedTopics);
+      return new MessagePage(
+          shardIndex, 0, selection.endOffset(), List.of(), null, changedTopics, List.of());
     }
     if (scan != null) {
       String afterTopic =
@@ -81,7 +82,14 @@ final class RetainedReader {
               selection.endOffset(),
               MAX_TOPICS_PER_SCAN,
               collector);
-      return new MessagePage(shardIndex, 0, selection.endOffset(), messages, afterTopic, List.of());
+      return new MessagePage(
+          shardIndex,
+          0,
+          selection.endOffset(),
+          messages,
+          afterTopic,
+          List.of(),
+          listTransfers(table, messages));
     }
     long nextOffset = selection.fromOffset();
     for (long offset : selection.offsets()) {
@@ -95,6 +103,17 @@ final class RetainedReader {
       }
     }
     return new MessagePage(shardIndex, selection.fromOffset(), nextOffset, messages);
+  }
+
+  private static List<RetainedTable.Transfer> listTransfers(
+      RetainedTable table, List<SourceMessage> messages) {
+    return table.listTransfers().stream()
+        .filter(
+            transfer ->
+                messages.stream()
+                    .anyMatch(
+                        each -> transfer.includesMessage(each.message().topic(), each.offset())))
+        .toList();
   }
 
   /** A retained message outlasts its session, and may precede the no-local subscription. */

@@ -112,6 +112,10 @@ public final class RetainedTable {
    */
   @TypeId(4)
   public record Transfer(long endOffset, int streamId, TopicTemplate template) implements Change {
+    public boolean includesMessage(String topic, long offset) {
+      return offset < endOffset && template.matches(topic);
+    }
+
     @Override
     public long getOffset() {
       return endOffset - 1;
@@ -309,6 +313,10 @@ public final class RetainedTable {
 
   public void addChange(Change change) {
     uncommittedChanges.add(change);
+  }
+
+  public List<Transfer> listTransfers() {
+    return List.copyOf(transfersByStreamId.values());
   }
 
   public List<Integer> listTransferStreamIds() {

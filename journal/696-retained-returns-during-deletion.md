@@ -1,0 +1,12 @@
+# Deleted retained messages returned during a stream's deletion
+
+**Found by** a tester of retained messages (a model). A stream had deleted the messages that it inherited from `mqtt`. Clients that subscribed while
+the stream itself was being deleted got them, in 8 of 8 rounds. The previous release did so in 7 of 8.
+
+**Cause.** The tombstones end as soon as a node learns of the deletion. The shard of `mqtt` stops serving the messages only one commit later.
+
+**Fix.** A page of retained messages names the transfers that include them. The session's node drops those whose stream it knows to be deleted.
+
+**Limit.** By reading, this needs the logged transfer, which a shard of `mqtt` lacks if it could commit nothing during the stream's whole life.
+
+**Test.** `TopicTransferTest.shouldNotDeliverInheritedMessageOfDeletedStream`, which failed before the fix.
