@@ -128,7 +128,7 @@ class RetentionHoldTest {
     String clientId = cluster.findClientIdOnNode(1);
     cluster.runForSeconds(2);
     cluster.getSessionShard(clientId).setAvailable(true, false);
-    moveCommandLeadersToNode1();
+    moveLeadersToNode1(COMMANDS);
     cluster.isolateNode(0);
 
     new Device(cluster, clientId).connect(0).subscribe(TOPIC, 1).disconnect();
@@ -142,7 +142,7 @@ class RetentionHoldTest {
   void shouldHoldFirstSubscriptionThatOnlyOtherVotersSaw(boolean restartsVoters) {
     String clientId = cluster.findClientIdOnNode(1);
     cluster.runForSeconds(2);
-    moveCommandLeadersToNode1();
+    moveLeadersToNode1(COMMANDS);
     cluster.isolateNode(0);
     new Device(cluster, clientId).connect(0).subscribe(TOPIC, 1).disconnect();
     produceMessages(TOPIC, 3, MessageProperties.NO_EXPIRY);
@@ -164,7 +164,8 @@ class RetentionHoldTest {
     Device device =
         new Device(cluster, cluster.findClientIdOnNode(1)).connect(0).subscribe(TOPIC, 1);
     cluster.runForSeconds(2);
-    moveCommandLeadersToNode1();
+    moveLeadersToNode1(COMMANDS);
+    moveLeadersToNode1(SessionCluster.READINGS);
     cluster.getSimulator().getNetwork().partition(List.of("host1"), List.of("host0", "host2"));
     assertThat(device.subscribe(Subscription.of("devices/b/commands", 1)))
         .containsExactly(SubscribeResult.GRANTED);
@@ -197,9 +198,9 @@ class RetentionHoldTest {
   }
 
   /** A new subscription needs every shard of its stream, and no controller moves them here. */
-  private void moveCommandLeadersToNode1() {
+  private void moveLeadersToNode1(int streamId) {
     for (int index = 0; index < SessionCluster.SHARD_COUNT; index++) {
-      InMemoryShard shard = cluster.getShard(new ShardId(COMMANDS, index));
+      InMemoryShard shard = cluster.getShard(new ShardId(streamId, index));
       while (shard.getLeaderId() != 1) {
         cluster.failOver(shard, 0);
       }

@@ -6,12 +6,15 @@ import static io.onelog.session.testing.SessionCluster.createMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
+import io.onelog.session.server.protocol.StartPosition;
+import io.onelog.session.server.state.SessionOperation;
 import io.onelog.session.testing.Device;
 import io.onelog.session.testing.InMemoryShard;
 import io.onelog.session.testing.SessionCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -189,6 +192,36 @@ class UnavailableSourceTest {
     cluster.runForSeconds(6);
 
     assertThat(device.payloads).containsExactlyInAnyOrder("p0", "p1", "p2", "p3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4})
+  void shouldResolveDeferredStartOfPreviousRelease(int failoverCount) {
+    device.subscribe(TOPIC, 1).disconnect();
+    cluster.runForSeconds(2);
+    setAvailable(0, false);
+    produceMessage(0, "before");
+    produceMessage(0, "after");
+    cluster.runForSeconds(2);
+    cluster
+        .getSessionShard("d1")
+        .appendReleasedOperation(
+            new SessionOperation.DeferStart(
+                device.session.sessionId(),
+                TOPIC,
+                Map.of(new ShardId(COMMANDS, 0), new StartPosition(1, 1))));
+    for (int count = 0; count < failoverCount; count++) {
+      cluster.failOver(
+          cluster.getSessionShard("d1"), cluster.getSessionShard("d1").getUncommittedCount());
+      cluster.runForSeconds(2);
+    }
+
+    device.connect(0);
+    cluster.runForSeconds(3);
+    setAvailable(0, true);
+    cluster.runForSeconds(6);
+
+    assertThat(device.payloads).containsExactly("after");
   }
 
   private void subscribeAndProduceAtSuback(String filter) {

@@ -1,9 +1,12 @@
 package io.onelog.session.testing;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.RecordCodec;
+import io.onelog.core.codec.WireWriter;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.replication.ShardStateMachine;
+import io.onelog.session.server.state.SessionOperation;
 import io.onelog.storage.Entry;
 import io.onelog.storage.EntryType;
 import io.onelog.stream.server.retained.ReplacedMessages;
@@ -73,6 +76,13 @@ public final class InMemoryShard {
           .getReplacedMessages()
           .setCapacity(new ReplacedMessages.Capacity());
     }
+  }
+
+  /** Logs {@code operation} as a released version did. A failover that keeps it must follow. */
+  public void appendReleasedOperation(SessionOperation operation) {
+    WireWriter writer = new WireWriter().writeByte(2);
+    RecordCodec.of(SessionOperation.class).write(writer, operation);
+    appendEntry(writer.getView(), ByteBuffer.allocate(0), 0, Entry.NO_TIMESTAMP);
   }
 
   public int getEntryCount() {
