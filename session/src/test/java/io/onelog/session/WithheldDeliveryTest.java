@@ -240,6 +240,27 @@ class WithheldDeliveryTest {
   }
 
   @Test
+  void shouldKeepOrderWhenStreamTakesOverTopicBehindPausedScan() {
+    IntStream.range(0, 100)
+        .forEach(index -> cluster.publishRetained("tariffs/" + index, 1, "retained"));
+    device.subscribe(CONFIG_TOPIC, 1).handle.setWritable(false);
+    List<AccessRule> tariffRules = subscribeToTariffs();
+    cluster.changeAccess(new AccessChange.RemoveRules(tariffRules));
+    device.handle.setWritable(true);
+    cluster.runForSeconds(2);
+    cluster.publish(CONFIG_TOPIC, 1, "older");
+
+    cluster.changeAccess(new AccessChange.AddRules(createRules("config", "{client_id}")));
+    cluster.createStream(4, "config", "config/{key}");
+    cluster.publish(CONFIG_TOPIC, 1, "newer");
+    cluster.runForSeconds(5);
+    cluster.changeAccess(new AccessChange.AddRules(tariffRules));
+    cluster.runForSeconds(10);
+
+    assertThat(device.payloads).hasSize(102).containsSubsequence("older", "newer");
+  }
+
+  @Test
   void shouldNotPauseFilterInStreamThatPrecedesItsDeniedBacklog() {
     List<AccessRule> tariffRules = subscribeToTariffs();
     createReadableZoneStream();

@@ -36,7 +36,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class FilterPauser {
   /** What determines the paused filters, besides the rules and the subscriptions. */
-  record Scope(int streamId, boolean hasInheritedBacklog) {}
+  record Scope(int streamId, InheritedBacklog inheritedBacklog) {}
+
+  enum InheritedBacklog {
+    NONE,
+    PRESENT,
+    /** Any filter may have older records behind that scan, so all pause in a newer stream. */
+    BEHIND_PAUSED_SCAN
+  }
 
   private final SessionShardContext context;
   private final SessionShardState state;
@@ -110,19 +117,20 @@ final class FilterPauser {
     if (withheld == null || withheld.getCount() < getCapacity.applyAsInt(session)) {
       return Set.of();
     }
-    Scope scope = new Scope(streamId, hasInheritedBacklog(session, streamId));
+    Scope scope = new Scope(streamId, classifyBacklog(session, streamId));
     return withheld.getPausedFilters(
         scope, session.getSubscriptions(), () -> findPausedFilters(session, scope));
   }
 
-  private boolean hasInheritedBacklog(Session session, int streamId) {
+  private InheritedBacklog classifyBacklog(Session session, int streamId) {
     StreamInterest catchAll = context.router().getInterests().findCatchAll();
     int newestStreamId = context.router().getInterests().getNextStreamId() - 1;
     if (catchAll == null
         || streamId < catchAll.getStreamId()
         || newestStreamId == catchAll.getStreamId()) {
-      return false;
+      return InheritedBacklog.NONE;
     }
+    InheritedBacklog result = InheritedBacklog.NONE;
     SessionOperation.SetTakeoverBounds bounds = state.getTakeoverBounds();
     for (int index = 0; index < catchAll.getShardCount(); index++) {
       ShardId source = new ShardId(catchAll.getStreamId(), index);
@@ -131,31 +139,42 @@ final class FilterPauser {
               ? bounds.endOffsets()[index]
               : Long.MAX_VALUE;
       BacklogCursor cursor = session.findBacklogCursor(source);
-      if ((cursor != null && (cursor.offset() < endOffset || cursor.findFirstScan() != null))
+      RetainedScan scan = cursor == null ? null : cursor.findFirstScan();
+      if (scan != null
+          && streamId > source.streamId()
+          && (scan.endOffset() < endOffset || requireNonNull(cursor).retainedScans().size() > 1)
+          && getPausedFilters(session, source.streamId()).contains(scan.filter())) {
+        return InheritedBacklog.BEHIND_PAUSED_SCAN;
+      }
+      if (scan != null
+          || (cursor != null && cursor.offset() < endOffset)
           || FilterQueues.findFirstQueuedOffset(session, source) < endOffset) {
-        return true;
+        result = InheritedBacklog.PRESENT;
       }
     }
-    return false;
+    return result;
   }
 
   private Set<String> findPausedFilters(Session session, Scope scope) {
     Set<String> filters = listFilters(session, scope.streamId());
-    if (!scope.hasInheritedBacklog()) {
-      return selectDeniedAndOverlapping(
+    if (scope.inheritedBacklog() == InheritedBacklog.BEHIND_PAUSED_SCAN) {
+      return filters;
+    }
+    if (scope.inheritedBacklog() == InheritedBacklog.NONE) {
+      return removeDeniedAndOverlapping(
           filters, filter -> context.access().canReceiveAll(session, filter, scope.streamId()));
     }
     int catchAllId = requireNonNull(context.router().getInterests().findCatchAll()).getStreamId();
     filters.retainAll(
-        selectDeniedAndOverlapping(
+        removeDeniedAndOverlapping(
             listFilters(session, catchAllId),
             filter -> context.access().canSubscribe(session, filter)));
     return filters;
   }
 
-  private static Set<String> selectDeniedAndOverlapping(
-      Set<String> filters, Predicate<String> isAllowed) {
-    Set<String> running = new HashSet<>(filters);
+  /** Returns the filters that it removes from {@code running}. */
+  private static Set<String> removeDeniedAndOverlapping(
+      Set<String> running, Predicate<String> isAllowed) {
     List<String> paused = new ArrayList<>();
     running.removeIf(filter -> !isAllowed.test(filter) && paused.add(filter));
     for (int index = 0; index < paused.size(); index++) {
