@@ -1,6 +1,6 @@
 # After a restore, some devices could never publish at QoS 2
 
-**Found by** the fixer of [the skipped messages](630-restore-skips-new-messages.md) (a model), in a search for other state that two shards share. Of 40 devices that
+**Found by** the author of the fix for [the skipped messages](630-restore-skips-new-messages.md) (a model), in a search for other state that two shards share. Of 40 devices that
 first published at QoS 2 during a backup of five nodes, 9 were disconnected at each such publish after the restore.
 
 **Cause.** The session shard's copy listed a stream shard as open for the session. The stream shard's older copy did not know the session and fenced

@@ -1,6 +1,6 @@
 # After an accepted loss, running nodes could not write to the shard
 
-**Found by** the fixer of [the skipped messages](630-restore-skips-new-messages.md) (a model). Three of six disks were erased and their loss was accepted.
+**Found by** the author of the fix for [the skipped messages](630-restore-skips-new-messages.md) (a model). Three of six disks were erased and their loss was accepted.
 Health was `healthy`, but a publish through a surviving node got no PUBACK, and the shard counted `sequence_gap` refusals.
 
 **Cause.** The writer's channel continued after sequences that the shard had lost, and that it could not resend. The documented restart of

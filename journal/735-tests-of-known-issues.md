@@ -1,6 +1,6 @@
 # Tests for the known issues that had none
 
-A fixer (a model) went through the six rows. Four bugs now have a test that is expected to fail. None of the six is fixed, and no fix was attempted.
+A developer (a model) went through the six rows. Four bugs now have a test that is expected to fail. None of the six is fixed, and no fix was attempted.
 
 | Name | Test | What it shows |
 |---|---|---|

@@ -1,7 +1,7 @@
 # Tests of two lifetimes and of skipped messages
 
 Three removals are by design: a group that was active for under an hour expires, a persistent MQTT 3.1.1 session ends after 30 days offline, and MQTT 5 requires
-that a message above a subscriber's Maximum Packet Size is skipped. A fixer (a model) checked that an operator can lengthen both lifetimes and sees each removal.
+that a message above a subscriber's Maximum Packet Size is skipped. A developer (a model) checked that an operator can lengthen both lifetimes and sees each removal.
 
 | Claim | Test | New |
 |---|---|---|

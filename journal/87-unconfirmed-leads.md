@@ -4,12 +4,16 @@ Testers (models) noted these and had no time for them. They are from reading the
 
 ## Possible losses and wrong answers
 
-- Three voters that all start without their volumes would form a new cluster and acknowledge writes.
+- Three voters that all start without their volumes would form a new cluster and acknowledge writes. Beside two running storage nodes they did not (one run).
 - In three runs with partitions, librdkafka reported deliveries without an offset. The seven records that were checked were stored once.
-- A cut-off node may answer with a stale 404 for a stream or group, or describe a group as `Dead`.
-- `log export` printed up to 2,002 records that consumers no longer saw, probably because their segments awaited deletion.
-- A deleted user's delayed will is published if a user of that name is created before it is due (one run).
-- An open connection outlives its client's intermediate certificate.
+- `MembershipHandler` can send a stale coordinator's `FENCED_INSTANCE_ID`, and `GroupWriter` gives existing members `GROUP_MAX_SIZE_REACHED` for another's join.
+- An isolated coordinator confirms the heartbeats of members that never commit, such as Connect workers.
+- `ClassicGroup` answers before it saves a generation; one was issued three times across kills of all nodes (one run).
+- A user that is created again inherits the deleted user's sessions.
+- In `RefusedBatches`, a retry that is refused again moves behind later batches.
+- `tail --last N` counts the offsets that a restore has skipped (one run).
+- A lost deletion of a built-in stream leaves its deletion offset in the shards of `mqtt`.
+- `data_dir = ""` means the configuration's directory, and a refused filter with a comma is split in two.
 
 ## Possible hangs
 
@@ -21,10 +25,13 @@ Testers (models) noted these and had no time for them. They are from reading the
 - A wait of over 60 s for a quota probably fails a Java producer's sends.
 - `frame_bytes` and `entry_bytes` above 32 MiB are not checked against the limit on messages between nodes.
 - An empty CA file during a rotation, or a node's chain above 16 KiB, may cut nodes off. Their connections never update their keys.
+- Cold scans slow the redelivery of waiting commands: 1.02 million took 38 s instead of 10 s on a disk of 60 MB/s (one run each).
+- With the disks at 40 to 60 MB/s, a catch-up, scans and a reconnect storm together stalled writes for 43 to 51 s (two runs, before journal 609).
+- With the producer table at its bound, each retry of an archived producer gets `REQUEST_TIMED_OUT` (two runs).
 
 ## Operations
 
 - A drain ignores the destination's heap.
 - Scaling the Helm chart up after a removal reuses a refused node id. The HAProxy file never resolves host names again.
-- MirrorMaker's synchronization of settings from Apache Kafka probably fails on unknown settings.
 - The console cannot look up the client id `..` (one run).
+- MirrorMaker cannot create a topic with a setting that Onelog refuses, and then mirrored no other topic of that flow within 120 s (one run).

@@ -3,11 +3,15 @@ package io.onelog.security.device;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.util.JSONObjectUtils;
+import com.nimbusds.jwt.JWTClaimNames;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import io.onelog.core.time.ClusterClock;
 import io.onelog.security.device.JwtResult.Refused;
 import java.text.ParseException;
+import java.util.List;
+import java.util.Map;
 
 /**
  * Verifies tokens against one set of keys. Each key has exactly one algorithm, and a token's header
@@ -16,6 +20,8 @@ import java.text.ParseException;
 public final class JwtVerifier {
   /** The allowed difference between the issuer's clock and cluster time. */
   static final long CLOCK_SKEW_MS = 60_000;
+
+  private static final long MAX_EPOCH_SECONDS = (Long.MAX_VALUE - CLOCK_SKEW_MS) / 1000;
 
   private static final int MAX_TOKEN_BYTES = 8192;
 
@@ -50,7 +56,7 @@ public final class JwtVerifier {
       for (JwtKeySet.Key key : keySet.keys()) {
         if (key.matchesHeader(jwt.getHeader())) {
           if (jwt.verify(key.verifier())) {
-            return checkClaims(jwt.getJWTClaimsSet(), clientId, key);
+            return checkClaims(parseClaims(jwt), clientId, key);
           }
           refusal = Refused.BAD_SIGNATURE;
         }
@@ -60,6 +66,17 @@ public final class JwtVerifier {
       // The library reports some malformed headers with unchecked exceptions.
       return Refused.MALFORMED;
     }
+  }
+
+  /** Clamps the times, whose conversion to milliseconds would overflow in the library. */
+  private static JWTClaimsSet parseClaims(SignedJWT jwt) throws ParseException {
+    Map<String, Object> claims = JSONObjectUtils.parse(jwt.getPayload().toString());
+    for (String name : List.of(JWTClaimNames.EXPIRATION_TIME, JWTClaimNames.NOT_BEFORE)) {
+      if (claims.get(name) instanceof Number seconds) {
+        claims.put(name, Math.clamp(seconds.longValue(), 0, MAX_EPOCH_SECONDS));
+      }
+    }
+    return JWTClaimsSet.parse(claims);
   }
 
   @SuppressWarnings("JavaUtilDate") // The library's type for times.
@@ -79,7 +96,7 @@ public final class JwtVerifier {
     if (!clientId.equals(claims.getSubject())) {
       return Refused.WRONG_SUBJECT;
     }
-    long expiryMs = Math.min(claims.getExpirationTime().getTime(), Long.MAX_VALUE - CLOCK_SKEW_MS);
+    long expiryMs = claims.getExpirationTime().getTime();
     return new JwtResult.Accepted(expiryMs + CLOCK_SKEW_MS, key.thumbprint());
   }
 }

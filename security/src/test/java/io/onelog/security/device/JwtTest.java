@@ -78,6 +78,14 @@ class JwtTest {
   }
 
   @Test
+  void shouldNotOverflowTimeClaims() throws JOSEException {
+    assertRefusal("exp", Long.MIN_VALUE / 1000 - 1, Refused.EXPIRED);
+    assertRefusal("nbf", Long.MAX_VALUE, Refused.EXPIRED);
+    assertThat(verifyToken(signToken(secretKey, createClaims().claim("exp", Long.MAX_VALUE))))
+        .isInstanceOf(JwtResult.Accepted.class);
+  }
+
+  @Test
   void shouldCheckEachClaim() throws JOSEException {
     assertRefusal("exp", null, Refused.EXPIRED);
     assertRefusal("exp", NOW_SECONDS - 60, Refused.EXPIRED);
