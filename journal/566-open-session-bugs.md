@@ -1,6 +1,6 @@
 # Open bugs of retained messages and escapes
 
-Each has a test that is expected to fail. No fix was built; the arguments are reasoned.
+Each has a test that is expected to fail. The arguments are reasoned. Entries 746 and 747 record failed attempts at the last two.
 
 **`control-character-escape-ambiguous`.** Every allowed topic must be delivered unchanged, so any allowed string that stands for a disallowed one is also
 another message's topic, and MQTT 3.1.1 has no other field for a mark. The only unambiguous form is the disallowed string itself. libmosquitto and Paho

@@ -394,6 +394,32 @@ class SessionMemoryTest {
   }
 
   @Test
+  void shouldAdmitNewSessionWhileAnotherClientAccumulatesLargeDueWills() {
+    cluster.setShareBytes(HeapShare.SESSIONS, 400_000);
+    Device largeSession = new Device(cluster, "large");
+    largeSession.will = createWill(345_000);
+    largeSession.connect(0);
+    Device device = new Device(cluster, "d1");
+    device.will = createWill(2_000);
+    device.connect(0);
+    fillBudget().stream().limit(2).forEach(SessionMemoryTest::endSession);
+    cluster.runForSeconds(3);
+    cluster.getStreams().setWillsBlocked(true);
+
+    for (int count = 0; count < 20; count++) {
+      Device successor = new Device(cluster, "d1");
+      successor.will = device.will;
+      successor.startConnect(0);
+      cluster.runForSeconds(1);
+    }
+
+    assertThat(new Device(cluster, "new").connect(0).closeReason).isNull();
+    cluster.getStreams().setWillsBlocked(false);
+    cluster.runForSeconds(10);
+    assertThat(device.connect(0).session.sessionPresent()).isTrue();
+  }
+
+  @Test
   void shouldRevokeAKnownDeviceAboveTheBudget() {
     Device device = new Device(cluster, "d1").connect(0);
     cluster.setShareBytes(HeapShare.SESSIONS, 1);

@@ -47,6 +47,12 @@ public final class MemoryAdmission {
   /** The allowance of {@link RangeAdmission}, which is in addition to the others. */
   private static final int RANGE_ALLOWANCE_PERCENT = 1;
 
+  /** The allowance of due wills that no session covers, which is in addition to the others. */
+  private static final int DUE_WILL_ALLOWANCE_PERCENT = 10;
+
+  /** For large due wills beyond their allowance, so that they leave room for new sessions. */
+  private static final int EXCESS_DUE_WILL_PERCENT = 80;
+
   /** Only cursors that exceed their reserve reach this. More of them would exhaust the heap. */
   private static final int ROUTING_PERCENT = ESSENTIAL_PERCENT + CURSOR_RESERVE_PERCENT;
 
@@ -82,11 +88,13 @@ public final class MemoryAdmission {
 
   /**
    * Charges {@code state} to {@code account}, and also its snapshot as far as that exceeds the
-   * shard's equal part. See journal/106-one-shard-exhausts-heap.md.
+   * shard's equal part. See journal/106-one-shard-exhausts-heap.md. Due wills within their
+   * allowance are not charged.
    */
   static void updateAccount(
       SessionShardContext context, SessionShardState state, StateBudget.Account account) {
-    long snapshotBytes = StateSize.estimateSnapshotBytes(state);
+    long willBytes = getUnchargedWillBytes(state, account);
+    long snapshotBytes = StateSize.estimateSnapshotBytes(state) - willBytes;
     long unchargedBytes = MIN_UNCHARGED_SNAPSHOT_BYTES;
     if (snapshotBytes > unchargedBytes) {
       int shardCount = Math.min(context.router().getSessionShardCount(), MIN_UNCHARGED_SHARD_COUNT);
@@ -95,7 +103,23 @@ public final class MemoryAdmission {
               unchargedBytes, account.getEqualPartBytes() * shardCount / MIN_UNCHARGED_SHARD_COUNT);
     }
     account.setUsedBytes(
-        state.getSizeBytes() + SNAPSHOT_COPY_COUNT * Math.max(0, snapshotBytes - unchargedBytes));
+        state.getSizeBytes()
+            - willBytes
+            + SNAPSHOT_COPY_COUNT * Math.max(0, snapshotBytes - unchargedBytes));
+  }
+
+  private static long getUnchargedWillBytes(SessionShardState state, StateBudget.Account account) {
+    long willBytes = state.getUnreservedWillBytes();
+    return willBytes == 0 ? 0 : Math.min(willBytes, getWillAllowanceBytes(account));
+  }
+
+  /**
+   * The allowance includes the wills' copies in snapshots that can be large enough to be charged.
+   */
+  private static long getWillAllowanceBytes(StateBudget.Account account) {
+    long partBytes = account.getEqualPartBytes();
+    int copyCount = partBytes > MIN_UNCHARGED_SNAPSHOT_BYTES ? 1 + SNAPSHOT_COPY_COUNT : 1;
+    return partBytes * DUE_WILL_ALLOWANCE_PERCENT / 100 / copyCount;
   }
 
   /** An {@code existing} session is admitted unless its will has grown. */
@@ -220,7 +244,20 @@ public final class MemoryAdmission {
 
   /** Returns whether a client may connect, and so add a will, while its earlier ones are due. */
   public boolean hasRoomForDueWills() {
-    return account.hasRoom(1, EXISTING_SESSION_PERCENT);
+    return account.hasRoom(1 + getUnchargedWillBytes(state, account), EXISTING_SESSION_PERCENT);
+  }
+
+  /**
+   * Returns whether the will of {@code options} is too large to be held beside a due will of its
+   * client id. A shard always holds one such pair.
+   */
+  public boolean exceedsDueWillAllowance(ConnectOptions options) {
+    int willBytes = StateSize.estimateWillBytes(options.will());
+    long dueBytes = state.getUnreservedWillBytes();
+    return willBytes > MAX_ESSENTIAL_WILL_BYTES
+        && dueBytes > 0
+        && dueBytes + willBytes > getWillAllowanceBytes(account)
+        && !account.hasRoom(willBytes, EXCESS_DUE_WILL_PERCENT);
   }
 
   private boolean hasRoomForRouting() {

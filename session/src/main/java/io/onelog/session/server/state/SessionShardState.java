@@ -35,6 +35,7 @@ public final class SessionShardState {
   private final StateSize size = new StateSize();
   private long lastConnectionEpoch;
   private long referenceCount;
+  private long unreservedWillBytes;
   private int snapshotNumber;
   private SessionOperation.@Nullable SetTakeoverBounds takeoverBounds;
   private @Nullable SessionEncoder encoder;
@@ -229,7 +230,8 @@ public final class SessionShardState {
   void addSession(Session session) {
     session.snapshotNumber = snapshotNumber;
     session.shardSize = size;
-    size.addBytes(StateSize.estimateTotalBytes(session) - getReservedDueWillBytes(session));
+    size.addBytes(StateSize.estimateTotalBytes(session));
+    addUnreservedWillBytes(-getReservedDueWillBytes(session));
     session.getBacklog().forEach(cursor -> size.addCursors(cursor.source().streamId(), 1));
     sessionsByClientId.put(session.getClientId(), session);
     sessionsById.put(session.getSessionId(), session);
@@ -274,7 +276,7 @@ public final class SessionShardState {
       addSession(session);
     }
     // The will reserve passes to the new connection.
-    size.addBytes(getReservedDueWillBytes(session));
+    addUnreservedWillBytes(getReservedDueWillBytes(session));
     prepareChange(session).connect(connect);
     session.getSubscriptions().forEach(queues::updateSubscription);
     lastConnectionEpoch = connect.connectionEpoch();
@@ -292,7 +294,8 @@ public final class SessionShardState {
 
   private void endSession(Session session) {
     shares.endMemberships(session);
-    size.addBytes(getReservedDueWillBytes(session) - StateSize.estimateTotalBytes(session));
+    addUnreservedWillBytes(getReservedDueWillBytes(session));
+    size.addBytes(-StateSize.estimateTotalBytes(session));
     session.getBacklog().forEach(cursor -> size.addCursors(cursor.source().streamId(), -1));
     session.shardSize = null;
     sessionsByClientId.remove(session.getClientId());
@@ -316,7 +319,17 @@ public final class SessionShardState {
 
   private void addDueWill(DueWill will) {
     dueWills.put(will.connectionEpoch(), will);
-    size.addBytes(getUnreservedBytes(will));
+    addUnreservedWillBytes(getUnreservedBytes(will));
+  }
+
+  /** Returns the part of the shard's size that is due wills outside every session's reserve. */
+  public long getUnreservedWillBytes() {
+    return unreservedWillBytes;
+  }
+
+  private void addUnreservedWillBytes(long deltaBytes) {
+    unreservedWillBytes += deltaBytes;
+    size.addBytes(deltaBytes);
   }
 
   /**
@@ -340,7 +353,7 @@ public final class SessionShardState {
 
   private void completeWill(SessionOperation.CompleteWill complete) {
     DueWill will = dueWills.remove(complete.connectionEpoch());
-    size.addBytes(will == null ? 0 : -getUnreservedBytes(will));
+    addUnreservedWillBytes(will == null ? 0 : -getUnreservedBytes(will));
     long willId = SessionIds.getWillId(complete.connectionEpoch());
     endedSessions.put(willId, new EndedSession(willId, complete.openedShards()));
   }

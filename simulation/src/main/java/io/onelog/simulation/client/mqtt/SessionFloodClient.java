@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
 public final class SessionFloodClient implements Client {
   private static final int QUOTA_EXCEEDED = 0x97;
   private static final int USER_PROPERTY = 0x26;
-  private static final int WILL_DELAY_PROPERTY = 0x18;
   private static final int WILL_FLAG = 0b100;
   private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(2);
 
@@ -70,9 +69,7 @@ public final class SessionFloodClient implements Client {
     sessionIndex = (sessionIndex + 1) % (MAX_SESSION_COUNT + 4);
     WireWriter properties =
         new WireWriter().writeByte(Packets.SESSION_EXPIRY_PROPERTY).writeInt(Integer.MAX_VALUE);
-    // A will that is still due at the next CONNECT would use the budget of the other clients.
-    WireWriter willProperties =
-        new WireWriter().writeByte(WILL_DELAY_PROPERTY).writeInt(Integer.MAX_VALUE);
+    WireWriter willProperties = new WireWriter();
     for (int count = 0; count < WILL_PROPERTY_COUNT; count++) {
       willProperties.writeByte(USER_PROPERTY).writeShort(0).writeShort(0);
     }

@@ -87,7 +87,7 @@ public final class ConnectHandler {
       if (refusal == null && !memory.admitConnect(options, session)) {
         refusal = CloseReason.MEMORY_LIMIT;
       }
-      if (refusal == null && options.will() != null && hasTooManyDueWills(options.clientId())) {
+      if (refusal == null && options.will() != null && hasTooManyDueWills(options)) {
         refusal = CloseReason.SERVER_BUSY;
       }
       if (refusal != null) {
@@ -228,8 +228,12 @@ public final class ConnectHandler {
         });
   }
 
-  private boolean hasTooManyDueWills(String clientId) {
-    return tasks.getTaskCount(clientId)
+  private boolean hasTooManyDueWills(ConnectOptions options) {
+    int taskCount = tasks.getTaskCount(options.clientId());
+    if (taskCount > 0 && memory.exceedsDueWillAllowance(options)) {
+      return true;
+    }
+    return taskCount
         > (memory.hasRoomForDueWills() ? MAX_TASKS_AT_CONNECT : MAX_TASKS_WITHOUT_MEMORY);
   }
 
