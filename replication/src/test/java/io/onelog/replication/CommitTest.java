@@ -92,6 +92,23 @@ class CommitTest {
   }
 
   @Test
+  void shouldLearnFreeSpaceOfIdleFollowers() {
+    TestCluster cluster = new TestCluster(Options.DEFAULT);
+    Replica leader = cluster.waitForWritableLeader();
+    var disks = cluster.getFollowerIds().stream().map(id -> cluster.getHost(id).getDisk()).toList();
+    disks.forEach(disk -> disk.setCapacityBytes(disk.getUsedBytes() + (10 << 20)));
+    cluster.runFor(Duration.ofSeconds(5));
+    cluster.writeBatches(1);
+    cluster.runFor(Duration.ofSeconds(5));
+    assertThat(leader.getWritableBytes()).isBetween(1L, 11L << 20);
+
+    disks.forEach(disk -> disk.setCapacityBytes(disk.getUsedBytes() + (100 << 20)));
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(leader.getWritableBytes()).isGreaterThan(90 << 20);
+  }
+
+  @Test
   void shouldPushBackWhileUncommittedBytesExceedLimit() {
     TestCluster cluster = new TestCluster(Options.DEFAULT);
     Replica leader = cluster.waitForWritableLeader();

@@ -13,10 +13,14 @@ import java.util.List;
  * node.
  */
 public final class AckSender {
+  /** A smaller change of the free space is reported only with the next acknowledgment. */
+  private static final long MIN_SPACE_CHANGE_BYTES = 1 << 20;
+
   private static final class Outbox {
     final int nodeId;
     final List<Ack> acks = new ArrayList<>();
     WriteCapacity reportedCapacity = WriteCapacity.NORMAL;
+    long reportedWritableBytes;
     boolean hasReportedStalledRead;
 
     Outbox(int nodeId) {
@@ -40,27 +44,26 @@ public final class AckSender {
 
   /**
    * Sends the queued answers now, and tells leaders if this disk has filled up, stalled or
-   * recovered.
+   * recovered, or if its free space has changed.
    */
   public void sendFrames() {
     WriteCapacity capacity = context.getStore().getWriteCapacity();
+    long writableBytes = context.getStore().getWritableBytes();
     boolean hasStalledRead = context.hasStalledRead() || !context.getRestoringShards().isEmpty();
     long incarnation = context.getMetadataClient().getIncarnation();
     for (Outbox outbox : outboxes) {
       if (!outbox.acks.isEmpty()
           || outbox.reportedCapacity != capacity
-          || outbox.hasReportedStalledRead != hasStalledRead) {
+          || outbox.hasReportedStalledRead != hasStalledRead
+          || (Math.abs(writableBytes - outbox.reportedWritableBytes) >= MIN_SPACE_CHANGE_BYTES
+              && context.getMetadata().isAlive(outbox.nodeId))) {
+        outbox.reportedWritableBytes = writableBytes;
         outbox.hasReportedStalledRead = hasStalledRead;
         outbox.reportedCapacity = capacity;
         context.send(
             outbox.nodeId,
             Lane.LIVE,
-            new AckFrame(
-                incarnation,
-                capacity,
-                context.getStore().getWritableBytes(),
-                hasStalledRead,
-                outbox.acks));
+            new AckFrame(incarnation, capacity, writableBytes, hasStalledRead, outbox.acks));
         outbox.acks.clear();
       }
     }
