@@ -134,6 +134,11 @@ public final class ReplicationService implements ReadableReplicas {
     return context.hasStalledRead();
   }
 
+  /** Returns whether a replica is still rebuilding its state, so that it could not lead. */
+  public boolean isReplaying() {
+    return !context.getRestoringShards().isEmpty();
+  }
+
   /** Returns the readers that hold back retention in the shards that this loop leads. */
   public List<RetentionHold> getRetentionHolds() {
     return replicas.getReplicas().stream()

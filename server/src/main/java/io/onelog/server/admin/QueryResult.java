@@ -32,6 +32,7 @@ public sealed interface QueryResult {
       boolean isControllerReachable,
       boolean isVoterLagging,
       boolean hasStalledRead,
+      boolean isReplaying,
       long voterVersion,
       DiskStatus disks,
       ClockReport clock,

@@ -158,32 +158,24 @@ public final class QueryServer {
 
   private void sampleStorage(LoadSample load) {
     if (storage == null) {
-      sendReport(List.of(), RetentionReport.EMPTY, load, false);
+      sendReport(RetentionReport.EMPTY, load, StorageSample.mergeSamples(List.of()));
     } else {
       storage.takeSample(
-          sample ->
-              sendReport(
-                  sample.replicas(),
-                  requireNonNull(retention).createReport(sample),
-                  load,
-                  sample.hasStalledRead()));
+          sample -> sendReport(requireNonNull(retention).createReport(sample), load, sample));
     }
   }
 
-  private void sendReport(
-      List<QueryResult.ReplicaReport> replicas,
-      RetentionReport retentionReport,
-      LoadSample load,
-      boolean hasStalledRead) {
+  private void sendReport(RetentionReport retentionReport, LoadSample load, StorageSample sample) {
     QueryResult report =
         new QueryResult.NodeReport(
             metadata.getClient().isControllerReachable(),
             metadata.isVoterLagging(),
-            hasStalledRead,
+            sample.hasStalledRead(),
+            sample.isReplaying(),
             metadata.getVoterVersion(),
             metadata.getClient().getDiskStatus(),
             clock.getReport(),
-            replicas,
+            sample.replicas(),
             retentionReport,
             load);
     reportCallbacks.forEach(callback -> callback.accept(report));

@@ -22,7 +22,8 @@ public record ShardLoopAccess(EventLoop loop, ReplicationService replicas, Batch
         replicas.getReplicas().stream().map(ShardLoopAccess::describeReplica).toList(),
         replicas.getRetentionHolds(),
         replicas.listUnreadDeletions(),
-        replicas.hasStalledRead());
+        replicas.hasStalledRead(),
+        replicas.isReplaying());
   }
 
   private static QueryResult.ReplicaReport describeReplica(Replica replica) {

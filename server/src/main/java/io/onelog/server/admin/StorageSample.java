@@ -13,7 +13,8 @@ record StorageSample(
     List<QueryResult.ReplicaReport> replicas,
     List<RetentionHold> holds,
     List<UnreadRecords> deletions,
-    boolean hasStalledRead) {
+    boolean hasStalledRead,
+    boolean isReplaying) {
   /** Combines the {@code samples} of all loops, with one total per reader and stream. */
   static StorageSample mergeSamples(List<StorageSample> samples) {
     record Reader(String holder, int streamId) {}
@@ -37,6 +38,7 @@ record StorageSample(
             .toList(),
         samples.stream().flatMap(sample -> sample.holds().stream()).toList(),
         deletions,
-        samples.stream().anyMatch(StorageSample::hasStalledRead));
+        samples.stream().anyMatch(StorageSample::hasStalledRead),
+        samples.stream().anyMatch(StorageSample::isReplaying));
   }
 }

@@ -93,6 +93,9 @@ record NodeConditions(
       nodeIds.stream()
           .filter(id -> unsyncedNodeIds.contains(id) || hasStalledRead(id))
           .forEach(id -> blockers.add("node %d has a stalled disk".formatted(id)));
+      nodeIds.stream()
+          .filter(this::isReplaying)
+          .forEach(id -> blockers.add("node %d is replaying its logs".formatted(id)));
     }
     return blockers;
   }
@@ -111,9 +114,10 @@ record NodeConditions(
 
   /** A node with a full or stalled disk must be able to stop for its repair beside another one. */
   private boolean canReplace(int nodeId, int stoppingNodeId) {
+    boolean canLead = !hasStalledRead(nodeId) && !isReplaying(nodeId);
     return reports.containsKey(nodeId)
         && (canWrite(nodeId) || !canWrite(stoppingNodeId))
-        && (!hasStalledRead(nodeId) || hasStalledRead(stoppingNodeId) || !canWrite(stoppingNodeId));
+        && (canLead || hasStalledRead(stoppingNodeId) || !canWrite(stoppingNodeId));
   }
 
   private boolean canWrite(int nodeId) {
@@ -123,6 +127,11 @@ record NodeConditions(
   private boolean hasStalledRead(int nodeId) {
     NodeReport report = reports.get(nodeId);
     return report != null && report.hasStalledRead();
+  }
+
+  private boolean isReplaying(int nodeId) {
+    NodeReport report = reports.get(nodeId);
+    return report != null && report.isReplaying();
   }
 
   private boolean canVote(int nodeId) {

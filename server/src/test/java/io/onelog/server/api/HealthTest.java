@@ -47,7 +47,7 @@ class HealthTest {
   @Test
   void shouldReportNodeWhoseReadsHang() {
     var metadata = new ClusterMetadataBuilder().addNodes(3).addInitialStreams(1).build();
-    var reports = Map.of(1, NodeReports.createReport(1, List.of(), 0, true));
+    var reports = Map.of(1, NodeReports.createReport(1, List.of(), 0, true, false));
 
     Health health =
         Health.evaluateSnapshot(new ClusterSnapshot(0, true, DiskStatus.EMPTY, metadata, reports));

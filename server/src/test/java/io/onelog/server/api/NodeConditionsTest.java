@@ -18,12 +18,17 @@ class NodeConditionsTest {
 
   @ParameterizedTest
   @CsvSource({
-    "1, false, false, node 2 has a voter that lags",
-    "0, true, false, node 2 has a stalled disk",
-    "0, false, true, node 2 has a stalled disk"
+    "1, false, false, false, node 2 has a voter that lags",
+    "0, true, false, false, node 2 has a stalled disk",
+    "0, false, true, false, node 2 has a stalled disk",
+    "0, false, false, true, node 2 is replaying its logs"
   })
   void shouldNotCountImpairedNode(
-      int voterLag, boolean hasStalledSync, boolean hasStalledRead, String expectedBlocker) {
+      int voterLag,
+      boolean hasStalledSync,
+      boolean hasStalledRead,
+      boolean isReplaying,
+      String expectedBlocker) {
     HostPort address = new HostPort("localhost", 7070);
     VoterSet voters = VoterSet.createConfigured(Map.of(0, address, 1, address, 2, address));
     ClusterMetadata metadata =
@@ -34,7 +39,8 @@ class NodeConditionsTest {
             .build();
     NodeReport current = NodeReports.createReport(BARRIER_VERSION, List.of(), 0);
     NodeReport stalled =
-        NodeReports.createReport(BARRIER_VERSION - voterLag, List.of(), 0, hasStalledRead);
+        NodeReports.createReport(
+            BARRIER_VERSION - voterLag, List.of(), 0, hasStalledRead, isReplaying);
 
     NodeConditions conditions =
         new NodeConditions(

@@ -17,11 +17,15 @@ final class NodeReports {
 
   static QueryResult.NodeReport createReport(
       long voterVersion, List<RetentionHold> holds, long writableBytes) {
-    return createReport(voterVersion, holds, writableBytes, false);
+    return createReport(voterVersion, holds, writableBytes, false, false);
   }
 
   static QueryResult.NodeReport createReport(
-      long voterVersion, List<RetentionHold> holds, long writableBytes, boolean hasStalledRead) {
+      long voterVersion,
+      List<RetentionHold> holds,
+      long writableBytes,
+      boolean hasStalledRead,
+      boolean isReplaying) {
     LoadSample load =
         new LoadSample(
             "",
@@ -45,6 +49,7 @@ final class NodeReports {
         true,
         false,
         hasStalledRead,
+        isReplaying,
         voterVersion,
         DiskStatus.EMPTY,
         RecordCodec.of(ClockReport.class).decode(new byte[64]),
