@@ -232,7 +232,7 @@ final class ClientSession implements SessionListener {
         context.loop,
         () -> !connection.hasUnhandledInput(),
         INPUT_TIMEOUT,
-        () -> connection.close(CloseCause.TAKEN_OVER));
+        () -> connection.closeOnTimeout(CloseCause.TAKEN_OVER));
   }
 
   @Override
@@ -259,7 +259,7 @@ final class ClientSession implements SessionListener {
 
   @Override
   public boolean hasUnhandledSessionPackets() {
-    return isAwaitingReply || connection.hasUnhandledSessionPackets();
+    return !connection.isClosed() && (isAwaitingReply || connection.hasUnhandledSessionPackets());
   }
 
   @Override

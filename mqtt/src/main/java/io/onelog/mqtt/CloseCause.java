@@ -2,6 +2,7 @@ package io.onelog.mqtt;
 
 import io.onelog.mqtt.codec.ReasonCode;
 import io.onelog.session.CloseReason;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** Why a connection ended. Each cause is a tag value of the counter of closed connections. */
@@ -98,6 +99,15 @@ enum CloseCause {
       case CLIENT_DISCONNECT, PROTOCOL_VIOLATION, PUBLISH_NOT_AUTHORIZED, RETAINED_QUOTA_EXCEEDED ->
           true;
       default -> false;
+    };
+  }
+
+  /** Returns how long the close may be delayed to search unread input for a DISCONNECT. */
+  Duration getInputDiscardTimeout() {
+    return switch (this) {
+      case HOLD_TIMEOUT, PROTOCOL_VIOLATION -> Duration.ofSeconds(5);
+      case TAKEN_OVER, SHUTDOWN -> Duration.ofMillis(500);
+      default -> Duration.ZERO;
     };
   }
 

@@ -70,8 +70,10 @@ final class ConnectionReleaser {
   }
 
   private static boolean tryClose(MqttConnection connection, boolean isOverdue) {
-    if (connection.finishExchanges() || isOverdue) {
+    if (connection.finishExchanges()) {
       connection.close(CloseCause.SHUTDOWN);
+    } else if (isOverdue) {
+      connection.closeOnTimeout(CloseCause.SHUTDOWN);
     }
     return connection.isClosed();
   }

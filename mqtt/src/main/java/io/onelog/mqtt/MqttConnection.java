@@ -41,8 +41,6 @@ final class MqttConnection implements ConnectionHandler {
   /** After this time without a packet, a client's send buffer counts as empty. */
   private static final long INPUT_IDLE_NANOS = Duration.ofMillis(500).toNanos();
 
-  private static final Duration INPUT_DISCARD_TIMEOUT = Duration.ofSeconds(5);
-
   private enum State {
     AWAITING_CONNECT,
     AWAITING_SESSION,
@@ -154,7 +152,8 @@ final class MqttConnection implements ConnectionHandler {
 
   /** As {@link #hasUnhandledInput}, without the deferred packets that need no session. */
   boolean hasUnhandledSessionPackets() {
-    return (deferred != null && deferred.hasSessionPacket())
+    return isClosing
+        || (deferred != null && deferred.hasSessionPacket())
         || (!isSocketClosed && hasUnreadInput());
   }
 
@@ -421,17 +420,18 @@ final class MqttConnection implements ConnectionHandler {
   }
 
   void closeOnTimeout(CloseCause cause) {
-    if (!isClosing && cause == CloseCause.HOLD_TIMEOUT && isEstablished() && !isReading) {
-      closeAfterInput(() -> close(cause));
+    Duration timeout = cause.getInputDiscardTimeout();
+    if (!isClosing && timeout.isPositive() && isEstablished() && !isReading) {
+      closeAfterInput(timeout, () -> close(cause));
     } else if (!isClosing) {
       close(cause);
     }
   }
 
   /** Unread input may hold a DISCONNECT, and would make the close reset the connection. */
-  private void closeAfterInput(Runnable closer) {
+  private void closeAfterInput(Duration timeout, Runnable closer) {
     lastPacketNanos = context.loop.getMonotonicNanos();
-    closeWhen(this::hasReadLastPacket, INPUT_DISCARD_TIMEOUT, closer);
+    closeWhen(this::hasReadLastPacket, timeout, closer);
   }
 
   private boolean hasReadLastPacket() {
@@ -552,7 +552,7 @@ final class MqttConnection implements ConnectionHandler {
       closeWhen(
           () -> !requireNonNull(publisher).hasWritesInFlight(),
           context.config.timeouts().holdTimeout(),
-          () -> closeAfterInput(closer));
+          () -> closeAfterInput(CloseCause.PROTOCOL_VIOLATION.getInputDiscardTimeout(), closer));
     } else {
       closer.run();
     }

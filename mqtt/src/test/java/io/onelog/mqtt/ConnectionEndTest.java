@@ -129,13 +129,7 @@ class ConnectionEndTest {
     fixture.simulator.getNetwork().setWindowBytes(windowBytes);
     TestClient client = fixture.connectDurably(MQTT_5);
     sendSubscribe(client);
-    for (int count = 0; count < 100; count++) {
-      client.send(
-          TestClient.createPublish("a", 0, 0)
-              .payload(Unpooled.wrappedBuffer(new byte[1000]))
-              .build());
-    }
-    client.sendHex(DISCONNECT);
+    sendDisconnectBehindPublishes(client);
     if (windowBytes == 1 << 20) {
       client.closeSocket();
     }
@@ -143,6 +137,25 @@ class ConnectionEndTest {
     fixture.advanceSeconds(35);
 
     assertThat(fixture.getSession().calls).containsExactly("disconnect will=false expiry=-1");
+    assertThat(fixture.publisher.writes).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldApplyUnreadDisconnectAtTakeoverOrRelease(boolean isTakeover) {
+    fixture.simulator.getNetwork().setWindowBytes(1 << 20);
+    TestClient client = fixture.connectDurably(MQTT_5);
+    fixture.getSession().arePublishesHeld = true;
+    sendDisconnectBehindPublishes(client);
+
+    if (isTakeover) {
+      reportTakeover();
+    } else {
+      fixture.gateway.releaseDevices(ReleaseConfig.DEFAULT, () -> {});
+    }
+    fixture.advanceSeconds(6);
+
+    assertThat(fixture.getSession().calls).endsWith("disconnect will=false expiry=-1");
     assertThat(fixture.publisher.writes).isEmpty();
   }
 
@@ -211,6 +224,16 @@ class ConnectionEndTest {
     fixture.settleNetwork();
 
     assertThat(fixture.getSession().listener.hasUnhandledSessionPackets()).isTrue();
+  }
+
+  private static void sendDisconnectBehindPublishes(TestClient client) {
+    for (int count = 0; count < 100; count++) {
+      client.send(
+          TestClient.createPublish("a", 0, 0)
+              .payload(Unpooled.wrappedBuffer(new byte[1000]))
+              .build());
+    }
+    client.sendHex(DISCONNECT);
   }
 
   private void reportTakeover() {

@@ -20,7 +20,8 @@ public interface SessionHandle {
 
   /**
    * The longest time for which {@link SessionListener#hasUnhandledSessionPackets} or {@link
-   * SessionListener#hasPendingPublishes} makes others wait.
+   * SessionListener#hasPendingPublishes} makes others wait. A displaced connection's will waits
+   * longer while unhandled input may hold a DISCONNECT, which the listener must bound.
    */
   Duration MAX_DRAIN_TIME = Duration.ofSeconds(5);
 

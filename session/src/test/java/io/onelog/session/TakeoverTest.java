@@ -1,5 +1,6 @@
 package io.onelog.session;
 
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
@@ -102,6 +103,22 @@ class TakeoverTest {
     assertThat(first.closeReason).isEqualTo(CloseReason.TAKEN_OVER);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldHoldWillUntilOldGatewayHasReadItsInput(boolean hasDisconnect) {
+    first.hasUnhandledSessionPackets = true;
+    first.hasPendingPublishes = true;
+    second.startConnect(1);
+    cluster.runForSeconds(11);
+
+    first.handle.disconnect(!hasDisconnect, SessionHandle.KEEP_EXPIRY);
+    first.hasUnhandledSessionPackets = false;
+    cluster.runForSeconds(1);
+
+    assertThat(wills).hasSize(hasDisconnect ? 0 : 1);
+    assertThat(second.handle.arePublishesHeld()).isFalse();
+  }
+
   @Test
   void shouldPublishWillOfCloseThatNewLeaderHearsAfterNextConnect() {
     first.dropConnection();
@@ -152,6 +169,39 @@ class TakeoverTest {
     cluster.runForSeconds(1);
 
     assertThat(cluster.getStreams().getOpenSessions()).isEmpty();
+  }
+
+  @Test
+  void shouldPublishWillOnlyIfOverlappingConnectIsConfirmedAfterFailover() {
+    first.disconnect();
+    var sessionShard = cluster.getSessionShard("d1");
+    sessionShard.setCommitsHeld(true);
+    first.startConnect(0);
+    cluster.settle();
+    second.startConnect(1);
+    cluster.settle();
+
+    cluster.failOver(sessionShard, sessionShard.getUncommittedCount());
+    cluster.runForSeconds(2);
+
+    assertThat(wills).hasSize(first.session == null ? 0 : 1);
+    assertThat(first.closeReason).isNotNull();
+    assertThat(second.session).isNotNull();
+    assertThat(second.closeReason).isNull();
+  }
+
+  @Test
+  void shouldEndSessionForDisconnectThatIsBlockedBeyondTakeover() {
+    first.hasUnhandledSessionPackets = true;
+    second.startConnect(1);
+    cluster.runForSeconds(7);
+
+    first.handle.disconnect(false, 0);
+    cluster.settle();
+
+    boolean isSessionPresent = second.session.sessionPresent();
+    expectFailure(
+        "stalled-gateway-reconnect-drops-qos0", () -> assertThat(isSessionPresent).isFalse());
   }
 
   @Test

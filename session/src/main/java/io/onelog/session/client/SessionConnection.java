@@ -338,8 +338,10 @@ final class SessionConnection implements SessionHandle {
 
   private void reportDrain(SessionListener receiver, long startNanos) {
     long elapsedNanos = loop.getMonotonicNanos() - startNanos;
+    boolean mayDiscardWill = canDiscardDueWill && receiver.hasUnhandledSessionPackets();
     boolean isComplete =
-        elapsedNanos >= MAX_DRAIN_TIME.toNanos() || !receiver.hasPendingPublishes();
+        (elapsedNanos >= MAX_DRAIN_TIME.toNanos() && !mayDiscardWill)
+            || !receiver.hasPendingPublishes();
     channel.sendRequest(new SessionRequest.Drain(connectionId, options.clientId(), isComplete));
     if (isComplete) {
       drainingListener = null;
