@@ -4,6 +4,7 @@ import static io.onelog.stream.StreamCluster.FIRST_GATEWAY;
 import static io.onelog.stream.StreamCluster.SECOND_GATEWAY;
 import static io.onelog.stream.client.PublishClient.NO_PACKET_ID;
 import static io.onelog.stream.client.PublishOutcome.COMMITTED;
+import static io.onelog.stream.client.PublishOutcome.FENCED;
 import static io.onelog.stream.client.PublishOutcome.OWNERSHIP_EXPIRED;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -50,6 +51,31 @@ class RefusedPublishOrderTest {
 
     assertThat(outcomes).containsExactly(OWNERSHIP_EXPIRED, OWNERSHIP_EXPIRED, COMMITTED);
     assertThat(cluster.readValues()).contains("second").doesNotContain("refused", "delayed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100})
+  void shouldLeaveNoHoleBehindQos2PublishOfClosedSession(int intervalMs) {
+    StreamCluster.Connection ended = createConnection(FIRST_GATEWAY, 1);
+    StreamCluster.Connection healthy = createConnection(FIRST_GATEWAY, 2);
+    healthy.publish("first", NO_PACKET_ID);
+    String gatewayHost = cluster.getProcess(FIRST_GATEWAY).getHost().getName();
+    String leaderHost = cluster.getProcess(cluster.waitForLeader()).getHost().getName();
+    List<PublishOutcome> outcomes = new ArrayList<>();
+
+    cluster.simulator.getNetwork().blockLink(leaderHost, gatewayHost);
+    ended.submitPublish("fenced", 1, outcomes::add);
+    if (intervalMs > 0) {
+      cluster.simulator.runFor(Duration.ofMillis(intervalMs));
+    }
+    ended.submitPublish("later", NO_PACKET_ID, outcomes::add);
+    healthy.submitPublish("second", NO_PACKET_ID, outcomes::add);
+    cluster.simulator.runFor(Duration.ofMillis(100));
+    cluster.simulator.getNetwork().heal();
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+
+    assertThat(outcomes).containsExactly(FENCED, OWNERSHIP_EXPIRED, COMMITTED);
+    assertThat(cluster.readValues()).containsExactly("first", "second");
   }
 
   private void collectFences() {

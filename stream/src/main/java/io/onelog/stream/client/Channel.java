@@ -245,7 +245,8 @@ final class Channel extends OperationQueue {
   private void completeOperations(ShardBatchResult result) {
     while (!isClosed && getFirstSequence() < result.getEndSequence()) {
       PublishOutcome outcome = getFirstOutcome(result);
-      if (outcome == PublishOutcome.OWNERSHIP_EXPIRED) {
+      if (outcome == PublishOutcome.OWNERSHIP_EXPIRED
+          || (outcome == PublishOutcome.FENCED && getFirstType().isPublish())) {
         if (refusedConnections == null) {
           refusedConnections = new RefusedConnections();
         }

@@ -48,10 +48,6 @@ public final class SequenceList {
     return !isEmpty() && Arrays.binarySearch(sequences, sequence) >= 0;
   }
 
-  public boolean containsAny(SequenceList other) {
-    return !isEmpty() && Arrays.stream(other.sequences).anyMatch(this::contains);
-  }
-
   /** Returns this list followed by the ascending {@code later} sequences. */
   public SequenceList withAppended(long[] later) {
     long[] joined = Arrays.copyOf(sequences, sequences.length + later.length);

@@ -111,7 +111,7 @@ final class ShardBatchHandler {
     long endSequence = firstNewSequence;
     SequenceList fenced = knownFenced.withoutBefore(batch.getCompletedSequence());
     SequenceList refused = knownRefused.withoutBefore(batch.getCompletedSequence());
-    if (batch.hasOperation() && fenced.containsAny(refused)) {
+    if (batch.hasOperation() && !fenced.isEmpty()) {
       // Only a writer that knows of a refusal names the connection whose later publishes must be
       // refused too. It learns of it by resending its oldest operation.
       context.refuseShardBatch(response, batch, ShardBatchRefusal.SEQUENCE_GAP);
@@ -170,7 +170,7 @@ final class ShardBatchHandler {
             && admitPacketId(operation, entry, sequence))) {
       context.metrics().fencedOperations.increment();
       newlyFenced.addLong(sequence);
-      if (!newlyRefused.isEmpty() && newlyRefused.getLong(newlyRefused.size() - 1) == sequence) {
+      if (type.isPublish()) {
         newlyRefusedEpochs.add(operation.getConnectionEpoch());
       }
       return false;
