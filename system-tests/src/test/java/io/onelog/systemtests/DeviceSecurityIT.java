@@ -5,6 +5,7 @@ import static io.onelog.systemtests.cluster.LocalCluster.TIMEOUT;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.nimbusds.jose.JWSAlgorithm;
@@ -264,8 +265,14 @@ class DeviceSecurityIT {
       long startNanos = System.nanoTime();
       await()
           .atMost(Duration.ofMinutes(2))
-          .ignoreExceptions()
-          .untilAsserted(() -> runCommand("device revoke d11"));
+          .until(
+              () -> {
+                Throwable failure = catchThrowable(() -> runCommand("device revoke d11"));
+                if (failure != null) {
+                  assertThat(failure).hasMessageContaining("pending on the nodes [0]");
+                }
+                return failure == null;
+              });
       assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
           .as("the wait for the lease")
           .isGreaterThan(Duration.ofSeconds(30));
