@@ -2,6 +2,7 @@ package io.onelog.mqtt;
 
 import static io.onelog.mqtt.GatewayFixture.CONFIG;
 import static io.onelog.mqtt.codec.ProtocolVersion.MQTT_5;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
@@ -16,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RateLimitTest {
   private static final String PINGREQ = "c000";
@@ -108,6 +110,29 @@ class RateLimitTest {
     fixture.advanceSeconds(2);
     assertThat(client.takeEvents()).hasSize(pingCount + 1 - answeredCount).containsOnly("PINGRESP");
     assertThat(fixture.getCount("connections.throttled")).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldApplyThrottledDisconnectAtTakeoverOrRelease(boolean isTakeover) {
+    fixture.simulator.getNetwork().setWindowBytes(1 << 20);
+    TestClient client = fixture.connectDurably(MQTT_5);
+    for (int count = 0; count < (isTakeover ? 20 : 3) * RATE.dataPerSecond(); count++) {
+      client.socket.write(client.codec.encode(TestClient.createPublish("a", 0, 0).build()));
+    }
+    fixture.settleNetwork();
+    client.sendHex("e0 00");
+
+    if (isTakeover) {
+      fixture.getSession().listener.onClosed(CloseReason.TAKEN_OVER);
+    } else {
+      fixture.gateway.releaseDevices(ReleaseConfig.DEFAULT, () -> {});
+    }
+    fixture.advanceSeconds(30);
+
+    expectFailure(
+        "throttled-disconnect-publishes-will",
+        () -> assertThat(fixture.getSession().calls).endsWith("disconnect will=false expiry=-1"));
   }
 
   @Test

@@ -132,6 +132,28 @@ class RetainedTableTest {
   }
 
   @Test
+  void shouldBoundReplacedMessagesOfDistinctTopics() {
+    table = new RetainedTable(READINGS);
+    table.getReplacedMessages().setCapacity(new ReplacedMessages.Capacity());
+    int topicCount = 100;
+    int payloadBytes = 100_000;
+    for (String payload : List.of("x".repeat(payloadBytes), "")) {
+      for (int index = 0; index < topicCount; index++) {
+        append("devices/d" + index + "/readings", payload);
+      }
+    }
+    table.commitChanges(endOffset);
+    List<Long> offsets = new ArrayList<>();
+
+    table.scanMessages("#", "", topicCount, topicCount, retained -> offsets.add(retained.offset()));
+
+    assertThat(offsets).isNotEmpty();
+    expectFailure(
+        "replaced-messages-exhaust-heap",
+        () -> assertThat(offsets).hasSizeLessThanOrEqualTo((2 << 20) / payloadBytes));
+  }
+
+  @Test
   void shouldHideUncommittedChangesButSnapshotThem() {
     append("a", "old");
     append("b", "deleted");
