@@ -13,6 +13,7 @@ Testers (models) noted these and had no time for them. They are from reading the
 - In `RefusedBatches`, a retry that is refused again moves behind later batches.
 - `tail --last N` counts the offsets that a restore has skipped (one run).
 - A lost deletion of a built-in stream leaves its deletion offset in the shards of `mqtt`.
+- `SupersededMessageFilter` treats the stream ids that an accepted loss skips as deleted, so a scan may briefly omit retained messages.
 - `data_dir = ""` means the configuration's directory, and a refused filter with a comma is split in two.
 
 ## Possible hangs

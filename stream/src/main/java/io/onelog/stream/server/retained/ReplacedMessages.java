@@ -109,7 +109,7 @@ public final class ReplacedMessages {
           .computeIfPresent(
               oldest.stored().topic(),
               (_, versions) -> {
-                versions.remove();
+                versions.remove(oldest);
                 return versions.isEmpty() ? null : versions;
               });
     }

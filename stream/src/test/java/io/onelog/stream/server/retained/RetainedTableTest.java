@@ -148,9 +148,7 @@ class RetainedTableTest {
     table.scanMessages("#", "", topicCount, topicCount, retained -> offsets.add(retained.offset()));
 
     assertThat(offsets).isNotEmpty();
-    expectFailure(
-        "replaced-messages-exhaust-heap",
-        () -> assertThat(offsets).hasSizeLessThanOrEqualTo((2 << 20) / payloadBytes));
+    assertThat(offsets).hasSizeLessThanOrEqualTo((2 << 20) / payloadBytes);
   }
 
   @Test
