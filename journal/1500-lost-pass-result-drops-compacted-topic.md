@@ -18,3 +18,5 @@ After `accept-loss`, 0 of 5,000 keys remained and consumers hung. A damaged `LOG
 If the snapshot and the result are both unreadable on the last copy, nothing refers to the chunks, and `accept-loss` gives them up.
 
 **Test.** `DamagedCompactionPassTest`: `shouldKeepCompactedRecordsWithoutPassResult`, `shouldServeOriginalsWithoutPassResultBeforeTheirDeletion` and `shouldServeRecordsWithoutLogStartEntry`.
+
+**Open** as `lost-pass-result-drops-compacted-records`, if both are unreadable. No fix was attempted: time ran out. `shouldKeepCompactedRecordsWithoutPassResultAndSnapshot` is expected to fail.

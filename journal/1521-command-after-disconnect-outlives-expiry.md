@@ -14,3 +14,5 @@ fail without the fix. On real processes, none of the 20 devices then got the com
 **Cost.** A new operation, and a field in version 6 of the session snapshot.
 
 **Limit.** The leader's position still applies if the device reconnects or its session ends before the report arrives, or if a `Release` follows the grace period.
+
+**Open** as `unsent-qos2-counts-as-started`. No fix was attempted: time ran out. `DelayedDeliveryExpiryTest.shouldDropQos2MessageIfReconnectPrecedesReportOfDisconnect` is expected to fail.

@@ -13,3 +13,5 @@ Of any other producer it knew only that its first sequence was above 0, so an ol
 **Cost.** A new type of state change, and a changed field in a producer's archived state.
 
 **Limit.** If an earlier release has adopted the producer, the search covers its batches from the five that precede its first append after the upgrade.
+
+**Open** as `retry-across-upgrade-refused`. No fix was attempted: time ran out. `StreamShardStateTest.shouldRecognizeOldDuplicateOfProducerThatEarlierReleaseAdopted` is expected to fail.

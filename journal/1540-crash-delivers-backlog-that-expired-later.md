@@ -30,3 +30,5 @@ The machine was shared, so the rows without a delay are noisy.
 By the tester's reading, the limit's commit starts just before the PUBRECs arrive, which then wait for a second one. The limit also rises only after half a window.
 
 **Limit.** Unsent entries below the limit count as started, because no survivor knows whether they were sent. If the crash precedes the commit of the first limit, that is the whole inbox.
+
+**Open** as `unsent-qos2-counts-as-started`. No further fix was attempted. `SendLimitTest.shouldExpireEveryUnsentEntry` is expected to fail.

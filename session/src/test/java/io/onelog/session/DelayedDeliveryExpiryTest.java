@@ -1,6 +1,7 @@
 package io.onelog.session;
 
 import static io.onelog.session.testing.SessionCluster.createMessage;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.time.Calibration;
@@ -179,6 +180,21 @@ class DelayedDeliveryExpiryTest {
     disconnectDuringOutage(outageSeconds, failoverCount);
 
     assertThat(device.deliveries).extracting(Delivery::packetId).containsExactly(1, 2, 1, 1, 2);
+  }
+
+  @Test
+  void shouldDropQos2MessageIfReconnectPrecedesReportOfDisconnect() {
+    cluster.getGateway(0).getProcess().pause();
+    device.handle.disconnect(false, SessionHandle.KEEP_EXPIRY);
+    publishExpiringMessage(2, "stale", 2);
+    publishExpiringMessage(2, "fresh", 100);
+    cluster.runForSeconds(8);
+    device.connect(1);
+    cluster.runForSeconds(5);
+
+    assertThat(device.payloads).endsWith("fresh");
+    expectFailure(
+        "unsent-qos2-counts-as-started", () -> assertThat(device.payloads).doesNotContain("stale"));
   }
 
   /** Publishes a message before the disconnect is reported, and resumes after its expiry. */

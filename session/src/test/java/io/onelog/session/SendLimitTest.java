@@ -1,6 +1,7 @@
 package io.onelog.session;
 
 import static io.onelog.session.testing.SessionCluster.createMessage;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.session.testing.Device;
@@ -36,6 +37,20 @@ class SendLimitTest {
     assertThat(device.payloads)
         .doesNotHaveDuplicates()
         .hasSizeLessThanOrEqualTo(2 * receiveMaximum);
+  }
+
+  @Test
+  void shouldExpireEveryUnsentEntry() {
+    device.acknowledging = false;
+    resumeWithBacklog(20);
+    cluster.settle();
+    assertThat(device.deliveries).hasSize(20);
+
+    resumeAfterCrashAndExpiry();
+
+    expectFailure(
+        "unsent-qos2-counts-as-started",
+        () -> assertThat(device.payloads).hasSizeLessThanOrEqualTo(20));
   }
 
   /** A PUBREC with a failure code frees its slot without a commit. */

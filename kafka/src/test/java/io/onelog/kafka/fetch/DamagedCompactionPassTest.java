@@ -1,6 +1,7 @@
 package io.onelog.kafka.fetch;
 
 import static io.onelog.kafka.testing.Requests.appendValues;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,6 +71,22 @@ class DamagedCompactionPassTest extends CompactedTopicFixture {
     continueFromDamagedCopy(readLastChange(PASS_RESULT), false);
 
     verifyRecordsAcrossNextPass();
+  }
+
+  @Test
+  void shouldKeepCompactedRecordsWithoutPassResultAndSnapshot() {
+    createTopic();
+    writeAndCompactKeys();
+    triggerCheckpoint();
+    cluster.runFor(SEVERAL_CHECKS);
+    assertThat(cluster.getNodes().findLeader(shardId).getLogStartOffset()).isPositive();
+    assertThat(listOffset(ListOffsetsRequest.EARLIEST_TIMESTAMP)).isZero();
+
+    continueFromDamagedCopy(readLastChange(PASS_RESULT), true);
+
+    long firstOffset = listOffset(ListOffsetsRequest.EARLIEST_TIMESTAMP);
+    NavigableMap<Long, Write> records = readFrom(firstOffset);
+    expectFailure("lost-pass-result-drops-compacted-records", () -> assertConsistent(records));
   }
 
   @ParameterizedTest

@@ -55,10 +55,32 @@ class SavedImageTest extends ClusterTestBase {
         () -> assertThat(loaded.getAccessControl().users()).doesNotContainKey("former"));
   }
 
-  private void stopAllWithOutdatedFiles(int nodeId, int nodeCount) {
+  @Test
+  void shouldNotLoadDeletedUserFromOlderCopyThatStartsAlone() {
+    cluster.startVoters();
+    createFormerUser();
+    SimulatedDisk.Image olderCopy = getDisk(0).copyImage();
+    changeAccess(new AccessChange.DeleteUser("former"));
+    IntStream.range(0, 3).forEach(this::crashNode);
+    getDisk(0).restoreImage(olderCopy);
+
+    Node node = cluster.startNode(ClusterMetadataBuilder.createDescriptor(0, NodeRole.values()));
+    simulator.runFor(TIMEOUT);
+
+    ClusterMetadata loaded = node.service().getSavedView().getMetadata();
+    expectFailure(
+        "older-copy-answers-alone",
+        () -> assertThat(loaded.getAccessControl().users()).doesNotContainKey("former"));
+  }
+
+  private void createFormerUser() {
     User.Login login = new User.Login(List.of(), true);
     changeAccess(
         new AccessChange.CreateUser(new User("former", List.of(), login, User.Quota.UNLIMITED, 0)));
+  }
+
+  private void stopAllWithOutdatedFiles(int nodeId, int nodeCount) {
+    createFormerUser();
     Map<String, byte[]> oldFiles = getDisk(nodeId).copyImage().files();
     changeAccess(new AccessChange.DeleteUser("former"));
     IntStream.range(0, nodeCount).forEach(this::crashNode);

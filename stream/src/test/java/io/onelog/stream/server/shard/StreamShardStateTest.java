@@ -1,6 +1,7 @@
 package io.onelog.stream.server.shard;
 
 import static io.onelog.stream.KafkaBatches.createIdempotentBatch;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -227,6 +228,18 @@ class StreamShardStateTest {
     assertThat(state.getProducers().isForgottenDuplicate(wrapBatch(5, 0, 8))).isFalse();
     assertThat(state.getProducers().computeFirstSequence(wrapBatch(5, 0, 10))).isEqualTo(9);
     assertThat(state.getProducers().computeFirstSequence(wrapBatch(5, 1, 0))).isZero();
+  }
+
+  @Test
+  void shouldRecognizeOldDuplicateOfProducerThatEarlierReleaseAdopted() {
+    state.getMutator().setFirstSequence(5, ProducerTable.UNKNOWN_FIRST_SEQUENCE, log);
+    for (int sequence = 9; sequence < 15; sequence++) {
+      addBatch(5, 0, sequence, 0);
+    }
+
+    boolean isDuplicate = state.getProducers().isForgottenDuplicate(wrapBatch(5, 0, 9));
+
+    expectFailure("retry-across-upgrade-refused", () -> assertThat(isDuplicate).isTrue());
   }
 
   @Test
