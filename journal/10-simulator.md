@@ -53,7 +53,7 @@ to the 1,000 seeds of CI. None lost or duplicated a record in the log.
 | A healthy node was not ready | 2 in 32,000 | Readiness included the limit on uncommitted bytes. | It no longer does. `CommitTest` |
 | A subscriber got a message live, and then as retained | 2 in 100,000 | A SUBSCRIBE that found no retained message did not log its call number, so its replay after a failover scanned. | A new subscription always logs it. `RetainedTest` |
 
-These were the simulator's own. The corrections were made by the author of this section.
+These were the simulator's own. The corrections were made by the author of this section (a model).
 
 | Seeds | What was wrong | Change |
 |---|---|---|

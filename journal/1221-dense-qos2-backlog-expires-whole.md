@@ -1,6 +1,6 @@
 # A dense QoS 2 backlog expired whole after one drop
 
-**Found by** the fixer of [1161](1161-uncommitted-expiry-reorders-qos2.md) (a model), by reading, and shown on the simulated runtime. No release had the bug.
+**Found by** the developer who fixed [1161](1161-uncommitted-expiry-reorders-qos2.md) (a model), by reading, and shown on the simulated runtime. No release had the bug.
 
 **Cause.** Since [1160](1160-dropped-qos2-command-returns-out-of-order.md), a gateway waits for a commit after it drops an expired QoS 2 message. If the messages
 expire at shorter intervals than a commit takes, the next one expired during every wait, and none was delivered.

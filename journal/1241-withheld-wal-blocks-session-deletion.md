@@ -1,6 +1,6 @@
 # Sessions could not be deleted although over a third of the WAL was free
 
-**Found by** a fixer (a model), while writing a test for the cost of [journal 1043](1043-removals-fill-wal.md).
+**Found by** a developer (a model), while writing a test for the cost of [journal 1043](1043-removals-fill-wal.md).
 
 **Symptom.** With a full disk, a store reported `RETENTION_ONLY`, which refuses the deletion of sessions, long before its WAL was down to a sixteenth.
 

@@ -1,6 +1,6 @@
 # A copy from after a common crash kept its vote
 
-**Found by** the author of [disk verification](32-disk-verification.md), who recorded it as a limit. All nodes crash, B is copied, A and B commit, B is
+**Found by** the author of [disk verification](32-disk-verification.md) (a model), who recorded it as a limit. All nodes crash, B is copied, A and B commit, B is
 restored, and B and C start: 1,000 records vanish.
 
 **Cause.** Two nodes that stopped together vouched for each other, which says nothing about a later run.

@@ -1,6 +1,6 @@
 # Losing two of three Raft logs stopped the cluster for good
 
-**Found by** the reviewer of [disk verification](32-disk-verification.md), and documented as a limit.
+**Found by** the reviewer of [disk verification](32-disk-verification.md) (a model), and documented as a limit.
 
 **Cause.** Only a quorum can admit a new voter id.
 

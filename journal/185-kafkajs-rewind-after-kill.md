@@ -1,6 +1,6 @@
 # KafkaJS sometimes failed to rewind after a kill
 
-**Found by** the maintainer (a model). `OffsetRewindIT` failed now and then. Forty stock clients, each rewinding after each of six kills, showed two causes.
+**Found by** a developer (a model). `OffsetRewindIT` failed now and then. Forty stock clients, each rewinding after each of six kills, showed two causes.
 
 **Cause.** A client that had just left its group found itself still listed at the next coordinator, which journal 187 fixes. The other cause is in
 KafkaJS 2.2.4. `BrokerPool.withBroker` connects to a random cached broker outside its `try`, and a refused connection does not refresh the cache.

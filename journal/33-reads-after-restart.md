@@ -81,7 +81,7 @@ The log store and the identity files already synced every directory. The voter's
 lock and gets it after 2 s. A thread dump showed the one RPC thread waiting for an append that the closed server never completes.
 Closing a server now cancels that wait.
 
-A reviewer who had not written the guard of `onAdmitted` varied the late callback, and ran each case without the guard too. All pass with it.
+A reviewer (a model) who had not written the guard of `onAdmitted` varied the late callback, and ran each case without the guard too. All pass with it.
 
 | The callback arrives after | Without the guard |
 |---|---|

@@ -8,9 +8,9 @@ tests use, so two of them ran as reduced copies.
 | Test | On 678c74c |
 |---|---|
 | `GroupProtectionIT` (reduced): kcat reads one record and stops; group expiry 10 s, retention 1 s | 0 of 3 unread records remained, and health said "healthy" |
-| By hand: one record in a partition that kcat's group had never read | Lag 0. After an upgrade of the same directory it is 1, and the group is protected. |
+| Outside the suite: one record in a partition that kcat's group had never read | Lag 0. After an upgrade of the same directory it is 1, and the group is protected. |
 | `OffsetRewindIT` | KafkaJS reported success, and 0 of 6 partitions had moved back |
-| By hand: librdkafka 2.14's admin client rewinds after a consumer's commit | "Broker transport failure". It succeeds now. |
+| Outside the suite: librdkafka 2.14's admin client rewinds after a consumer's commit | "Broker transport failure". It succeeds now. |
 | `TopicRecreationIT` (reduced) | The Java consumer still lacked records of the new topic after 25 s |
 
 The tests were written after the fixes and then run against the old build. The module tests were not run against it.

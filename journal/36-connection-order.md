@@ -182,7 +182,7 @@ an untouched topic is not reported, and `RetainedTransferTest` asserts the bound
 
 ### QoS 0 behind a token login
 
-A reviewer who had not written the fix varied it on three real nodes with TLS and ES256 tokens. Each client had its own id, wrote CONNECT and its QoS 0 messages together, and closed
+A reviewer (a model) who had not written the fix varied it on three real nodes with TLS and ES256 tokens. Each client had its own id, wrote CONNECT and its QoS 0 messages together, and closed
 without reading. `kcat` read the log. Every row ran with MQTT 3.1.1 and with MQTT 5, with the same result, and each client's messages were in order without duplicates.
 
 | Variation | Stored |

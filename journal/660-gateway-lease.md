@@ -1,6 +1,6 @@
 # 660: A revocation stayed pending while any gateway was dead
 
-**Found by** a rerun of the tester's script for due wills, whose `device revoke` no longer succeeded with two of five nodes down.
+**Found by** a model's rerun of a script for due wills, whose `device revoke` no longer succeeded with two of five nodes down.
 
 **Cause.** Since [journal 164](164-refused-connection-is-no-confirmation.md) only a gateway's answer confirmed a revocation, because an
 isolated gateway kept its connections and buffered publishes without a time limit.

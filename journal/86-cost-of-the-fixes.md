@@ -1,7 +1,7 @@
 # What the fixes cost the main job
 
 `scripts/benchmark dense --ramp 10 --warmup 25 --duration 25` (100,000 readings/s) ran three times on each commit, alternately, on 32 vCPUs.
-Every audit was clean. Commit 08608218 has most of the fixes, but not those that testers' reviews led to afterwards.
+Every audit was clean. Commit 08608218 has most of the fixes, but not those that reviews by models led to afterwards.
 
 | Commit | us per reading | Acknowledgment p99, ms | Steal |
 |---|---|---|---|

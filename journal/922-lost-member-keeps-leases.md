@@ -1,6 +1,6 @@
 # After an accepted loss, a share group kept a member that no longer existed
 
-**Found by** the fixer of [the skipped shared messages](920-restore-skips-shared-messages.md) (a model), by reading. In tests, such a member's leases reached nobody, and a group without subscribers kept queuing messages.
+**Found by** the developer who fixed [the skipped shared messages](920-restore-skips-shared-messages.md) (a model), by reading. In tests, such a member's leases reached nobody, and a group without subscribers kept queuing messages.
 
 **Cause.** Only a member's report removes it. None comes if its shard has lost the join, or if the group's shard has lost the removal.
 
