@@ -11,6 +11,8 @@ import io.onelog.stream.client.PublishOutcome;
 import java.nio.ByteBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The stream of shard "b" has taken over a topic from that of shard "a". */
 class ResendProbeTest {
@@ -47,6 +49,18 @@ class ResendProbeTest {
 
     assertThat(publisher.getTopics()).containsExactly("b/resent", "b/new");
     assertThat(client.takeEvents()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"COMMITTED, b/resent b/new b/last", "PACKET_ID_HELD, b/new b/last"})
+  void shouldKeepNewQos2PublishBehindResend(PublishOutcome outcome, String expectedTopics) {
+    client.publish("b/last", 2, 9);
+    assertThat(publisher.writes).isEmpty();
+
+    publisher.probes.removeFirst().complete(outcome);
+    completeProbes(PublishOutcome.COMMITTED);
+
+    assertThat(publisher.getTopics()).containsExactly(expectedTopics.split(" ", -1));
   }
 
   @Test

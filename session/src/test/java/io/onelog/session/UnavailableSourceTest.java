@@ -6,6 +6,8 @@ import static io.onelog.session.testing.SessionCluster.createMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.time.Calibration;
+import io.onelog.core.time.ClusterClock;
 import io.onelog.session.server.protocol.StartPosition;
 import io.onelog.session.server.state.SessionOperation;
 import io.onelog.session.testing.Device;
@@ -71,6 +73,152 @@ class UnavailableSourceTest {
     }
     if (restartsNodes) {
       restartAllNodes();
+    }
+    setAvailable(0, true);
+    cluster.runForSeconds(6);
+
+    assertThat(device.payloads).containsExactlyInAnyOrder("p0", "p1", "p2", "p3");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    TOPIC + ", false",
+    TOPIC + ", true",
+    "devices/+/commands, true",
+    "$share/chargers/" + TOPIC + ", true"
+  })
+  void shouldKeepStartIfShardAndSessionLeaderFailAfterSuback(String filter, boolean restartsNodes) {
+    commitMessage("before");
+    device.handle.subscribe(List.of(Subscription.of(filter, 1)), results::addAll);
+    cluster.runUntil(() -> !results.isEmpty());
+    assertThat(results).containsExactly(SubscribeResult.GRANTED);
+
+    setAvailable(0, false);
+    IntStream.range(0, SHARD_COUNT).forEach(index -> produceMessage(index, "p" + index));
+    if (restartsNodes) {
+      restartAllNodes();
+    } else {
+      cluster.runForSeconds(2);
+      assertThat(device.payloads).containsExactlyInAnyOrder("p1", "p2", "p3");
+      cluster.failOver(cluster.getSessionShard("d1"), 0);
+    }
+    setAvailable(0, true);
+    cluster.runForSeconds(restartsNodes ? 6 : 3);
+
+    assertThat(device.payloads).containsExactlyInAnyOrder("p0", "p1", "p2", "p3");
+  }
+
+  /** The sources still serve the previous poll, which lacks the key, when they become available. */
+  @ParameterizedTest
+  @CsvSource({"true, 0", "true, 500", "false, 0", "false, 500"})
+  void shouldMissNothingAfterSubackIfBarrierIsDelayed(boolean isKnownUnavailable, int phaseMs) {
+    int nodeCount = 5;
+    SessionCluster large =
+        new SessionCluster(
+            1, SessionConfig.DEFAULT, new SessionCluster.Shape(nodeCount, 0, nodeCount, 1));
+    ShardId source = new ShardId(COMMANDS, 0);
+    List<Integer> replicaIds = large.getMetadata().getShard(source).replicas();
+    int sessionNodeId =
+        IntStream.range(0, nodeCount)
+            .filter(id -> !replicaIds.contains(id))
+            .findFirst()
+            .orElseThrow();
+    Device subscriber = new Device(large, large.findClientIdOnNode(sessionNodeId)).connect(0);
+    subscriber.subscribe("devices/a/commands", 1);
+    List<InMemoryShard> unavailableShards =
+        IntStream.range(0, nodeCount)
+            .filter(index -> isKnownUnavailable || index == 1)
+            .mapToObj(index -> large.getShard(new ShardId(COMMANDS, index)))
+            .toList();
+    unavailableShards.forEach(shard -> shard.setAvailable(false, true));
+    subscriber.handle.subscribe(List.of(Subscription.of("devices/b/commands", 1)), _ -> {});
+    large.getSimulator().runFor(Duration.ofMillis(4050 + phaseMs));
+
+    replicaIds.forEach(
+        id -> large.getSimulator().getNetwork().blockLink("host" + sessionNodeId, "host" + id));
+    subscriber.handle.subscribe(
+        List.of(Subscription.of(TOPIC, 1)),
+        _ -> large.produce(source, List.of(createMessage(TOPIC, 1, "after"))));
+    large.runForSeconds(2);
+    unavailableShards.forEach(shard -> shard.setAvailable(true, true));
+    large.getSimulator().runFor(Duration.ofMillis(10));
+    large.getSimulator().getNetwork().heal();
+    large.runForSeconds(10);
+
+    assertThat(subscriber.payloads).containsExactly("after");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void shouldKeepStartOfEachFilterAcrossFailovers(int failoverCount) {
+    commitMessage("before first");
+    device.subscribe(TOPIC, 1);
+    setAvailable(0, false);
+    produceMessage(0, "after first");
+    produceForOtherDevice("before second");
+    cluster.runForSeconds(1);
+
+    device.handle.subscribe(
+        List.of(Subscription.of("devices/+/commands", 1)),
+        _ -> produceForOtherDevice("after second"));
+    cluster.getSimulator().runFor(Duration.ofMillis(50));
+    for (int count = 0; count < failoverCount; count++) {
+      cluster.failOver(cluster.getSessionShard("d1"), 0);
+      cluster.runForSeconds(2);
+    }
+    setAvailable(0, true);
+    cluster.runForSeconds(6);
+
+    assertThat(device.payloads).containsExactly("after first", "after second");
+  }
+
+  @Test
+  void shouldKeepExactStartIfEveryNodeRestartsBeforeSubscribe() {
+    device.subscribe("devices/other/commands", 1);
+    cluster.runForSeconds(2);
+    setAvailable(0, false);
+    produceMessage(0, "before");
+    restartAllNodes();
+
+    subscribeAndProduceAtSuback(TOPIC);
+    cluster.runForSeconds(3);
+    restartAllNodes();
+    setAvailable(0, true);
+    cluster.runForSeconds(6);
+
+    assertThat(device.payloads).containsExactlyInAnyOrder("p0", "p1", "p2", "p3");
+  }
+
+  @Test
+  void shouldMissNothingWhileUnreachableShardKeepsCommitting() {
+    cluster.runForSeconds(2);
+    setAvailable(0, false);
+    subscribeAndWait("devices/d2/commands", Duration.ofSeconds(3));
+    produceMessage(0, "before");
+
+    subscribeAndProduceAtSuback(TOPIC);
+    for (int count = 0; count < 600; count++) {
+      cluster.getSimulator().runFor(Duration.ofMillis(100));
+      produceForOtherDevice("unrelated");
+    }
+    setAvailable(0, true);
+    cluster.runForSeconds(6);
+
+    assertThat(device.payloads).containsExactlyInAnyOrder("p0", "p1", "p2", "p3");
+  }
+
+  @Test
+  void shouldMissNothingPublishedAfterSubackWhenClusterTimeStepsBack() {
+    cluster.runForSeconds(2);
+    setAvailable(0, false);
+    cluster.failOver(cluster.getShard(new ShardId(COMMANDS, 0)), 0);
+    subscribeAndProduceAtSuback(TOPIC);
+    cluster.runForSeconds(3);
+
+    for (int nodeId = 0; nodeId < SessionCluster.STORAGE_NODE_COUNT; nodeId++) {
+      ClusterClock clock = cluster.getNodeProcess(nodeId).getClock();
+      long offsetMillis = clock.getTimeMillis() - clock.getMonotonicMillis() - 60_000;
+      clock.setCalibration(new Calibration(offsetMillis, 0, 0, 0, Long.MAX_VALUE, 0, true, false));
     }
     setAvailable(0, true);
     cluster.runForSeconds(6);
@@ -244,6 +392,16 @@ class UnavailableSourceTest {
 
   private void setAvailable(int shardIndex, boolean available) {
     cluster.getShard(new ShardId(COMMANDS, shardIndex)).setAvailable(available, available);
+  }
+
+  private void commitMessage(String payload) {
+    produceMessage(0, payload);
+    cluster.runUntil(() -> cluster.getShard(new ShardId(COMMANDS, 0)).getUncommittedCount() == 0);
+  }
+
+  private void produceForOtherDevice(String payload) {
+    cluster.produce(
+        new ShardId(COMMANDS, 0), List.of(createMessage("devices/other/commands", 1, payload)));
   }
 
   private void produceMessage(int shardIndex, String payload) {

@@ -27,6 +27,8 @@ import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One replica has a small heap, and the others have no limit. */
 class StreamMemoryTest {
@@ -192,19 +194,31 @@ class StreamMemoryTest {
         .isEqualTo(PublishOutcome.OWNERSHIP_EXPIRED);
   }
 
-  @Test
-  void shouldKeepFencesOfABurstUpToTwiceTheBudget() {
+  /** At 1 ms, a generation fills before it may be collected, so new client ids are refused. */
+  @ParameterizedTest
+  @CsvSource({"1, 3000", "2, 3900"})
+  void shouldKeepFencesOfABurstUpToTwiceTheBudget(int intervalMillis, int admittedCount) {
     shrinkFollower(HeapShare.CLIENT_FENCES.computeRequiredHeapBytes(1000 * 48L));
-    List<StreamCluster.Connection> connections = createConnections(3900);
+    List<StreamCluster.Connection> admitted = new ArrayList<>();
 
-    for (StreamCluster.Connection connection : connections) {
-      connection.submitPublish("first", PublishClient.NO_PACKET_ID, _ -> {});
-      cluster.simulator.runFor(Duration.ofMillis(2));
+    for (StreamCluster.Connection connection : createConnections(3900)) {
+      connection.submitPublish(
+          "first",
+          PublishClient.NO_PACKET_ID,
+          outcome -> {
+            assertThat(outcome).isIn(PublishOutcome.COMMITTED, PublishOutcome.OWNERSHIP_EXPIRED);
+            if (outcome == PublishOutcome.COMMITTED) {
+              admitted.add(connection);
+            }
+          });
+      cluster.simulator.runFor(Duration.ofMillis(intervalMillis));
     }
+    cluster.simulator.runFor(Duration.ofMillis(50));
 
-    assertThat(connections.get(2400).publish("recent", PublishClient.NO_PACKET_ID))
+    assertThat(admitted).hasSize(admittedCount);
+    assertThat(admitted.get(admittedCount - 1500).publish("recent", PublishClient.NO_PACKET_ID))
         .isEqualTo(PublishOutcome.COMMITTED);
-    assertThat(connections.get(1800).publish("late", PublishClient.NO_PACKET_ID))
+    assertThat(admitted.get(admittedCount - 2100).publish("late", PublishClient.NO_PACKET_ID))
         .isEqualTo(PublishOutcome.OWNERSHIP_EXPIRED);
   }
 
