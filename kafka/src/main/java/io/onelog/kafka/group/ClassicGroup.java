@@ -268,6 +268,10 @@ final class ClassicGroup implements CoordinatedGroup {
     return member != null && member.getPositions().isTrusted(shardId.streamId(), hasEpochOfStream);
   }
 
+  Member getMember(String memberId) {
+    return requireNonNull(members.findMember(memberId));
+  }
+
   @Override
   public Errors refuseStalePosition() {
     if (state == STABLE) {

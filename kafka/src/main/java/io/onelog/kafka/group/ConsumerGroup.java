@@ -9,6 +9,7 @@ import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.GroupMembership;
 import io.onelog.metadata.MetadataClient;
+import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.access.AccessOperation;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -223,11 +224,28 @@ final class ConsumerGroup implements CoordinatedGroup {
   @Override
   public boolean mayBeAssigned(String memberId, ShardId shardId, boolean hasEpochOfStream) {
     ConsumerMember member = members.get(memberId);
+    StreamInfo stream = client.getMetadata().getStream(shardId.streamId());
     return member != null
+        && (hasEpochOfStream || stream == null || !member.offsetFetches.containsPredecessor(stream))
         && (member.assigned.contains(shardId)
             || member.revoking.contains(shardId)
             || member.positions.isTrusted(shardId.streamId(), hasEpochOfStream)
             || (hasEpochOfStream && !ownsDeletedStream(member)));
+  }
+
+  @Nullable ConsumerMember findMember(String memberId) {
+    return members.get(memberId);
+  }
+
+  void recordOffsetFetch(String memberId, String topicName) {
+    ConsumerMember member = members.get(memberId);
+    StreamInfo stream = client.getMetadata().getStreamByName(topicName);
+    if (member != null
+        && stream != null
+        && (member.isAssignedStream(stream.id())
+            || member.offsetFetches.containsPredecessor(stream))) {
+      member.offsetFetches.recordFetch(stream, member.computePollDeadline(getNowNanos()));
+    }
   }
 
   private boolean ownsDeletedStream(ConsumerMember member) {
@@ -367,6 +385,9 @@ final class ConsumerGroup implements CoordinatedGroup {
 
   private void updateMember(ConsumerHeartbeat heartbeat, ConsumerMember member, boolean isNew) {
     renewSession(member);
+    long nowNanos = getNowNanos();
+    member.offsetFetches.renewEntries(
+        member.listOwnedStreamIds()::contains, nowNanos, member.computePollDeadline(nowNanos));
     boolean isNewUser = !Objects.equals(member.userName, heartbeat.userName());
     member.userName = heartbeat.userName();
     boolean hasChanged =

@@ -65,7 +65,8 @@ final class ConsumerGroupHandler {
 
   private void handleHeartbeat(KafkaRequest request, ConsumerGroupHeartbeatRequestData body) {
     Set<ShardId> owned = readOwnedShards(body);
-    recordMembership(request.getClientState().getMembership(), body, owned);
+    ConnectionMembership membership = request.getClientState().getMembership();
+    recordMembership(membership, body, owned);
     String memberId =
         body.memberId().isEmpty()
             ? new UUID(random.nextLong(), random.nextLong()).toString()
@@ -95,6 +96,7 @@ final class ConsumerGroupHandler {
     } else if (!heartbeat.hasSubscription()
         || coordinator.tryReserveBytes(body.groupId(), heartbeat.measureBytes())) {
       group.handleHeartbeat(heartbeat);
+      recordAssignment(membership, body.groupId(), group.findMember(memberId));
     } else {
       heartbeat.refuse(
           body.memberEpoch() == 0
@@ -108,10 +110,30 @@ final class ConsumerGroupHandler {
       ConsumerGroupHeartbeatRequestData body,
       @Nullable Set<ShardId> owned) {
     membership.recordMemberRequest(body.groupId());
+    ConsumerMember member =
+        coordinator.findLoadedGroup(body.groupId()) instanceof ConsumerGroup group
+            ? group.findMember(body.memberId())
+            : null;
+    recordAssignment(membership, body.groupId(), member);
     if (body.memberEpoch() == 0) {
       membership.recordSync(body.groupId(), cluster.getMetadata().getNextStreamId());
-    } else if (owned != null) {
+    } else if (member == null && owned != null) {
       owned.forEach(shardId -> membership.recordSync(body.groupId(), shardId.streamId() + 1));
+    }
+  }
+
+  private void recordAssignment(
+      ConnectionMembership membership, String groupId, @Nullable ConsumerMember member) {
+    if (member == null) {
+      return;
+    }
+    boolean hasStalePositions = member.offsetFetches.containsDeletedStream(cluster.getMetadata());
+    for (int streamId : member.listOwnedStreamIds()) {
+      StreamInfo stream = cluster.getMetadata().getStream(streamId);
+      membership.recordAssignedTopic(groupId, stream == null ? null : stream.name());
+      if (!hasStalePositions) {
+        membership.recordSync(groupId, streamId + 1);
+      }
     }
   }
 

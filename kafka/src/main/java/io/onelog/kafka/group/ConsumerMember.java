@@ -11,6 +11,8 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +56,9 @@ final class ConsumerMember {
 
   /** It trusts no stream id, because the assignment has topic ids. It is not saved. */
   final MemberPositions positions = new MemberPositions(0);
+
+  /** It is not saved. */
+  final OffsetFetchHistory offsetFetches = new OffsetFetchHistory();
 
   /** False while the member may have missed {@link #assigned}. It is not saved. */
   boolean isAssignmentSent;
@@ -152,6 +157,22 @@ final class ConsumerMember {
   }
 
   void restartRevocationTimeout(long nowNanos) {
-    revocationDeadlineNanos = nowNanos + Duration.ofMillis(rebalanceTimeoutMs).toNanos();
+    revocationDeadlineNanos = computePollDeadline(nowNanos);
+  }
+
+  /** The rebalance timeout is the client's {@code max.poll.interval.ms}. */
+  long computePollDeadline(long nowNanos) {
+    return nowNanos + Duration.ofMillis(rebalanceTimeoutMs).toNanos();
+  }
+
+  Set<Integer> listOwnedStreamIds() {
+    return Stream.concat(assigned.stream(), revoking.stream())
+        .map(ShardId::streamId)
+        .collect(Collectors.toSet());
+  }
+
+  boolean isAssignedStream(int streamId) {
+    ShardId first = assigned.ceiling(new ShardId(streamId, 0));
+    return first != null && first.streamId() == streamId;
   }
 }

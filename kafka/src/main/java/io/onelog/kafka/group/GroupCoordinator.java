@@ -242,6 +242,12 @@ public final class GroupCoordinator {
         loadGroup(groupId), cluster.getClient().getGroups().getGroup(groupId), addedBytes);
   }
 
+  /** Returns the group only if it is in this node's memory. */
+  @Nullable CoordinatedGroup findLoadedGroup(String groupId) {
+    CoordinatedGroup group = groupsById.get(groupId);
+    return group == null || group.isStale() ? null : group;
+  }
+
   /** Returns the group, which is empty if it does not exist. This node must be its coordinator. */
   CoordinatedGroup loadGroup(String groupId) {
     CoordinatedGroup group = groupsById.get(groupId);

@@ -3,6 +3,7 @@ package io.onelog.kafka.group;
 import io.onelog.kafka.cluster.Broker;
 import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.protocol.ApiRegistry;
+import io.onelog.kafka.protocol.ConnectionMembership;
 import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.kafka.protocol.KafkaRequest;
 import java.util.function.Consumer;
@@ -133,10 +134,11 @@ final class MembershipHandler {
     Consumer<SyncGroupResponseData> callback =
         response -> {
           if (response.errorCode() == Errors.NONE.code()) {
-            request
-                .getClientState()
-                .getMembership()
-                .recordSync(body.groupId(), cluster.getMetadata().getNextStreamId());
+            recordAssignment(
+                request,
+                body.groupId(),
+                cluster.getMetadata().getNextStreamId(),
+                response.assignment());
           }
           request.respond(
               response.setErrorCode(
@@ -150,6 +152,14 @@ final class MembershipHandler {
       error = error == Errors.NONE ? Errors.UNKNOWN_MEMBER_ID : error;
       callback.accept(new SyncGroupResponseData().setErrorCode(error.code()));
     }
+  }
+
+  private static void recordAssignment(
+      KafkaRequest request, String groupId, int streamIdLimit, byte[] assignment) {
+    ConnectionMembership membership = request.getClientState().getMembership();
+    membership.recordSync(groupId, streamIdLimit);
+    ClassicSubscriptions.listAssignedTopics(assignment)
+        .forEach(name -> membership.recordAssignedTopic(groupId, name));
   }
 
   /** Returns and counts the code that a member gets for the group's {@code errorCode}. */
@@ -167,6 +177,16 @@ final class MembershipHandler {
               coordinator.loadGroup(body.groupId()) instanceof ClassicGroup group
                   ? group.heartbeat(body)
                   : Errors.UNKNOWN_MEMBER_ID);
+    }
+    if (error == Errors.NONE
+        && coordinator.findLoadedGroup(body.groupId()) instanceof ClassicGroup group) {
+      // The member's SyncGroup may have been on another connection.
+      Member member = group.getMember(body.memberId());
+      recordAssignment(
+          request,
+          body.groupId(),
+          member.getPositions().getStreamIdLimit(),
+          member.getAssignment());
     }
     if (error == Errors.REBALANCE_IN_PROGRESS && coordinator.isIsolated()) {
       // No rebalance can complete here, so the member goes on reading its saved assignment.

@@ -97,6 +97,11 @@ final class OffsetFetchHandler {
         topicResult.partitions().add(describeOffset(index, requireNonNullElse(offset, NO_OFFSET)));
       }
     }
+    if (isCurrent
+        && query.memberId() != null
+        && coordinator.findLoadedGroup(query.groupId()) instanceof ConsumerGroup loaded) {
+      result.topics().forEach(topic -> loaded.recordOffsetFetch(query.memberId(), topic.name()));
+    }
     if (!isCurrent) {
       coordinator.recordRefusal(query.groupId());
       short errorCode = errors.recordError(Errors.COORDINATOR_NOT_AVAILABLE);

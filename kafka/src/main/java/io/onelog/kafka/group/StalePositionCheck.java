@@ -1,5 +1,7 @@
 package io.onelog.kafka.group;
 
+import static java.util.Objects.requireNonNull;
+
 import io.onelog.core.ShardId;
 import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.protocol.CompletionCounter;
@@ -96,7 +98,9 @@ final class StalePositionCheck {
       boolean isStaleFormerMember =
           body.generationIdOrMemberEpoch() < 0
               && isUnverified(entry)
-              && membership.mayPredateStream(body.groupId(), shardId.streamId());
+              && membership.mayPredateStream(
+                  body.groupId(),
+                  requireNonNull(cluster.getMetadata().getStream(shardId.streamId())));
       if (isStaleFormerMember) {
         errorsByShard.put(shardId, Errors.UNKNOWN_MEMBER_ID);
       }

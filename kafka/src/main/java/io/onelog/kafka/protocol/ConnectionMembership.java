@@ -1,11 +1,23 @@
 package io.onelog.kafka.protocol;
 
+import io.onelog.metadata.StreamInfo;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The group of which a connection's client last acted as a member. It identifies the commits
  * without a generation that a client sends after it has lost its membership. Confined to the main
  * loop.
  */
 public final class ConnectionMembership {
+  private static final int TOPIC_HASH_COUNT = 1021;
+
+  /**
+   * The hashes of the assigned topics' names, or empty if none is known. A collision only refuses a
+   * commit.
+   */
+  private final BitSet topicHashes = new BitSet();
+
   /** A hash, because the memory of a group id would have to be charged to the connection. */
   private int groupIdHash;
 
@@ -20,6 +32,16 @@ public final class ConnectionMembership {
     streamIdLimit = Math.max(streamIdLimit, nextStreamId);
   }
 
+  /** Records a topic of the client's assignment. A null {@code name} matches every topic. */
+  public void recordAssignedTopic(String groupId, @Nullable String name) {
+    selectGroup(groupId);
+    if (name == null) {
+      topicHashes.set(0, TOPIC_HASH_COUNT);
+    } else {
+      topicHashes.set(hashTopic(name));
+    }
+  }
+
   /** Records a heartbeat, or a commit with a generation. */
   public void recordMemberRequest(String groupId) {
     selectGroup(groupId);
@@ -32,14 +54,22 @@ public final class ConnectionMembership {
   }
 
   /** Returns whether the client's positions come from an assignment that may predate the stream. */
-  public boolean mayPredateStream(String groupId, int streamId) {
-    return hasMemberPositions && groupIdHash == groupId.hashCode() && streamId >= streamIdLimit;
+  public boolean mayPredateStream(String groupId, StreamInfo stream) {
+    return hasMemberPositions
+        && groupIdHash == groupId.hashCode()
+        && stream.id() >= streamIdLimit
+        && (topicHashes.isEmpty() || topicHashes.get(hashTopic(stream.name())));
+  }
+
+  private static int hashTopic(String name) {
+    return Math.floorMod(name.hashCode(), TOPIC_HASH_COUNT);
   }
 
   private void selectGroup(String groupId) {
     if (groupIdHash != groupId.hashCode()) {
       groupIdHash = groupId.hashCode();
       streamIdLimit = 0;
+      topicHashes.clear();
     }
   }
 }

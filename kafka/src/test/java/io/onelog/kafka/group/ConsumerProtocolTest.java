@@ -29,6 +29,8 @@ import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
@@ -41,10 +43,13 @@ class ConsumerProtocolTest {
   private static final int REBALANCE_TIMEOUT_MS = 10_000;
 
   private final KafkaCluster cluster = new KafkaCluster();
-  private final Uuid topicId = ClusterView.getTopicId(cluster.getStream());
+  private Uuid topicId = ClusterView.getTopicId(cluster.getStream());
   private final Client first = new Client("first", null);
   private final Client second = new Client("second", null);
   private int coordinatorId = GroupClient.findCoordinator(cluster, 0);
+
+  /** If null, each request uses a new connection. */
+  private WireClient sharedConnection;
 
   /** A member that adopts each assignment at once, and reports it in its next heartbeat. */
   private final class Client {
@@ -78,6 +83,29 @@ class ConsumerProtocolTest {
                 .toList();
       }
       return Errors.forCode(response.errorCode());
+    }
+
+    long fetchOffset() {
+      var topic =
+          new OffsetFetchRequestData.OffsetFetchRequestTopics()
+              .setName(KafkaCluster.TOPIC)
+              .setPartitionIndexes(List.of(0));
+      var group =
+          new OffsetFetchRequestData.OffsetFetchRequestGroup()
+              .setGroupId(request.groupId())
+              .setMemberId(request.memberId())
+              .setMemberEpoch(request.memberEpoch())
+              .setTopics(List.of(topic));
+      OffsetFetchResponseData response =
+          callCoordinator(new OffsetFetchRequestData().setGroups(List.of(group)), 9);
+      return response
+          .groups()
+          .getFirst()
+          .topics()
+          .getFirst()
+          .partitions()
+          .getFirst()
+          .committedOffset();
     }
 
     Errors commitOffset(int epoch) {
@@ -331,16 +359,70 @@ class ConsumerProtocolTest {
   @Test
   void shouldNotStoreOldPositionAfterBackgroundAcknowledgmentOfRecreatedTopic() {
     first.sendHeartbeat();
-    recreateTopic(() -> {});
-    Requests.appendValues(
-        cluster.connectToLeader(0), Collections.nCopies(100, "new").toArray(String[]::new));
-    first.partitions = List.of();
-    assertThat(List.of(first.sendHeartbeat(), first.sendHeartbeat())).containsOnly(Errors.NONE);
+    first.fetchOffset();
+    sendHeartbeatsBeyondRebalanceTimeout();
+    acknowledgeRecreatedTopic();
+
+    int epoch = first.request.memberEpoch();
+    assertThat(List.of(first.commitOffset(epoch), first.commitOffset(epoch)))
+        .containsOnly(Errors.UNKNOWN_MEMBER_ID);
+
+    assertThat(first.fetchOffset()).isZero();
+    assertThat(first.commitOffset(epoch)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void shouldNotStoreOldPositionIfOffsetWasFetchedFromPreviousCoordinator() {
+    first.sendHeartbeat();
+    first.fetchOffset();
+    replaceCoordinator();
+    first.sendHeartbeat();
+    acknowledgeRecreatedTopic();
 
     first.commitOffset(first.request.memberEpoch());
 
-    long storedOffset = new GroupClient(cluster, null).fetchOffset(0).committedOffset();
+    long storedOffset = first.fetchOffset();
     expectFailure("older-java-member-keeps-position", () -> assertThat(storedOffset).isZero());
+  }
+
+  @Test
+  void shouldStorePositionOfMemberThatAlwaysSeeks() {
+    first.sendHeartbeat();
+    acknowledgeRecreatedTopic();
+
+    assertThat(first.commitOffset(first.request.memberEpoch())).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void shouldStorePositionOfMemberThatSeeksOnlyInRecreatedTopic() {
+    first.sendHeartbeat();
+    first.fetchOffset();
+    acknowledgeRecreatedTopic();
+
+    Errors earlyError = first.commitOffset(first.request.memberEpoch());
+    assertThat(first.commitWithLeaderEpoch()).isEqualTo(Errors.NONE);
+    sendHeartbeatsBeyondRebalanceTimeout();
+
+    assertThat(first.commitOffset(first.request.memberEpoch())).isEqualTo(Errors.NONE);
+    expectFailure("commit-after-seek-refused", () -> assertThat(earlyError).isEqualTo(Errors.NONE));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, UNKNOWN_MEMBER_ID, 0", "true, NONE, 42"})
+  void shouldStorePositionAfterLeaveOnlyIfMemberFetchedOffsetOfRecreatedTopic(
+      boolean hasFetched, Errors expectedError, long expectedOffset) {
+    sharedConnection = cluster.connect(coordinatorId);
+    first.sendHeartbeat();
+    first.fetchOffset();
+    acknowledgeRecreatedTopic();
+    if (hasFetched) {
+      first.fetchOffset();
+    }
+    first.request.setMemberEpoch(-1);
+    first.sendHeartbeat();
+
+    assertThat(first.commitOffset(-1)).isEqualTo(expectedError);
+    assertThat(first.fetchOffset()).isEqualTo(expectedOffset);
   }
 
   @ParameterizedTest
@@ -448,6 +530,22 @@ class ConsumerProtocolTest {
     cluster.waitUntilWritable();
   }
 
+  private void acknowledgeRecreatedTopic() {
+    recreateTopic(() -> {});
+    Requests.appendValues(
+        cluster.connectToLeader(0), Collections.nCopies(100, "new").toArray(String[]::new));
+    topicId = ClusterView.getTopicId(cluster.getStream());
+    first.partitions = List.of();
+    assertThat(List.of(first.sendHeartbeat(), first.sendHeartbeat())).containsOnly(Errors.NONE);
+  }
+
+  private void sendHeartbeatsBeyondRebalanceTimeout() {
+    for (int index = 0; index < 3; index++) {
+      cluster.runFor(Duration.ofMillis(REBALANCE_TIMEOUT_MS / 2));
+      assertThat(first.sendHeartbeat()).isEqualTo(Errors.NONE);
+    }
+  }
+
   private void replaceCoordinator() {
     cluster.crashNode(coordinatorId);
     cluster.runFor(Duration.ofSeconds(3));
@@ -456,6 +554,7 @@ class ConsumerProtocolTest {
   }
 
   private <T extends ApiMessage> T callCoordinator(ApiMessage request, int version) {
-    return cluster.connect(coordinatorId).call(request, version);
+    return (sharedConnection == null ? cluster.connect(coordinatorId) : sharedConnection)
+        .call(request, version);
   }
 }

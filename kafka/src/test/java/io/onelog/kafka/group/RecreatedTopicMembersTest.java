@@ -3,10 +3,13 @@ package io.onelog.kafka.group;
 import static io.onelog.kafka.testing.KafkaCluster.TOPIC;
 import static io.onelog.kafka.testing.Requests.appendValues;
 import static io.onelog.kafka.testing.Requests.assertError;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.testing.GroupClient;
 import io.onelog.kafka.testing.KafkaCluster;
+import io.onelog.kafka.testing.Requests;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.StreamInfo;
 import java.time.Duration;
@@ -16,12 +19,14 @@ import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Assignment;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor.Subscription;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A classic member outlives its topic. */
@@ -187,6 +192,40 @@ class RecreatedTopicMembersTest {
 
     assertThat(follower.join().generationId()).isEqualTo(generation);
     assertThat(follower.heartbeat()).isEqualTo(Errors.NONE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false, 42", "false, true, 42", "true, false, 0", "true, true, 0"})
+  void shouldRefuseFormerMemberOnlyInTopicOfItsAssignment(
+      boolean wasAssigned, boolean hasReconnected, long expectedOffset) {
+    rebalance(List.of(), wasAssigned ? PARTITIONS : List.of(new TopicPartition("other", 0)));
+    if (hasReconnected) {
+      client.connectTo(coordinatorId);
+    }
+    assertThat(client.heartbeat()).isEqualTo(Errors.NONE);
+    client.leave();
+    deleteTopic();
+    createTopic();
+
+    client
+        .getConnection()
+        .call(client.createCommit(42).setMemberId("").setGenerationIdOrMemberEpoch(-1), 8);
+
+    assertThat(client.fetchOffset(0).committedOffset()).isEqualTo(expectedOffset);
+  }
+
+  /** franz-go keeps the first topic id that it learns for a name. */
+  @Test
+  void shouldServeRecreatedTopicToConsumerThatKeepsDeletedTopicId() {
+    var request = Requests.createFetch(0, 100);
+    request.topics().getFirst().setTopicId(ClusterView.getTopicId(oldStream));
+    deleteTopic();
+    createTopic();
+
+    FetchResponseData response = cluster.connectToLeader(0).call(request, 16);
+
+    short errorCode = Requests.getResult(response).errorCode();
+    expectFailure("franz-go-keeps-deleted-topic-id", () -> assertError(errorCode, Errors.NONE));
   }
 
   /** Blocks the links from the voters to the coordinator. */

@@ -217,10 +217,7 @@ class RecreatedTopicOffsetsTest {
     assertThat(client.heartbeat()).isEqualTo(Errors.NONE);
     client.leave();
 
-    short errorCode = commitWithoutGeneration(42);
-
-    ExpectedFailure.expectFailure(
-        "former-member-commit-refused", () -> assertError(errorCode, Errors.NONE));
+    assertError(commitWithoutGeneration(42), Errors.NONE);
   }
 
   private short commitWithoutGeneration(long offset) {
