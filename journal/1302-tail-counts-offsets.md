@@ -9,8 +9,6 @@ read 16 MiB or made 256 reads; the remaining shards keep their negative offset f
 
 **Cost.** The last records are read at least twice.
 
-**Still open** as `long-tail-counts-offsets`. One search ends after 16 MiB or 1,024 reads, and takes each earlier offset for a record. Without that bound,
-a large N would exceed the query's timeout of 10 s at every attempt, also in a shard without gaps. A search that spans pages needs
-state that `next_offsets`, one number per shard, cannot hold. That change of the API was not attempted.
+A longer search spans pages ([1621](1621-long-tail-counts-offsets.md)).
 
 **Test.** `TailAfterLossIT`, `AdminCommandsIT.shouldTailLastRecordsOfCompactedStream` and `TailOffsetSearchTest`.

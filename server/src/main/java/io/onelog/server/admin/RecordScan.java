@@ -47,6 +47,7 @@ final class RecordScan implements ReadListener {
   private static final int MAX_HEADER_COUNT = 1024;
 
   private final StorageAccess storage;
+  private final SuspendedSearches searches;
   private final StreamInfo stream;
   private final Query.ReadRecords query;
   private final Consumer<QueryResult> callback;
@@ -72,11 +73,13 @@ final class RecordScan implements ReadListener {
 
   RecordScan(
       StorageAccess storage,
+      SuspendedSearches searches,
       StreamInfo stream,
       Query.ReadRecords query,
       Consumer<QueryResult> callback) {
 
     this.storage = storage;
+    this.searches = searches;
     this.stream = stream;
     this.query = query;
     this.callback = callback;
@@ -126,27 +129,43 @@ final class RecordScan implements ReadListener {
       readFromOffset(source, requested == -1 ? commitOffset : requested);
     } else if (searchedBytes < TailOffsetSearch.MAX_SCANNED_BYTES
         && searchReadCount < MAX_SEARCH_READ_COUNT) {
-      searchStartOffset(source, -1 - requested);
+      searchStartOffset(source, requested);
     } else {
-      nextOffsets.put(shardIndex, requested);
-      isAtEnd = false;
-      readNextShard();
+      deferSearch(requested);
     }
   }
 
-  private void searchStartOffset(RecordSource source, long recordCount) {
+  private void searchStartOffset(RecordSource source, long requested) {
     nextOffset = commitOffset;
-    new TailOffsetSearch(
+    ShardId shardId = new ShardId(stream.id(), shardIndex);
+    long recordCount = SuspendedSearches.decodeRecordCount(requested);
+    TailOffsetSearch search =
+        new TailOffsetSearch(
             source,
             reader,
             recordCount,
             result -> {
               searchedBytes += result.scannedBytes();
               searchReadCount += result.readCount();
-              readFromOffset(source, result.startOffset());
+              if (result.progress() == null) {
+                readFromOffset(source, result.startOffset());
+              } else {
+                deferSearch(searches.saveProgress(shardId, recordCount, result.progress()));
+              }
             },
-            this::onReadFailed)
-        .startProbe();
+            this::onReadFailed);
+    TailOffsetSearch.Progress progress = searches.removeProgress(shardId, requested);
+    if (progress == null) {
+      search.startProbe();
+    } else {
+      search.resumeSearch(progress);
+    }
+  }
+
+  private void deferSearch(long resumeOffset) {
+    nextOffsets.put(shardIndex, resumeOffset);
+    isAtEnd = false;
+    readNextShard();
   }
 
   private void readFromOffset(RecordSource source, long offset) {

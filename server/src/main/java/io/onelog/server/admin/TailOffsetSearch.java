@@ -6,6 +6,7 @@ import io.onelog.storage.Entry;
 import io.onelog.storage.IoClass;
 import io.onelog.stream.record.RecordReader;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the offset at which a shard's last records start. Compaction, restores and accepted losses
@@ -13,7 +14,7 @@ import java.util.function.Consumer;
  * backwards. The window doubles until one holds too many records, and from then on only shrinks.
  */
 final class TailOffsetSearch implements ReadListener {
-  /** After this many bytes of records, the search takes every earlier offset for a record. */
+  /** After this many bytes of records, the search is suspended until the next page. */
   static final int MAX_SCANNED_BYTES = 16 << 20;
 
   /** The same bound for reads that return few records or none. */
@@ -24,8 +25,21 @@ final class TailOffsetSearch implements ReadListener {
   /** Bounds the time on the loop when batches are compressed. */
   private static final int MAX_SCANNED_BYTES_PER_READ = 8 * MAX_READ_BYTES;
 
-  /** The offset that was found, and the cost of the search. */
-  record Result(long startOffset, long scannedBytes, int readCount) {}
+  /**
+   * The offset that was found, and the cost of the search in this page.
+   *
+   * @param progress if not null, the search is suspended and {@code startOffset} is not final
+   */
+  record Result(long startOffset, long scannedBytes, int readCount, @Nullable Progress progress) {}
+
+  /** The state from which a suspended search resumes. */
+  record Progress(
+      boolean hasOvershot,
+      long remainingCount,
+      long windowStartOffset,
+      long windowEndOffset,
+      long windowRecordCount,
+      long nextOffset) {}
 
   private final RecordSource source;
   private final RecordReader reader;
@@ -64,13 +78,28 @@ final class TailOffsetSearch implements ReadListener {
   /** Counts the records of the next window, or ends the search. */
   void startProbe() {
     if (remainingCount == 0 || windowEndOffset - remainingCount <= source.getLogStartOffset()) {
-      finishSearch();
+      finishSearch(null);
       return;
     }
     windowStartOffset = Math.max(source.getLogStartOffset(), windowEndOffset - windowSize);
     windowRecordCount = 0;
     nextOffset = windowStartOffset;
     readEntries();
+  }
+
+  void resumeSearch(Progress progress) {
+    hasOvershot = progress.hasOvershot();
+    remainingCount = progress.remainingCount();
+    windowStartOffset = progress.windowStartOffset();
+    windowEndOffset = progress.windowEndOffset();
+    windowSize = windowEndOffset - windowStartOffset;
+    windowRecordCount = progress.windowRecordCount();
+    nextOffset = progress.nextOffset();
+    if (nextOffset < source.getLogStartOffset()) {
+      startProbe();
+    } else {
+      readEntries();
+    }
   }
 
   @Override
@@ -117,7 +146,14 @@ final class TailOffsetSearch implements ReadListener {
 
   private void readEntries() {
     if (scannedBytes >= MAX_SCANNED_BYTES || readCount >= MAX_READ_COUNT) {
-      finishSearch();
+      finishSearch(
+          new Progress(
+              hasOvershot,
+              remainingCount,
+              windowStartOffset,
+              windowEndOffset,
+              windowRecordCount,
+              nextOffset));
       return;
     }
     readCount++;
@@ -135,8 +171,8 @@ final class TailOffsetSearch implements ReadListener {
     }
   }
 
-  private void finishSearch() {
+  private void finishSearch(@Nullable Progress progress) {
     long startOffset = Math.max(source.getLogStartOffset(), windowEndOffset - remainingCount);
-    callback.accept(new Result(startOffset, scannedBytes, readCount));
+    callback.accept(new Result(startOffset, scannedBytes, readCount, progress));
   }
 }

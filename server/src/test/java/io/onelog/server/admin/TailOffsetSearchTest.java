@@ -1,8 +1,8 @@
 package io.onelog.server.admin;
 
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.onelog.core.ShardId;
 import io.onelog.kafka.KafkaDecompressor;
 import io.onelog.replication.EntryVisitor;
 import io.onelog.replication.ReadListener;
@@ -27,6 +27,9 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 
 class TailOffsetSearchTest {
+  private static final ShardId SHARD_ID = new ShardId(1, 0);
+
+  private final SuspendedSearches searches = new SuspendedSearches();
   private final NavigableSet<Long> offsets = new TreeSet<>();
   private final Queue<Runnable> pendingReads = new ArrayDeque<>();
   private int valueBytes = 1;
@@ -77,14 +80,44 @@ class TailOffsetSearchTest {
 
     long startOffset = searchOffset(1000, 60).startOffset();
 
-    expectFailure("long-tail-counts-offsets", () -> assertThat(startOffset).isEqualTo(40));
+    assertThat(startOffset).isEqualTo(40);
+  }
+
+  @Test
+  void shouldDecodeRecordCountOfTokenWithoutItsProgress() {
+    var progress = new TailOffsetSearch.Progress(false, 1, 2, 3, 0, 2);
+
+    long token = searches.saveProgress(SHARD_ID, 60, progress);
+
+    assertThat(token).isBetween(-(1L << 53), -2L);
+    assertThat(searches.saveProgress(SHARD_ID, 60, progress)).isNotEqualTo(token);
+    assertThat(searches.removeProgress(SHARD_ID, -61)).isNull();
+    assertThat(SuspendedSearches.decodeRecordCount(token)).isEqualTo(60);
   }
 
   private TailOffsetSearch.Result searchOffset(long commitOffset, long recordCount) {
+    TailOffsetSearch.Result result = searchPage(commitOffset, -1 - recordCount);
+    while (result.progress() != null) {
+      assertThat(result.scannedBytes()).isLessThan(2L * TailOffsetSearch.MAX_SCANNED_BYTES);
+      result =
+          searchPage(commitOffset, searches.saveProgress(SHARD_ID, recordCount, result.progress()));
+    }
+    return result;
+  }
+
+  private TailOffsetSearch.Result searchPage(long commitOffset, long requested) {
     List<TailOffsetSearch.Result> results = new ArrayList<>();
     RecordReader reader = new RecordReader(new KafkaDecompressor());
-    new TailOffsetSearch(new FakeSource(commitOffset), reader, recordCount, results::add, () -> {})
-        .startProbe();
+    long recordCount = SuspendedSearches.decodeRecordCount(requested);
+    var search =
+        new TailOffsetSearch(
+            new FakeSource(commitOffset), reader, recordCount, results::add, () -> {});
+    TailOffsetSearch.Progress progress = searches.removeProgress(SHARD_ID, requested);
+    if (progress == null) {
+      search.startProbe();
+    } else {
+      search.resumeSearch(progress);
+    }
     while (!pendingReads.isEmpty()) {
       pendingReads.remove().run();
     }
