@@ -5,6 +5,4 @@ Release dc5d4cc gave 97, and the code before that fix none.
 
 **Cause.** Every leader epoch starts with an outage, and a new leader does not know how long it lasted, so it defers an expiry however overdue that is.
 
-**Open** as `leader-changes-defer-expiry`; time ran out before an attempt. The deferral stays, because without it an outage loses sessions. A planned handover could skip it.
-
-**Test.** `OutageExpiryTest.shouldExpireSessionDespiteChangesOfLeader` is expected to fail.
+**Fix.** [The deferral is bounded by the outage](1601-leader-changes-defer-expiry.md).

@@ -12,5 +12,4 @@ The variant of the script now keeps all 20 sessions, in one run.
 
 **Cost.** A device that stayed away can resume an overdue session in those seconds too, even after a planned change of leader.
 
-**Open** as `shard-outage-counts-toward-expiry`. A device that returns later than that still has the outage counted, as in dc5d4cc. A fix must log each outage's start, which a new leader
-does not know. Time ran out, and none was tried. `shouldExcludeWholeOutageFromExpiryOfEarlierDisconnect` is expected to fail.
+**Limit.** A device that returned later than that still had the outage counted, until [shards measured their outages](1600-shard-outage-counts-toward-expiry.md).

@@ -9,6 +9,7 @@ import io.onelog.session.testing.Device;
 import io.onelog.session.testing.InMemoryShard;
 import io.onelog.session.testing.SessionCluster;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,6 +53,27 @@ class LostGatewayTest {
 
     assertThat(wills).hasSize(1);
     assertThat(new Device(cluster, "d1").connect(1).session.sessionPresent()).isFalse();
+  }
+
+  @Test
+  void shouldExpireOtherSessionWhileWillOfLostConnectionIsDelayed() {
+    device.disconnect();
+    device.expirySeconds = 3600;
+    device.will = new Will(createMessage("status/d1", 1, "offline"), 3600);
+    device.connect(0);
+    String neighborId =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "neighbor" + index)
+            .filter(id -> cluster.getSessionShard(id).equals(cluster.getSessionShard("d1")))
+            .findFirst()
+            .orElseThrow();
+    Device neighbor = new Device(cluster, neighborId);
+    neighbor.expirySeconds = 60;
+    neighbor.connect(1).disconnect();
+    cluster.getGateway(0).getProcess().pause();
+    cluster.runForSeconds(61);
+
+    assertThat(cluster.getCount("onelog.session.expired")).isOne();
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.onelog.session;
 
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.session.testing.Device;
@@ -108,9 +107,7 @@ class OutageExpiryTest {
     cluster.runForSeconds(20);
     device.connect(1);
 
-    expectFailure(
-        "shard-outage-counts-toward-expiry",
-        () -> assertThat(device.session.sessionPresent()).isTrue());
+    assertThat(device.session.sessionPresent()).isTrue();
   }
 
   @ParameterizedTest
@@ -179,8 +176,60 @@ class OutageExpiryTest {
     }
     device.connect(1);
 
-    expectFailure(
-        "leader-changes-defer-expiry", () -> assertThat(device.session.sessionPresent()).isFalse());
+    assertThat(device.session.sessionPresent()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 35", "0, 42", "3, 35", "3, 42"})
+  void shouldCountOnlyAvailableTimeTowardExpiryAndWill(int failoverCount, int offlineSeconds) {
+    device.expirySeconds = 60;
+    reconnectWithDelayedWill();
+    disconnectBeforeOutage(70);
+    endOutage();
+    cluster.runForSeconds(20);
+    shard.setCommitsHeld(true);
+    cluster.runForSeconds(70);
+    endOutage();
+    for (int count = 0; count < failoverCount; count++) {
+      cluster.failOver(shard, 0);
+      cluster.settle();
+    }
+    cluster.runForSeconds(offlineSeconds);
+
+    assertThat(cluster.getCount("onelog.session.expired")).isEqualTo(offlineSeconds < 39 ? 0 : 1);
+    assertResumeOutcome(offlineSeconds < 39);
+  }
+
+  @Test
+  void shouldNotExcludeOutageThatFollowsUnloggedExpiry() {
+    device.disconnect();
+    cluster.failOver(shard, 0);
+    cluster.runForSeconds(13);
+    shard.setWritable(false);
+    cluster.runForSeconds(30);
+    endOutage();
+
+    assertThat(device.connect(1).session.sessionPresent()).isFalse();
+  }
+
+  @Test
+  void shouldLogHeartbeatsOnlyWhileSessionIsOffline() {
+    device.disconnect();
+    int entryCount = shard.getEntryCount();
+    cluster.runForSeconds(5);
+    assertThat(shard.getEntryCount() - entryCount).isBetween(4, 6);
+
+    device.connect(0);
+    cluster.runForSeconds(1);
+    entryCount = shard.getEntryCount();
+    cluster.runForSeconds(5);
+    assertThat(shard.getEntryCount()).isEqualTo(entryCount);
+
+    device.disconnect();
+    cluster.runForSeconds(12);
+    entryCount = shard.getEntryCount();
+    cluster.runForSeconds(5);
+    assertThat(shard.getEntryCount()).isEqualTo(entryCount);
   }
 
   private void reconnectWithDelayedWill() {

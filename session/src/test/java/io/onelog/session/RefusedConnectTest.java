@@ -3,6 +3,7 @@ package io.onelog.session;
 import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.onelog.metadata.capacity.HeapShare;
 import io.onelog.session.testing.Device;
 import io.onelog.session.testing.InMemoryShard;
 import io.onelog.session.testing.SessionCluster;
@@ -157,6 +158,28 @@ class RefusedConnectTest {
 
     expectFailure(
         "retry-overtakes-refusal", () -> assertThat(retry.session.sessionPresent()).isFalse());
+  }
+
+  /** The gateway closes the socket without CONNACK, and makes the same call as for a refusal. */
+  @Test
+  void shouldNotPublishWillOfUnansweredConnect() {
+    connectWithWill(0, 0).disconnect();
+    refuseConnectDuringPartition();
+
+    expectFailure("unanswered-connect-publishes-will", () -> assertThat(listWills()).isEmpty());
+  }
+
+  @Test
+  void shouldEndSecondRefusedConnectionWithoutMemoryForSuspendedWill() {
+    device.expirySeconds = 60;
+    connectWithWill(0, 30).dropConnection();
+    cluster.settle();
+    refuseConnect(false);
+    cluster.setShareBytes(HeapShare.SESSIONS, 100);
+    refuseConnect(false);
+    cluster.runForSeconds(100);
+
+    assertThat(cluster.getCount("onelog.session.expired")).isOne();
   }
 
   private void refuseConnectDuringPartition() {

@@ -75,6 +75,10 @@ public sealed interface SessionOperation {
   @TypeId(220)
   record ExtendExpiry(long sessionId, long extensionSeconds) implements SessionOperation {}
 
+  /** Records that the shard was available at {@code atMs}, after an outage of {@code outageMs}. */
+  @TypeId(221)
+  record Heartbeat(long atMs, long outageMs) implements SessionOperation {}
+
   /** Removes a session. Its used shards stay on record until {@link CompleteClose}. */
   @TypeId(3)
   record EndSession(long sessionId) implements SessionOperation {}

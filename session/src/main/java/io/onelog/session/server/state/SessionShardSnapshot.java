@@ -33,7 +33,8 @@ public final class SessionShardSnapshot {
       byte[] credentials,
       @AddedIn(formatVersion = 4) long nextQueueSequence,
       @AddedIn(formatVersion = 4, defaultValue = Integer.MAX_VALUE) int sessionCount,
-      @AddedIn(formatVersion = 5) SessionOperation.@Nullable SetTakeoverBounds takeoverBounds) {}
+      @AddedIn(formatVersion = 5) SessionOperation.@Nullable SetTakeoverBounds takeoverBounds,
+      @AddedIn(formatVersion = 6) @Nullable OutageHistory outageHistory) {}
 
   private SessionShardSnapshot() {}
 
@@ -55,7 +56,8 @@ public final class SessionShardSnapshot {
             state.getCredentials().takeImage(),
             state.getQueues().getNextSequence(),
             state.getSessions().size(),
-            state.getTakeoverBounds()));
+            state.getTakeoverBounds(),
+            state.getOutageHistory()));
     SlicedTask sessions = state.beginEncodingSessions(writer);
     QueueSnapshot queues = new QueueSnapshot(state.getQueues());
     return sliceBytes -> sessions.runSlice(sliceBytes) && queues.encodeSlice(writer, sliceBytes);

@@ -38,6 +38,8 @@ public final class SessionShardState {
   private long referenceCount;
   private long unreservedWillBytes;
   private int snapshotNumber;
+  private int offlineSessionCount;
+  private OutageHistory outageHistory = OutageHistory.EMPTY;
   private SessionOperation.@Nullable SetTakeoverBounds takeoverBounds;
   private @Nullable SessionEncoder encoder;
   private @Nullable Consumer<Session> entryListener;
@@ -79,6 +81,14 @@ public final class SessionShardState {
 
   public SessionOperation.@Nullable SetTakeoverBounds getTakeoverBounds() {
     return takeoverBounds;
+  }
+
+  public OutageHistory getOutageHistory() {
+    return outageHistory;
+  }
+
+  public boolean hasOfflineSessions() {
+    return offlineSessionCount > 0;
   }
 
   public FilterQueues getQueues() {
@@ -195,6 +205,7 @@ public final class SessionShardState {
       case SessionOperation.PutCredential put -> credentials.putEntry(put.entry());
       case SessionOperation.DiscardWill discard -> getSession(discard.sessionId()).clearWill();
       case SessionOperation.SetTakeoverBounds bounds -> takeoverBounds = bounds;
+      case SessionOperation.Heartbeat next -> outageHistory = outageHistory.withHeartbeat(next);
       case SessionOperation.Barrier _ -> {}
       case SessionOperation.SkipEpoch _ -> consumeId(getNextConnectionEpoch());
       case SessionOperation.SkipIds skip -> consumeId(skip.lastId());
@@ -219,6 +230,7 @@ public final class SessionShardState {
   void restoreHeader(SessionShardSnapshot.Header header) {
     lastConnectionEpoch = header.lastConnectionEpoch();
     takeoverBounds = header.takeoverBounds();
+    outageHistory = Objects.requireNonNullElse(header.outageHistory(), OutageHistory.EMPTY);
     header.cursors().forEach(this::apply);
     queues.restoreNextSequence(header.nextQueueSequence());
     shares.restoreImage(header.shares());
@@ -250,6 +262,7 @@ public final class SessionShardState {
   void addSession(Session session) {
     session.snapshotNumber = snapshotNumber;
     session.shardSize = size;
+    offlineSessionCount += session.isConnected() ? 0 : 1;
     size.addBytes(StateSize.estimateTotalBytes(session));
     addUnreservedWillBytes(-getReservedDueWillBytes(session));
     session.getBacklog().forEach(cursor -> size.addCursors(cursor.source().streamId(), 1));
@@ -305,6 +318,7 @@ public final class SessionShardState {
     }
     // The will reserve passes to the new connection.
     addUnreservedWillBytes(getReservedDueWillBytes(session));
+    offlineSessionCount -= session.isConnected() ? 0 : 1;
     prepareChange(session).connect(connect);
     session.getSubscriptions().forEach(queues::updateSubscription);
     lastConnectionEpoch = connect.connectionEpoch();
@@ -315,6 +329,7 @@ public final class SessionShardState {
     shares.returnLeases(
         session, Math.max(session.getStartedSequence(), disconnect.startedSequence()));
     int previousCount = session.getInbox().getReferenceCount();
+    offlineSessionCount += session.isConnected() ? 1 : 0;
     session.disconnect(disconnect);
     session.getSubscriptions().forEach(queues::updateSubscription);
     trackUnreadMessages(session, previousCount);
@@ -326,6 +341,7 @@ public final class SessionShardState {
     size.addBytes(-StateSize.estimateTotalBytes(session));
     session.getBacklog().forEach(cursor -> size.addCursors(cursor.source().streamId(), -1));
     session.shardSize = null;
+    offlineSessionCount -= session.isConnected() ? 0 : 1;
     sessionsByClientId.remove(session.getClientId());
     sessionsById.remove(session.getSessionId());
     sessionsWithUnreadMessages.remove(session.getSessionId());

@@ -427,6 +427,11 @@ public final class ConnectHandler {
             limitExpiry(options.expirySeconds()),
             options.will(),
             options.login().principal());
+    SuspendedWill marker = resumed == null ? null : resumed.getSuspendedWill();
+    if (suspended == null && marker != null && marker.isRestored()) {
+      // The marker would make the new connection count as already refused.
+      log.bufferOperation(new SessionOperation.SetSuspendedWill(sessionId, null, null));
+    }
     log.appendOperations(
         suspended == null
             ? List.of(connect)

@@ -31,6 +31,7 @@ final class SessionDeadlines {
   private final ClusterClock clock;
   private final long maxPostdatingMs;
   private final ExpiryDeferral deferral;
+  private final ShardOutages outages;
   private final NavigableSet<Deadline> willDeadlines = new TreeSet<>(ORDER);
   private final NavigableSet<Deadline> expiryDeadlines = new TreeSet<>(ORDER);
 
@@ -42,11 +43,13 @@ final class SessionDeadlines {
 
   private final Map<Long, Deadline> monotonicDeadlinesBySessionId = new HashMap<>();
 
-  /** The listed deadlines that gaps in cluster time or a deferral have moved. */
+  /** The listed deadlines that gaps in cluster time, outages or a deferral have moved. */
   private final Map<Long, Deadline> postponedDeadlinesBySessionId = new HashMap<>();
 
   /** A disconnect may be logged with a time up to {@code maxPostdatingMs} in the future. */
-  SessionDeadlines(ClusterClock clock, long maxPostdatingMs, ExpiryDeferral deferral) {
+  SessionDeadlines(
+      ClusterClock clock, long maxPostdatingMs, ExpiryDeferral deferral, ShardOutages outages) {
+    this.outages = outages;
     this.deferral = deferral;
     this.maxPostdatingMs = maxPostdatingMs;
     this.clock = clock;
@@ -57,7 +60,7 @@ final class SessionDeadlines {
     removeDeadline(session);
     Deadline deadline = getDeadline(session);
     long gapMs = getReference(session).sumGapMillis(session.getDisconnectedAtMs());
-    long postponedAtMs = deadline.atMs() + gapMs;
+    long postponedAtMs = deadline.atMs() + gapMs + computeOutageDelayMs(session);
     if (isWillDeferred(session, 0)) {
       postponedAtMs = Math.max(postponedAtMs, getReference(session).nowMillis() + DEFERRAL_POLL_MS);
     }
@@ -105,10 +108,11 @@ final class SessionDeadlines {
       return false;
     }
     Deadline monotonic = monotonicDeadlinesBySessionId.get(session.getSessionId());
+    long excludedMs = ageMs + computeOutageDelayMs(session);
     return getDelaySeconds(session) == 0
-        || getReference(session).computeAgeMillis(session.getDisconnectedAtMs()) - ageMs
+        || getReference(session).computeAgeMillis(session.getDisconnectedAtMs()) - excludedMs
             >= getDelaySeconds(session) * 1000
-        || (monotonic != null && monotonic.atMs() <= clock.getMonotonicMillis() - ageMs);
+        || (monotonic != null && monotonic.atMs() <= clock.getMonotonicMillis() - excludedMs);
   }
 
   boolean hasExpired(Session session, long ageMs) {
@@ -127,21 +131,43 @@ final class SessionDeadlines {
             < will.delaySeconds() * 1000;
   }
 
+  /** The deferral is no longer than the outages, if those are known. */
   private boolean isExpiryDeferred(Session session, long ageMs) {
-    return deferral.isDeferred(session.getExpirySeconds() * 1000, computeOverdueMs(session), ageMs);
+    long overdueMs = computeOverdueMs(session);
+    return deferral.isDeferred(session.getExpirySeconds() * 1000, overdueMs, ageMs)
+        && (!outages.areOutagesKnown(session)
+            || overdueMs - ageMs < outages.sumOutageMs(session, clock.getDeliveryReference()));
   }
 
   private long computeOverdueMs(Session session) {
-    return clock.getSessionReference().computeAgeMillis(session.getDisconnectedAtMs())
-        - session.getExtendedExpirySeconds() * 1000;
+    AgeReference reference = clock.getSessionReference();
+    return reference.computeAgeMillis(session.getDisconnectedAtMs())
+        - session.getExtendedExpirySeconds() * 1000
+        - computeExcessOutageMs(session, reference);
+  }
+
+  /** Returns the length of the outages beyond the logged extension, which may cover the same. */
+  private long computeExcessOutageMs(Session session, AgeReference reference) {
+    long extensionMs = session.getExpiryExtensionSeconds() * 1000;
+    return Math.max(0, outages.sumOutageMs(session, reference) - extensionMs);
+  }
+
+  /** Returns how far outages move the next deadline. They do not extend a will's own delay. */
+  private long computeOutageDelayMs(Session session) {
+    Will will = session.getWill();
+    return Math.min(
+        computeExcessOutageMs(session, getReference(session)),
+        will == null ? Long.MAX_VALUE : (will.delaySeconds() - getDelaySeconds(session)) * 1000);
   }
 
   /** Returns a session that {@link #isDue}, or that must be added again after a gap. */
   @Nullable Session findDueSession() {
     Session session = findDueSession(willDeadlines);
-    session = session != null ? session : findDueSession(monotonicDeadlines);
     if (session != null) {
       return session;
+    }
+    if (!monotonicDeadlines.isEmpty() && isDue(monotonicDeadlines.first().session(), 0)) {
+      return monotonicDeadlines.first().session();
     }
     // A deferred expiry also delays the removal of later sessions, which a resume checks itself.
     session = findDueSession(expiryDeadlines);

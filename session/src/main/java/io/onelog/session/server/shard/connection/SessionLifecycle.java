@@ -51,6 +51,7 @@ public final class SessionLifecycle {
 
   private final LostConnections lostConnections;
   private final ExpiryDeferral expiryDeferral;
+  private final ShardOutages outages;
   private final SessionDeadlines deadlines;
   private final DisconnectTimes disconnectTimes;
   private final SequencedSet<Session> sessionsAwaitingRules = new LinkedHashSet<>();
@@ -88,9 +89,13 @@ public final class SessionLifecycle {
     Duration gracePeriod = context.config().timeouts().gatewayGracePeriod();
     lostConnections = new LostConnections(context.loop().getClock(), gracePeriod);
     expiryDeferral = new ExpiryDeferral(context, replica);
+    outages = new ShardOutages(context, replica, state, log);
     deadlines =
         new SessionDeadlines(
-            context.loop().getClock(), LostConnections.MAX_OPEN_DURATION_MS, expiryDeferral);
+            context.loop().getClock(),
+            LostConnections.MAX_OPEN_DURATION_MS,
+            expiryDeferral,
+            outages);
     disconnectTimes = new DisconnectTimes(context.loop().getClock());
     graceTickCount = gracePeriod.dividedBy(context.config().timeouts().tickInterval());
     gracePeriods.add(
@@ -276,6 +281,10 @@ public final class SessionLifecycle {
 
   /** Deadlines count from {@code ageMs} ago, which is in the future if it is negative. */
   private void logDisconnect(Session session, boolean keepWill, long expirySeconds, long ageMs) {
+    if (expirySeconds > 0) {
+      // An outage may begin before the next tick.
+      outages.logHeartbeatIfDue();
+    }
     long startedSequence = attachments.getStartedSequence(session);
     Attachment attachment = attachments.detachSession(session);
     long atMs = disconnectTimes.recordDisconnect(session, ageMs);
@@ -361,6 +370,9 @@ public final class SessionLifecycle {
   public void onTick() {
     tickCount++;
     expiryDeferral.onTick(tickCount);
+    if (state.hasOfflineSessions()) {
+      outages.logHeartbeatIfDue();
+    }
     remainingCheckCount = MAX_SESSIONS_PER_TICK;
     remainingDeadlineCount = MAX_SESSIONS_PER_TICK;
   }
