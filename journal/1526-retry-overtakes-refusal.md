@@ -11,5 +11,6 @@ None of their pending wills was published. Another 24 new devices, refused once,
 
 **Cost.** A second will in `sessions` until the next confirmation, and a field in version 6 of the session snapshot.
 
-**Open** as `retry-overtakes-refusal`: the wrong Session Present. No fix was tried. Until the cut-off gateway reports, the shard has the same state whether it has sent a CONNACK or a refusal,
-so an answer of 0 would deny an acknowledged session. `shouldNotReportSessionOfUnreportedRefusalAsPresent` is expected to fail.
+**Open** as `retry-overtakes-refusal`: the wrong Session Present. Until the cut-off gateway reports, the shard has the same state whether it has sent a CONNACK or a refusal,
+so an answer of 0 would deny an acknowledged session. A further round trip before CONNACK only moves that window. The retry could wait for the report,
+but a crashed gateway never sends one, so no fix is both right and live. `shouldNotReportSessionOfUnreportedRefusalAsPresent` is expected to fail.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.onelog.session.testing.Device;
 import io.onelog.session.testing.InMemoryShard;
 import io.onelog.session.testing.SessionCluster;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -210,6 +211,22 @@ class OutageExpiryTest {
     endOutage();
 
     assertThat(device.connect(1).session.sessionPresent()).isFalse();
+  }
+
+  @Test
+  void shouldNotTreatPeriodWithoutOfflineSessionAsOutage() {
+    reconnectWithDelayedWill();
+    cluster.runForSeconds(5);
+    cluster.failOver(shard, 0);
+    cluster.runForSeconds(20);
+    var network = cluster.getSimulator().getNetwork();
+    network.partition(List.of("host3"), List.of("host0", "host1", "host2"));
+    device.dropConnection();
+    cluster.runForSeconds(12);
+    network.heal();
+    cluster.runForSeconds(4);
+
+    assertResumeOutcome(false);
   }
 
   @Test

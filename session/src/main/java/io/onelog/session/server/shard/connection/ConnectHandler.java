@@ -280,7 +280,7 @@ public final class ConnectHandler {
     } else {
       lifecycle.amendDisconnect(session, request.publishWill(), expirySeconds);
     }
-    lifecycle.excludeCommitDelay(session, ageMs);
+    lifecycle.excludeReportDelay(session, ageMs);
   }
 
   /**

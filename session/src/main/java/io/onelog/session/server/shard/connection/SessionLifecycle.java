@@ -185,11 +185,16 @@ public final class SessionLifecycle {
     }
   }
 
+  /** Without an outage in {@code reportAgeMs}, the device could have resumed at another gateway. */
+  void excludeReportDelay(Session session, long reportAgeMs) {
+    excludeCommitDelay(session, outages.getMillisSinceOutage() < reportAgeMs ? reportAgeMs : 0);
+  }
+
   /**
    * Excludes the time from the end of the latest connection, {@code reportAgeMs} ago, to its commit
    * from the expiry. Whatever delays that commit also keeps the device from resuming.
    */
-  void excludeCommitDelay(Session session, long reportAgeMs) {
+  private void excludeCommitDelay(Session session, long reportAgeMs) {
     if (session.getExpirySeconds() == 0) {
       return;
     }
@@ -370,9 +375,7 @@ public final class SessionLifecycle {
   public void onTick() {
     tickCount++;
     expiryDeferral.onTick(tickCount);
-    if (state.hasOfflineSessions()) {
-      outages.logHeartbeatIfDue();
-    }
+    outages.onTick();
     remainingCheckCount = MAX_SESSIONS_PER_TICK;
     remainingDeadlineCount = MAX_SESSIONS_PER_TICK;
   }
