@@ -19,4 +19,5 @@ A restored will can be a grace period late. Its delay restarts if the refusal is
 - With Clean Start, the refused CONNECT still ends the previous session and publishes its delayed will early. An expiry of 0 also ends a session that has no will.
   A fix must keep the old session beside the new one until the confirmation. `shouldKeepSessionAfterRefusedCleanStart` is expected to fail.
 - If the gateway fails before it reports, no state tells a refusal from a CONNACK, and the refused connection's own will applies.
+  That case has no fix: restoring the old session would undo an acknowledged Clean Start.
 - No will is suspended while `sessions` is above 90%.
