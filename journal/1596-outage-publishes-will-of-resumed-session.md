@@ -14,5 +14,5 @@ The tester's script then found no such will and no lost session, in one run.
 
 **Cost.** `SuspendedWill`, which no release has written, has one more field.
 
-**Limit.** If two refused CONNECTs overlap, the time between them still counts toward the expiry. So does a CONNECT's wait for a writable leader, if the disconnect was already committed.
-Both follow from the code and were not reproduced.
+**Limit.** If the disconnect was already committed, the outage before and between the refused CONNECTs still counted toward the expiry, until [shards measured their outages](1600-shard-outage-counts-toward-expiry.md).
+`shouldExcludeOutageBeforeAndBetweenRefusedConnects` fails without that fix. One simulated history of two overlapping refusals showed no fault, before or after it.

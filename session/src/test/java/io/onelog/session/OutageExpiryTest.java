@@ -139,6 +139,26 @@ class OutageExpiryTest {
     assertResumeOutcome(6 + offlineSeconds < 10);
   }
 
+  /** The shard is available for 1 s of the session's 60 s before the outage. */
+  @ParameterizedTest
+  @CsvSource({"false, 53", "false, 65", "true, 53", "true, 65"})
+  void shouldExcludeOutageBeforeAndBetweenRefusedConnects(boolean isWritable, int offlineSeconds) {
+    device.expirySeconds = 60;
+    reconnectWithDelayedWill();
+    device.dropConnection();
+    cluster.runForSeconds(1);
+    shard.setCommitsHeld(true);
+    shard.setWritable(isWritable);
+    for (int count = 0; count < 2; count++) {
+      cluster.runForSeconds(10);
+      refuseConnectAfterTimeout();
+    }
+    endOutage();
+    cluster.runForSeconds(offlineSeconds);
+
+    assertResumeOutcome(offlineSeconds < 59);
+  }
+
   /** A new leader checks inherited deadlines only after its grace period of 15 s. */
   @ParameterizedTest
   @CsvSource({"false, 7", "false, 11", "true, 7", "true, 16"})
