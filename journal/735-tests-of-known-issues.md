@@ -17,8 +17,6 @@ but that still relies on the scheduler.
 
 **The Mosquitto bridge over MQTT 5** is described in [1425](1425-mqtt5-bridge-loses-commands.md).
 
-**franz-go's `UNKNOWN_TOPIC_ID`** comes from the topic id that the client keeps ([1321](1321-results-of-leads.md)). The tests do not install that client.
-
 **Cold scans, large records without `-Xmx`, and floods of retained topics** are latencies from the [benchmarks](../docs/limits.md#other-devices-beside-a-disruptive-client), which were not run again.
 They show only as elapsed time on real disks, heaps and CPUs, and no count of work is known that stands for them.
 
