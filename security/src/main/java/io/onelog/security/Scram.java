@@ -70,7 +70,8 @@ public final class Scram {
         encoder.encodeToString(computeHmac(mechanism, saltedPassword, "Server Key")));
   }
 
-  static boolean verifyPassword(ScramCredential credential, String password) {
+  /** Returns whether {@code password} matches {@code credential}. Blocks while it hashes. */
+  public static boolean verifyPassword(ScramCredential credential, String password) {
     Mechanism mechanism = credential.mechanism();
     byte[] salt = Base64.getDecoder().decode(credential.salt());
     byte[] saltedPassword = saltPassword(mechanism, password, salt, credential.iterationCount());

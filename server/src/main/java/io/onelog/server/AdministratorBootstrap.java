@@ -35,7 +35,8 @@ final class AdministratorBootstrap {
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
 
   private final SecurityConfig config;
-  private final User.@Nullable Login login;
+  private final @Nullable User administrator;
+  private volatile boolean isResetPending;
   private boolean hasStarted;
 
   /** Reads and hashes the password, which blocks. Throws {@link ConfigException}. */
@@ -48,7 +49,13 @@ final class AdministratorBootstrap {
       throw new ConfigException(
           "security.reset_admin_password needs the new password in security.admin_password_file");
     }
-    login = hasFile ? readLogin(requireNonNull(file)) : null;
+    administrator = hasFile ? createAdministrator(readLogin(requireNonNull(file))) : null;
+    isResetPending = config.resetsAdminPassword();
+  }
+
+  /** Returns the user of a reset that has no final result yet, or else null. Thread-safe. */
+  @Nullable User getPendingReset() {
+    return isResetPending ? administrator : null;
   }
 
   /** Call it on {@code loop}, to which {@code metadata} is confined. */
@@ -72,10 +79,8 @@ final class AdministratorBootstrap {
         && !config.resetsAdminPassword()) {
       return;
     }
-    if (login != null) {
-      User user =
-          new User(USER_NAME, List.of(AccessControl.ADMIN_ROLE), login, User.Quota.UNLIMITED, 0);
-      submitUser(loop, metadata, user);
+    if (administrator != null) {
+      submitUser(loop, metadata, administrator);
     } else if (config.authenticatesHttp()) {
       LOGGER.warn(
           "The cluster has no administrator yet; start one node with security.admin_password_file");
@@ -90,10 +95,13 @@ final class AdministratorBootstrap {
           switch (result.status()) {
             case OK -> logSuccess(isReset);
             case ALREADY_EXISTS -> LOGGER.debug("Another node has created the administrator");
-            case TIMEOUT, OVERLOADED ->
-                loop.schedule(RETRY_INTERVAL, () -> submitUser(loop, metadata, user));
+            case TIMEOUT, OVERLOADED -> {
+              loop.schedule(RETRY_INTERVAL, () -> submitUser(loop, metadata, user));
+              return;
+            }
             default -> LOGGER.error("Cannot save the user '{}': {}", USER_NAME, result.message());
           }
+          isResetPending = false;
         });
   }
 
@@ -105,6 +113,10 @@ final class AdministratorBootstrap {
     } else {
       LOGGER.info("Created the administrator '{}' from security.admin_password_file", USER_NAME);
     }
+  }
+
+  private static User createAdministrator(User.Login login) {
+    return new User(USER_NAME, List.of(AccessControl.ADMIN_ROLE), login, User.Quota.UNLIMITED, 0);
   }
 
   private static User.Login readLogin(Path file) {

@@ -23,6 +23,7 @@ import io.onelog.server.http.HttpAuthenticator;
 import io.onelog.server.http.HttpConfig;
 import io.onelog.server.http.Logins;
 import io.onelog.server.http.MainLoop;
+import io.onelog.server.http.PendingResetAuthenticator;
 import io.onelog.server.http.UserHttpAuthenticator;
 import io.onelog.storage.disk.LocalFileSystem;
 import io.onelog.transport.TransportConfig;
@@ -115,11 +116,11 @@ public final class Server implements AutoCloseable {
     }
     NodeMetrics.registerGauges(metrics, mainLoop, node);
     Gauge.builder("onelog.mqtt.connections", this::countConnections).register(metrics);
-    httpApi = startHttpApi(config);
+    httpApi = startHttpApi(config, bootstrap);
     LOGGER.info("Node {} started with roles {}", config.nodeId(), config.roles());
   }
 
-  private HttpApi startHttpApi(NodeConfig config) {
+  private HttpApi startHttpApi(NodeConfig config, AdministratorBootstrap bootstrap) {
     HttpConfig httpConfig = config.modules().http();
     Logins logins = new Logins(httpConfig, mainLoop::getMonotonicNanos);
     MainLoop calls =
@@ -131,18 +132,21 @@ public final class Server implements AutoCloseable {
         config.http(),
         httpConfig,
         new HttpApi.Security(
-            networks.createHttpsSetup(), createHttpAuthenticator(config, calls), logins),
+            networks.createHttpsSetup(), createHttpAuthenticator(config, calls, bootstrap), logins),
         ApiRoutes.createRoutes(new ApiContext(config, node, calls, queries, metrics, logins)),
         metrics);
   }
 
-  private HttpAuthenticator createHttpAuthenticator(NodeConfig config, MainLoop calls) {
+  private HttpAuthenticator createHttpAuthenticator(
+      NodeConfig config, MainLoop calls, AdministratorBootstrap bootstrap) {
     MetadataView metadata = node.getAccessView();
     return config.security().authenticatesHttp()
         ? mainLoop.call(
             () ->
-                new UserHttpAuthenticator(
-                    calls, metadata, UserAuthenticators.create(mainLoop, metadata)))
+                new PendingResetAuthenticator(
+                    new UserHttpAuthenticator(
+                        calls, metadata, UserAuthenticators.create(mainLoop, metadata)),
+                    bootstrap::getPendingReset))
         : HttpAuthenticator.ANONYMOUS;
   }
 
