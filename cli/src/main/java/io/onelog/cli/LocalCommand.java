@@ -59,20 +59,31 @@ final class LocalCommand implements Callable<Integer> {
                     process ->
                         System.out.printf(
                             "node %d exited with code %d; to restart it: onelog server --config %s%n",
-                            node.id(), process.exitValue(), node.config()));
+                            node.id(), process.exitValue(), quoteForShell(node.config())));
       }
       LocalSecurity security = layout.getSecurity();
       if (security != null) {
         System.out.printf(
-            "For the other commands:%n  export ONELOG_CLI_SERVER=%s ONELOG_CLI_CA_FILE=%s ONELOG_CLI_USER=%s ONELOG_CLI_PASSWORD_FILE=%s%n",
-            layout.listNodes().getFirst().http(),
-            security.caFile(),
-            security.adminUser(),
-            security.adminPasswordFile());
+            "For the other commands:%n  %s%n",
+            formatExportCommand(layout.listNodes().getFirst().http(), security));
       }
       System.out.println("Ready: " + layout.getClusterFile() + ". Press Ctrl-C to stop.");
       Thread.currentThread().join();
     }
     return 0;
+  }
+
+  /** Returns the shell command that makes other commands call {@code server} as the admin. */
+  static String formatExportCommand(String server, LocalSecurity security) {
+    return "export ONELOG_CLI_SERVER=%s ONELOG_CLI_CA_FILE=%s ONELOG_CLI_USER=%s ONELOG_CLI_PASSWORD_FILE=%s"
+        .formatted(
+            server,
+            quoteForShell(security.caFile()),
+            security.adminUser(),
+            quoteForShell(security.adminPasswordFile()));
+  }
+
+  private static String quoteForShell(String path) {
+    return path.matches("[\\w./-]+") ? path : "'" + path.replace("'", "'\\''") + "'";
   }
 }
