@@ -8,7 +8,7 @@ which a consumer that seeks never sends.
 
 **Fix.** Each heartbeat of a known member tells `ConnectionMembership` which streams its assignment covers, and hashes of their names. Other topics are not checked.
 
-**Limits.** The check stays conservative where the assignment is unknown. It covers every newer topic if the member had expired before it reconnected, or owned a deleted topic in the
+**Still open** as `former-member-commit-refused` ([1745](1745-former-member-with-unknown-assignment.md)). The check stays conservative where the assignment is unknown. It covers every newer topic if the member had expired before it reconnected, or owned a deleted topic in the
 consumer protocol. It also covers a name whose hash, one of 1,021, equals that of an assigned topic.
 
 **Cost.** A heartbeat visits its member's assignment.

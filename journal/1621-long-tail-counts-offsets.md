@@ -4,8 +4,8 @@
 
 **Cause.** To meet the query's timeout, a search ended after 16 MiB or 1,024 reads, and took each earlier offset for a record.
 
-**Fix.** The search is suspended there instead. The leader keeps its progress in `SuspendedSearches`, and returns a negative token in `next_offsets`. The token contains N,
-so another leader starts the search again, from the current end. No format changes.
+**Fix.** The search is suspended there instead. The leader keeps its progress in `SuspendedSearches`, and returns a negative token in `next_offsets`. Another leader
+starts at the offset that the token contains ([1743](1743-tail-search-restarts-at-new-end.md)). No format changes.
 
 **Cost.** A shard's first record is printed only after all N have been counted. During an upgrade, a leader of an earlier release takes a token for the start of the log.
 

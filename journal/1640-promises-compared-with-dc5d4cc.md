@@ -22,7 +22,7 @@ P2 had also lost its promise on Fetch responses without records. No fix required
 |---|---|---|
 | P3, P7: devices can subscribe while a shard is unavailable | A new filter that overlaps its stream waits. | [561](561-subscription-start-in-outage.md) |
 | P4: a session expires after its interval | Downtime and its shard's outages do not count. | [500](500-forward-clock-step-expires-early.md), [1600](1600-shard-outage-counts-toward-expiry.md) |
-| A valid position in a re-created topic is stored | Some are refused (`commit-after-seek-refused`). | [1437](1437-former-member-commit-refused.md), [1438](1438-older-java-member-keeps-position.md) |
+| A valid position in a re-created topic is stored | Some are refused (`commit-after-seek-refused`, `former-member-commit-refused`). | [1437](1437-former-member-commit-refused.md), [1438](1438-older-java-member-keeps-position.md) |
 | P5: connected devices need no controller | They are disconnected after 30 s if no session shard works either, and after 5 minutes if their own does not. | [660](660-gateway-lease.md), [800](800-controller-outage-disconnects-devices.md), [1220](1220-outage-postpones-wills-without-bound.md) |
 | P8: writes continue without a majority of clocks | They wait after a restart with two clocks that disagree. | [509](509-fast-clock-stamps-after-restart.md) |
 | P8: any two of three nodes recover from a power loss | They wait for the third. | [133](133-copy-after-common-crash.md) |

@@ -117,8 +117,17 @@ final class ConsumerGroupHandler {
     recordAssignment(membership, body.groupId(), member);
     if (body.memberEpoch() == 0) {
       membership.recordSync(body.groupId(), cluster.getMetadata().getNextStreamId());
-    } else if (member == null && owned != null) {
-      owned.forEach(shardId -> membership.recordSync(body.groupId(), shardId.streamId() + 1));
+      return;
+    }
+    // The application may not have received an assignment that its client has not acknowledged.
+    if (owned != null) {
+      owned.forEach(shard -> membership.recordAcknowledgment(body.groupId(), shard.streamId()));
+    }
+    if (member != null) {
+      membership.trustAcknowledgedStreams(
+          member.offsetFetches.findFirstSuccessorId(cluster.getMetadata()));
+    } else if (owned != null) {
+      owned.forEach(shard -> membership.recordSync(body.groupId(), shard.streamId() + 1));
     }
   }
 
@@ -127,13 +136,9 @@ final class ConsumerGroupHandler {
     if (member == null) {
       return;
     }
-    boolean hasStalePositions = member.offsetFetches.containsDeletedStream(cluster.getMetadata());
     for (int streamId : member.listOwnedStreamIds()) {
       StreamInfo stream = cluster.getMetadata().getStream(streamId);
       membership.recordAssignedTopic(groupId, stream == null ? null : stream.name());
-      if (!hasStalePositions) {
-        membership.recordSync(groupId, streamId + 1);
-      }
     }
   }
 

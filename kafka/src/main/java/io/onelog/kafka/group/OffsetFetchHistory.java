@@ -33,8 +33,15 @@ final class OffsetFetchHistory {
     return fetch != null && fetch.streamId() != stream.id();
   }
 
-  boolean containsDeletedStream(ClusterMetadata metadata) {
-    return fetchesByTopic.values().stream()
-        .anyMatch(fetch -> metadata.getStream(fetch.streamId()) == null);
+  /** Returns the lowest id of a stream that replaced a fetched one, or the maximum integer. */
+  int findFirstSuccessorId(ClusterMetadata metadata) {
+    int firstId = Integer.MAX_VALUE;
+    for (String name : fetchesByTopic.keySet()) {
+      StreamInfo stream = metadata.getStreamByName(name);
+      if (stream != null && containsPredecessor(stream)) {
+        firstId = Math.min(firstId, stream.id());
+      }
+    }
+    return firstId;
   }
 }

@@ -95,17 +95,18 @@ final class StalePositionCheck {
       if (isStaleMember) {
         errorsByShard.put(shardId, group.refuseStalePosition());
       }
+      CommittedOffset savedOffset = saved == null ? null : saved.offsets().get(shardId);
       boolean isStaleFormerMember =
           body.generationIdOrMemberEpoch() < 0
               && isUnverified(entry)
               && membership.mayPredateStream(
                   body.groupId(),
-                  requireNonNull(cluster.getMetadata().getStream(shardId.streamId())));
+                  requireNonNull(cluster.getMetadata().getStream(shardId.streamId())),
+                  savedOffset != null && savedOffset.offset() == 0);
       if (isStaleFormerMember) {
         errorsByShard.put(shardId, Errors.UNKNOWN_MEMBER_ID);
       }
-      if ((isStaleMember || isStaleFormerMember)
-          && (saved == null || !saved.offsets().containsKey(shardId))) {
+      if ((isStaleMember || isStaleFormerMember) && savedOffset == null) {
         selected.put(shardId, new CommittedOffset(0, -1, "", entry.getValue().origin()));
       } else if (getError(shardId) != Errors.NONE) {
         selected.remove(shardId);

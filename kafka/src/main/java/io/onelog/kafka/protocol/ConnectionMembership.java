@@ -24,12 +24,26 @@ public final class ConnectionMembership {
   /** The client's assignment on this connection has only streams with a lower id. */
   private int streamIdLimit;
 
+  /** One above the highest stream id that a heartbeat on this connection reported as owned. */
+  private int acknowledgedStreamIdLimit;
+
   private boolean hasMemberPositions;
 
   /** Records that the client's assignment is newer than every stream below {@code nextStreamId}. */
   public void recordSync(String groupId, int nextStreamId) {
     selectGroup(groupId);
     streamIdLimit = Math.max(streamIdLimit, nextStreamId);
+  }
+
+  /** Records that a heartbeat in the consumer protocol reported {@code streamId} as owned. */
+  public void recordAcknowledgment(String groupId, int streamId) {
+    selectGroup(groupId);
+    acknowledgedStreamIdLimit = Math.max(acknowledgedStreamIdLimit, streamId + 1);
+  }
+
+  /** Applies {@link #recordSync} to the acknowledged streams below {@code firstUntrustedId}. */
+  public void trustAcknowledgedStreams(int firstUntrustedId) {
+    streamIdLimit = Math.max(streamIdLimit, Math.min(acknowledgedStreamIdLimit, firstUntrustedId));
   }
 
   /** Records a topic of the client's assignment. A null {@code name} matches every topic. */
@@ -53,12 +67,17 @@ public final class ConnectionMembership {
     hasMemberPositions = false;
   }
 
-  /** Returns whether the client's positions come from an assignment that may predate the stream. */
-  public boolean mayPredateStream(String groupId, StreamInfo stream) {
+  /**
+   * Returns whether the client's positions come from an assignment that may predate the stream.
+   *
+   * @param isGroupAtStart whether the group has offset 0, as it does if it was subscribed to the
+   *     deleted topic, which may have been revoked before this connection was opened
+   */
+  public boolean mayPredateStream(String groupId, StreamInfo stream, boolean isGroupAtStart) {
     return hasMemberPositions
         && groupIdHash == groupId.hashCode()
         && stream.id() >= streamIdLimit
-        && (topicHashes.isEmpty() || topicHashes.get(hashTopic(stream.name())));
+        && (isGroupAtStart || topicHashes.isEmpty() || topicHashes.get(hashTopic(stream.name())));
   }
 
   private static int hashTopic(String name) {
@@ -69,6 +88,7 @@ public final class ConnectionMembership {
     if (groupIdHash != groupId.hashCode()) {
       groupIdHash = groupId.hashCode();
       streamIdLimit = 0;
+      acknowledgedStreamIdLimit = 0;
       topicHashes.clear();
     }
   }

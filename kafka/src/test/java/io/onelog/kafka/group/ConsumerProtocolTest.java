@@ -386,6 +386,19 @@ class ConsumerProtocolTest {
   }
 
   @Test
+  void shouldNotStoreOldPositionAfterApplicationHasReadCommittedOffset() {
+    first.sendHeartbeat();
+    first.fetchOffset();
+    acknowledgeRecreatedTopic();
+    first.fetchOffset();
+
+    first.commitOffset(first.request.memberEpoch());
+
+    long storedOffset = first.fetchOffset();
+    expectFailure("older-java-member-keeps-position", () -> assertThat(storedOffset).isZero());
+  }
+
+  @Test
   void shouldStorePositionOfMemberThatAlwaysSeeks() {
     first.sendHeartbeat();
     acknowledgeRecreatedTopic();

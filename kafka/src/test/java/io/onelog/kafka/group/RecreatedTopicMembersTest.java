@@ -214,6 +214,23 @@ class RecreatedTopicMembersTest {
     assertThat(client.fetchOffset(0).committedOffset()).isEqualTo(expectedOffset);
   }
 
+  @Test
+  void shouldRefuseFormerMemberWhoseDeletedTopicWasRevokedBeforeItReconnected() {
+    rebalance(List.of(), PARTITIONS);
+    deleteTopic();
+    rebalance(List.of(), List.of(new TopicPartition("other", 0)));
+    client.connectTo(coordinatorId);
+    assertThat(client.heartbeat()).isEqualTo(Errors.NONE);
+    createTopic();
+    client.leave();
+
+    client
+        .getConnection()
+        .call(client.createCommit(42).setMemberId("").setGenerationIdOrMemberEpoch(-1), 8);
+
+    assertThat(client.fetchOffset(0).committedOffset()).isZero();
+  }
+
   /** franz-go keeps the first topic id that it learns for a name. */
   @Test
   void shouldServeRecreatedTopicToConsumerThatKeepsDeletedTopicId() {

@@ -30,6 +30,7 @@ import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestPartition;
 import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestTopic;
 import org.apache.kafka.common.message.OffsetDeleteResponseData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -220,6 +221,107 @@ class RecreatedTopicOffsetsTest {
     assertError(commitWithoutGeneration(42), Errors.NONE);
   }
 
+  @Test
+  void shouldStoreValidPositionOfFormerMemberThatExpiredBeforeItReconnected() {
+    recreateTopicWithRecords(50);
+    GroupClient.formGroup(client);
+    cluster.runFor(GroupClient.SESSION_TIMEOUT.multipliedBy(2));
+    client.connectTo(coordinatorId);
+    assertThat(client.heartbeat()).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+
+    short errorCode = commitWithoutGeneration(42);
+
+    ExpectedFailure.expectFailure(
+        "former-member-commit-refused", () -> assertError(errorCode, Errors.NONE));
+  }
+
+  @Test
+  void shouldRefuseFormerMemberThatHasNotAcknowledgedNewTopic() {
+    var heartbeat = joinConsumerGroup(TOPIC);
+    executeCommand(new Command.DeleteStream(oldStream.id()));
+    acknowledgeAssignments(heartbeat);
+    createTopic();
+    appendRecords(50);
+    sendHeartbeat(heartbeat);
+    assertThat(heartbeat.topicPartitions()).hasSize(1);
+    sendHeartbeat(heartbeat.setMemberEpoch(-1).setTopicPartitions(null));
+
+    assertError(commitWithoutGeneration(42), Errors.UNKNOWN_MEMBER_ID);
+    assertThat(client.fetchOffset(0).committedOffset()).isZero();
+  }
+
+  @Test
+  void shouldStorePositionOfFormerMemberWhoseOtherTopicRemainsDeleted() {
+    var config =
+        new StreamConfig(TopicTemplate.NONE, StreamConfig.UNLIMITED, StreamConfig.UNLIMITED, false);
+    var creation = new Command.CreateStream("other", 1, config, false);
+    int otherStreamId = Math.toIntExact(metadata.executeCommand(otherId, creation).value());
+    var heartbeat = joinConsumerGroup(TOPIC, "other");
+    assertThat(heartbeat.topicPartitions()).hasSize(2);
+    fetchSubscribedOffsets(heartbeat);
+    executeCommand(new Command.DeleteStream(otherStreamId));
+    recreateTopicWithRecords(50);
+    acknowledgeAssignments(heartbeat);
+    fetchSubscribedOffsets(heartbeat);
+    sendHeartbeat(heartbeat.setMemberEpoch(-1).setTopicPartitions(null));
+
+    assertError(commitWithoutGeneration(42), Errors.NONE);
+  }
+
+  private ConsumerGroupHeartbeatRequestData joinConsumerGroup(String... topics) {
+    var heartbeat =
+        new ConsumerGroupHeartbeatRequestData()
+            .setGroupId(GroupClient.GROUP_ID)
+            .setMemberId("member")
+            .setRebalanceTimeoutMs(60_000)
+            .setSubscribedTopicNames(List.of(topics))
+            .setTopicPartitions(List.of());
+    acknowledgeAssignments(heartbeat);
+    return heartbeat;
+  }
+
+  /** Sends enough heartbeats for a revocation, an assignment and its acknowledgment. */
+  private void acknowledgeAssignments(ConsumerGroupHeartbeatRequestData heartbeat) {
+    for (int index = 0; index < 3; index++) {
+      cluster.runFor(Duration.ofMillis(500));
+      sendHeartbeat(heartbeat);
+    }
+  }
+
+  /** Copies the response's epoch and assignment into {@code heartbeat}. */
+  private void sendHeartbeat(ConsumerGroupHeartbeatRequestData heartbeat) {
+    ConsumerGroupHeartbeatResponseData response = client.getConnection().call(heartbeat, 1);
+    assertError(response.errorCode(), Errors.NONE);
+    heartbeat.setMemberEpoch(response.memberEpoch());
+    if (response.assignment() != null) {
+      heartbeat.setTopicPartitions(
+          response.assignment().topicPartitions().stream()
+              .map(
+                  topic ->
+                      new ConsumerGroupHeartbeatRequestData.TopicPartitions()
+                          .setTopicId(topic.topicId())
+                          .setPartitions(topic.partitions()))
+              .toList());
+    }
+  }
+
+  private void fetchSubscribedOffsets(ConsumerGroupHeartbeatRequestData heartbeat) {
+    var group =
+        new OffsetFetchRequestData.OffsetFetchRequestGroup()
+            .setGroupId(heartbeat.groupId())
+            .setMemberId(heartbeat.memberId())
+            .setMemberEpoch(heartbeat.memberEpoch());
+    for (String name : heartbeat.subscribedTopicNames()) {
+      group
+          .topics()
+          .add(
+              new OffsetFetchRequestData.OffsetFetchRequestTopics()
+                  .setName(name)
+                  .setPartitionIndexes(List.of(0)));
+    }
+    client.getConnection().call(new OffsetFetchRequestData().setGroups(List.of(group)), 9);
+  }
+
   private short commitWithoutGeneration(long offset) {
     var request = client.createCommit(offset).setMemberId("").setGenerationIdOrMemberEpoch(-1);
     OffsetCommitResponseData response = client.getConnection().call(request, 2);
@@ -361,12 +463,20 @@ class RecreatedTopicOffsetsTest {
 
   private void recreateTopic() {
     executeCommand(new Command.DeleteStream(oldStream.id()));
+    createTopic();
+  }
+
+  private void createTopic() {
     executeCommand(
         new Command.CreateStream(TOPIC, oldStream.getShardCount(), oldStream.config(), false));
   }
 
   private void recreateTopicWithRecords(int recordCount) {
     recreateTopic();
+    appendRecords(recordCount);
+  }
+
+  private void appendRecords(int recordCount) {
     cluster.waitUntilWritable();
     appendValues(
         cluster.connectToLeader(0), Collections.nCopies(recordCount, "new").toArray(String[]::new));

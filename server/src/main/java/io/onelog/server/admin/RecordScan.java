@@ -138,28 +138,21 @@ final class RecordScan implements ReadListener {
   private void searchStartOffset(RecordSource source, long requested) {
     nextOffset = commitOffset;
     ShardId shardId = new ShardId(stream.id(), shardIndex);
-    long recordCount = SuspendedSearches.decodeRecordCount(requested);
-    TailOffsetSearch search =
-        new TailOffsetSearch(
+    new TailOffsetSearch(
             source,
             reader,
-            recordCount,
             result -> {
               searchedBytes += result.scannedBytes();
               searchReadCount += result.readCount();
               if (result.progress() == null) {
                 readFromOffset(source, result.startOffset());
               } else {
-                deferSearch(searches.saveProgress(shardId, recordCount, result.progress()));
+                deferSearch(
+                    searches.saveProgress(shardId, result.startOffset(), result.progress()));
               }
             },
-            this::onReadFailed);
-    TailOffsetSearch.Progress progress = searches.removeProgress(shardId, requested);
-    if (progress == null) {
-      search.startProbe();
-    } else {
-      search.resumeSearch(progress);
-    }
+            this::onReadFailed)
+        .startSearch(requested, searches.removeProgress(shardId, requested));
   }
 
   private void deferSearch(long resumeOffset) {

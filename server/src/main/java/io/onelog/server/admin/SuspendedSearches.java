@@ -7,15 +7,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the progress of searches that span pages. The client gets a token as its next offset. The
- * token contains the requested record count, so a node without the progress starts the search
- * again. Thread-safe.
+ * token contains the start offset that results if the uncounted offsets have no gaps, so a node
+ * without the progress starts there. Thread-safe.
  */
 final class SuspendedSearches {
   /** A token's magnitude is below twice this value, so it is exact as a JSON number. */
   private static final long MIN_TOKEN_MAGNITUDE = 1L << 52;
 
-  private static final long MAX_TOKEN_RECORD_COUNT = (1L << Integer.SIZE) - 1;
-  private static final int SEQUENCE_COUNT = 1 << 20;
+  private static final int OFFSET_BITS = 46;
+  private static final long MAX_TOKEN_OFFSET = (1L << OFFSET_BITS) - 1;
+  private static final long SEQUENCE_COUNT = MIN_TOKEN_MAGNITUDE >> OFFSET_BITS;
   private static final int MAX_SEARCH_COUNT = 4096;
 
   private record Key(ShardId shardId, long token) {}
@@ -23,20 +24,25 @@ final class SuspendedSearches {
   private final SequencedMap<Key, TailOffsetSearch.Progress> searches = new LinkedHashMap<>();
   private long sequence;
 
-  /** Returns how many records before the end a negative {@code offset} or a token requests. */
-  static long decodeRecordCount(long offset) {
-    boolean isToken = Long.highestOneBit(-offset) == MIN_TOKEN_MAGNITUDE;
-    return isToken ? -offset & MAX_TOKEN_RECORD_COUNT : -1 - offset;
+  static boolean isToken(long offset) {
+    return Long.highestOneBit(-offset) == MIN_TOKEN_MAGNITUDE;
   }
 
-  /** Returns the token that resumes the search. The oldest search may be evicted. */
+  static long decodeStartOffset(long token) {
+    return -token & MAX_TOKEN_OFFSET;
+  }
+
+  /**
+   * Returns the token that resumes the search, or {@code startOffset} if no token can contain it.
+   * The oldest search may be evicted.
+   */
   synchronized long saveProgress(
-      ShardId shardId, long recordCount, TailOffsetSearch.Progress progress) {
+      ShardId shardId, long startOffset, TailOffsetSearch.Progress progress) {
+    if (startOffset > MAX_TOKEN_OFFSET) {
+      return startOffset;
+    }
     sequence = (sequence + 1) % SEQUENCE_COUNT;
-    long token =
-        -(MIN_TOKEN_MAGNITUDE
-            + (sequence << Integer.SIZE)
-            + Math.min(recordCount, MAX_TOKEN_RECORD_COUNT));
+    long token = -(MIN_TOKEN_MAGNITUDE + (sequence << OFFSET_BITS) + startOffset);
     searches.put(new Key(shardId, token), progress);
     if (searches.size() > MAX_SEARCH_COUNT) {
       searches.pollFirstEntry();

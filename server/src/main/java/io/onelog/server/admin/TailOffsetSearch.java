@@ -63,20 +63,37 @@ final class TailOffsetSearch implements ReadListener {
   TailOffsetSearch(
       RecordSource source,
       RecordReader reader,
-      long recordCount,
       Consumer<Result> callback,
       Runnable failureCallback) {
     this.source = source;
     this.reader = reader;
     this.callback = callback;
     this.failureCallback = failureCallback;
-    remainingCount = recordCount;
-    windowSize = recordCount;
-    windowEndOffset = source.getCommitOffset();
+  }
+
+  /**
+   * Starts or resumes the search.
+   *
+   * @param requested an offset below -1, or a token of {@link SuspendedSearches}
+   * @param progress the token's progress, if this node has it
+   */
+  void startSearch(long requested, @Nullable Progress progress) {
+    if (progress != null) {
+      resumeSearch(progress);
+    } else if (SuspendedSearches.isToken(requested)) {
+      // A new search would count from the current end, which may have advanced.
+      windowEndOffset = SuspendedSearches.decodeStartOffset(requested);
+      finishSearch(null);
+    } else {
+      remainingCount = -1 - requested;
+      windowSize = remainingCount;
+      windowEndOffset = source.getCommitOffset();
+      startProbe();
+    }
   }
 
   /** Counts the records of the next window, or ends the search. */
-  void startProbe() {
+  private void startProbe() {
     if (remainingCount == 0 || windowEndOffset - remainingCount <= source.getLogStartOffset()) {
       finishSearch(null);
       return;
@@ -87,7 +104,7 @@ final class TailOffsetSearch implements ReadListener {
     readEntries();
   }
 
-  void resumeSearch(Progress progress) {
+  private void resumeSearch(Progress progress) {
     hasOvershot = progress.hasOvershot();
     remainingCount = progress.remainingCount();
     windowStartOffset = progress.windowStartOffset();

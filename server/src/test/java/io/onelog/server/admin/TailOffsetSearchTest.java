@@ -1,5 +1,6 @@
 package io.onelog.server.admin;
 
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
@@ -84,7 +85,7 @@ class TailOffsetSearchTest {
   }
 
   @Test
-  void shouldDecodeRecordCountOfTokenWithoutItsProgress() {
+  void shouldDecodeStartOffsetOfTokenWithoutItsProgress() {
     var progress = new TailOffsetSearch.Progress(false, 1, 2, 3, 0, 2);
 
     long token = searches.saveProgress(SHARD_ID, 60, progress);
@@ -92,15 +93,48 @@ class TailOffsetSearchTest {
     assertThat(token).isBetween(-(1L << 53), -2L);
     assertThat(searches.saveProgress(SHARD_ID, 60, progress)).isNotEqualTo(token);
     assertThat(searches.removeProgress(SHARD_ID, -61)).isNull();
-    assertThat(SuspendedSearches.decodeRecordCount(token)).isEqualTo(60);
+    assertThat(SuspendedSearches.decodeStartOffset(token)).isEqualTo(60);
+    assertThat(searches.saveProgress(SHARD_ID, 1L << 46, progress)).isEqualTo(1L << 46);
+  }
+
+  @Test
+  void shouldCountFromOriginalEndIfProgressIsLost() {
+    valueBytes = 500_000;
+    LongStream.range(0, 100).forEach(offsets::add);
+    long token = suspendAndRemoveProgress(100, 60);
+    LongStream.range(100, 170).forEach(offsets::add);
+
+    TailOffsetSearch.Result result = searchPage(170, token);
+
+    assertThat(result.startOffset()).isEqualTo(40);
+    assertThat(result.progress()).isNull();
+  }
+
+  @Test
+  void shouldFindRecordsBeforeGapIfProgressIsLost() {
+    valueBytes = 500_000;
+    LongStream.concat(LongStream.range(0, 50), LongStream.range(950, 1000)).forEach(offsets::add);
+
+    long startOffset = searchPage(1000, suspendAndRemoveProgress(1000, 60)).startOffset();
+
+    expectFailure("interrupted-tail-counts-offsets", () -> assertThat(startOffset).isEqualTo(40));
+  }
+
+  private long suspendAndRemoveProgress(long commitOffset, long recordCount) {
+    long token = saveProgress(searchPage(commitOffset, -1 - recordCount));
+    assertThat(searches.removeProgress(SHARD_ID, token)).isNotNull();
+    return token;
+  }
+
+  private long saveProgress(TailOffsetSearch.Result result) {
+    return searches.saveProgress(SHARD_ID, result.startOffset(), result.progress());
   }
 
   private TailOffsetSearch.Result searchOffset(long commitOffset, long recordCount) {
     TailOffsetSearch.Result result = searchPage(commitOffset, -1 - recordCount);
     while (result.progress() != null) {
       assertThat(result.scannedBytes()).isLessThan(2L * TailOffsetSearch.MAX_SCANNED_BYTES);
-      result =
-          searchPage(commitOffset, searches.saveProgress(SHARD_ID, recordCount, result.progress()));
+      result = searchPage(commitOffset, saveProgress(result));
     }
     return result;
   }
@@ -108,16 +142,8 @@ class TailOffsetSearchTest {
   private TailOffsetSearch.Result searchPage(long commitOffset, long requested) {
     List<TailOffsetSearch.Result> results = new ArrayList<>();
     RecordReader reader = new RecordReader(new KafkaDecompressor());
-    long recordCount = SuspendedSearches.decodeRecordCount(requested);
-    var search =
-        new TailOffsetSearch(
-            new FakeSource(commitOffset), reader, recordCount, results::add, () -> {});
-    TailOffsetSearch.Progress progress = searches.removeProgress(SHARD_ID, requested);
-    if (progress == null) {
-      search.startProbe();
-    } else {
-      search.resumeSearch(progress);
-    }
+    new TailOffsetSearch(new FakeSource(commitOffset), reader, results::add, () -> {})
+        .startSearch(requested, searches.removeProgress(SHARD_ID, requested));
     while (!pendingReads.isEmpty()) {
       pendingReads.remove().run();
     }
