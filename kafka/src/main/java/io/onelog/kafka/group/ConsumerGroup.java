@@ -226,7 +226,7 @@ final class ConsumerGroup implements CoordinatedGroup {
     ConsumerMember member = members.get(memberId);
     StreamInfo stream = client.getMetadata().getStream(shardId.streamId());
     return member != null
-        && (hasEpochOfStream || stream == null || !member.offsetFetches.containsPredecessor(stream))
+        && (hasEpochOfStream || stream == null || !member.mayHaveStalePosition(stream))
         && (member.assigned.contains(shardId)
             || member.revoking.contains(shardId)
             || member.positions.isTrusted(shardId.streamId(), hasEpochOfStream)
@@ -388,6 +388,10 @@ final class ConsumerGroup implements CoordinatedGroup {
     long nowNanos = getNowNanos();
     member.offsetFetches.renewEntries(
         member.listOwnedStreamIds()::contains, nowNanos, member.computePollDeadline(nowNanos));
+    member.hasOwnedDeletedStream |= ownsDeletedStream(member);
+    if (heartbeat.owned() != null) {
+      heartbeat.owned().forEach(member::recordAcknowledgment);
+    }
     boolean isNewUser = !Objects.equals(member.userName, heartbeat.userName());
     member.userName = heartbeat.userName();
     boolean hasChanged =

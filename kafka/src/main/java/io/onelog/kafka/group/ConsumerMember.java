@@ -2,6 +2,7 @@ package io.onelog.kafka.group;
 
 import io.onelog.core.ShardId;
 import io.onelog.metadata.GroupMember;
+import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.state.VersionedCodec;
 import java.time.Duration;
 import java.util.List;
@@ -60,6 +61,12 @@ final class ConsumerMember {
   /** It is not saved. */
   final OffsetFetchHistory offsetFetches = new OffsetFetchHistory();
 
+  /** Whether it has owned a deleted stream at this coordinator. It is not saved. */
+  boolean hasOwnedDeletedStream;
+
+  /** One above the highest stream id that it has reported as owned. It is not saved. */
+  private int acknowledgedStreamIdLimit;
+
   /** False while the member may have missed {@link #assigned}. It is not saved. */
   boolean isAssignmentSent;
 
@@ -96,6 +103,9 @@ final class ConsumerMember {
     member.assigned.addAll(state.assigned());
     member.revoking.addAll(state.revoking());
     member.target.addAll(state.target());
+    // A client need not repeat its acknowledgment at a new coordinator.
+    member.assigned.forEach(member::recordAcknowledgment);
+    member.revoking.forEach(member::recordAcknowledgment);
     return member;
   }
 
@@ -169,6 +179,16 @@ final class ConsumerMember {
     return Stream.concat(assigned.stream(), revoking.stream())
         .map(ShardId::streamId)
         .collect(Collectors.toSet());
+  }
+
+  void recordAcknowledgment(ShardId shardId) {
+    acknowledgedStreamIdLimit = Math.max(acknowledgedStreamIdLimit, shardId.streamId() + 1);
+  }
+
+  /** Returns whether its position under the name of {@code stream} may be in a deleted stream. */
+  boolean mayHaveStalePosition(StreamInfo stream) {
+    return offsetFetches.containsPredecessor(stream)
+        || (hasOwnedDeletedStream && stream.id() >= acknowledgedStreamIdLimit);
   }
 
   boolean isAssignedStream(int streamId) {

@@ -350,6 +350,7 @@ class ConsumerProtocolTest {
     assertThat(first.commitOffset(first.request.memberEpoch())).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
 
     first.partitions = List.of();
+    topicId = ClusterView.getTopicId(cluster.getStream());
     first.sendHeartbeat();
     first.sendHeartbeat();
     assertThat(first.commitOffset(first.request.memberEpoch())).isEqualTo(Errors.NONE);

@@ -251,6 +251,32 @@ class RecreatedTopicOffsetsTest {
   }
 
   @Test
+  void shouldRefuseMemberOfDeletedTopicUntilItHasAcknowledgedNewTopic() {
+    var heartbeat = joinConsumerGroup(TOPIC);
+    executeCommand(new Command.DeleteStream(oldStream.id()));
+    acknowledgeAssignments(heartbeat);
+    createTopic();
+    appendRecords(50);
+    sendHeartbeat(heartbeat);
+    assertThat(heartbeat.topicPartitions()).hasSize(1);
+
+    assertError(commitAsMember(heartbeat), Errors.UNKNOWN_MEMBER_ID);
+
+    sendHeartbeat(heartbeat);
+    assertError(commitAsMember(heartbeat), Errors.NONE);
+  }
+
+  private short commitAsMember(ConsumerGroupHeartbeatRequestData heartbeat) {
+    var request =
+        client
+            .createCommit(42)
+            .setMemberId(heartbeat.memberId())
+            .setGenerationIdOrMemberEpoch(heartbeat.memberEpoch());
+    OffsetCommitResponseData response = client.getConnection().call(request, 9);
+    return response.topics().getFirst().partitions().getFirst().errorCode();
+  }
+
+  @Test
   void shouldStorePositionOfFormerMemberWhoseOtherTopicRemainsDeleted() {
     var config =
         new StreamConfig(TopicTemplate.NONE, StreamConfig.UNLIMITED, StreamConfig.UNLIMITED, false);
