@@ -100,7 +100,7 @@ public interface ShardStateMachine {
   /**
    * Runs at each retention check on the ready leader of a stream that is not compacted. Returns the
    * greatest log start that keeps the copies which an earlier compaction made and which have yet to
-   * expire.
+   * expire by age. It does not limit deletion by size.
    */
   default long findLogStartLimit(StreamConfig config) {
     return Long.MAX_VALUE;

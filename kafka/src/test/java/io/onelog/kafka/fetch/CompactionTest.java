@@ -141,12 +141,29 @@ class CompactionTest extends CompactedTopicFixture {
   }
 
   @Test
-  void shouldKeepCompactedRecordsUntilTheyExpireWhenCompactionIsSwitchedOff() {
+  void shouldDeleteRecentCompactedRecordsAboveSizeLimit() {
+    createTopic();
+    write(List.of(new Write("recent", "x", getNowMillis())));
+    compactOtherKeys();
+    cluster.setTopicSetting(NAME, "cleanup.policy", "delete");
+    long endOffset = history.size();
+
+    cluster.setTopicSetting(NAME, "retention.bytes", "1");
+    writeKeys(2_000, () -> "other");
+    cluster.runFor(SEVERAL_CHECKS);
+
+    assertThat(listOffset(Requests.EARLIEST)).isGreaterThan(endOffset);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-1", "1073741824"})
+  void shouldKeepCompactedRecordsUntilTheyExpireWhenCompactionIsSwitchedOff(String retentionBytes) {
     createTopic("retention.ms", "600000");
     write(List.of(new Write("recent", "x", getNowMillis() + 600_000)));
     compactOtherKeys();
 
     cluster.setTopicSetting(NAME, "cleanup.policy", "delete");
+    cluster.setTopicSetting(NAME, "retention.bytes", retentionBytes);
     cluster.runFor(Duration.ofMinutes(15));
     assertConsistent(readAll());
 

@@ -66,9 +66,7 @@ public final class RetentionEnforcer {
     long expiredOffset =
         config.cleanup().isCompacted()
             ? log.getStateMachine().compactLog(config)
-            : Math.min(
-                findExpiredOffset(config.retentionMs(), config.retentionBytes()),
-                log.getStateMachine().findLogStartLimit(config));
+            : findDeletableOffset(config);
     if (expiredOffset <= log.getLogStartOffset()) {
       holds = List.of();
       awaitsGuard = false;
@@ -195,6 +193,15 @@ public final class RetentionEnforcer {
             .mapToLong(SegmentSummary::sizeBytes)
             .sum();
     return new RetentionHold(log.getShardId(), holder, heldOffset, expiredOffset, heldBytes);
+  }
+
+  /** Only the size limit may move the log start beyond compacted records that are still recent. */
+  private long findDeletableOffset(StreamConfig config) {
+    long expiredOffset = findExpiredOffset(config.retentionMs(), config.retentionBytes());
+    long limitOffset = log.getStateMachine().findLogStartLimit(config);
+    return expiredOffset <= limitOffset
+        ? expiredOffset
+        : Math.max(limitOffset, findExpiredOffset(StreamConfig.UNLIMITED, config.retentionBytes()));
   }
 
   /** Returns the end of the oldest segments that are too old, or that the size limit can spare. */

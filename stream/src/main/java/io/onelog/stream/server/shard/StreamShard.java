@@ -296,8 +296,7 @@ final class StreamShard
     long oldestKeptMillis =
         context.loop().getClock().getRetentionReference().subtractAge(config.retentionMs());
     boolean isKept =
-        config.retentionBytes() == StreamConfig.UNLIMITED
-            && compacted.coversLogStart(replica.getLogStartOffset())
+        compacted.coversLogStart(replica.getLogStartOffset())
             && compacted.chunks().stream()
                 .anyMatch(chunk -> chunk.maxTimestamp() >= oldestKeptMillis);
     return isKept ? compacted.endOffset() : Long.MAX_VALUE;
