@@ -13,3 +13,6 @@ while it was created again. If it always sought, or called `committed`, its old 
 
 **Tests.** `RecreatedTopicOffsetsTest.shouldRefuseMemberOfDeletedTopicUntilItHasAcknowledgedNewTopic`. Both cases pass on real processes.
 `ConsumerProtocolTest.shouldRefuseCommitUntilMemberIsAssignedTheRecreatedTopic` acknowledged the new partitions under the deleted topic's id. It now uses the new id, with the same assertions.
+
+**Unexplained.** A Java 4.2 member that always seeks was refused a valid commit in 1 of 15 runs with this fix, and in none of 14 without it. Its requests were not recorded.
+One OffsetFetch before its first seek would explain that, as the cost of 1438.

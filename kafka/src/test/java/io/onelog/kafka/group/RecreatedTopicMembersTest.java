@@ -84,6 +84,25 @@ class RecreatedTopicMembersTest {
     assertThat(client.heartbeat()).isEqualTo(Errors.NONE);
   }
 
+  @Test
+  void shouldStoreNewEpochOfMemberThatCommittedEpochsAtPreviousCoordinator() {
+    rebalance(List.of(), PARTITIONS);
+    commitWithLeaderEpoch(1);
+    cluster.crashNode(coordinatorId);
+    cluster.runFor(Duration.ofSeconds(3));
+    cluster.restartNode(coordinatorId);
+    cluster.runFor(Duration.ofSeconds(3));
+    client.connectVia((coordinatorId + 1) % KafkaCluster.NODE_COUNT);
+    assertThat(client.heartbeat()).isEqualTo(Errors.NONE);
+    deleteTopic();
+    createTopic();
+
+    commitWithLeaderEpoch(cluster.getShard(0).leaderEpoch());
+
+    long storedOffset = client.fetchOffset(0).committedOffset();
+    expectFailure("refused-commit-stops-streams", () -> assertThat(storedOffset).isEqualTo(42));
+  }
+
   /** A position from {@code auto.offset.reset} has no epoch, and the next record gives it one. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
