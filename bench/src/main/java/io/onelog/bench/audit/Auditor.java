@@ -13,7 +13,9 @@ import io.onelog.bench.workload.Workload;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 
@@ -26,7 +28,36 @@ public final class Auditor {
   private final SendLedger commandsSent;
 
   /** A flow's sender ledger, with the deviations that its delivery guarantee allows per device. */
-  private record Flow(SendLedger sent, IntUnaryOperator duplicateLimit, IntPredicate allowsLoss) {}
+  private record Flow(
+      SendLedger sent,
+      IntUnaryOperator duplicateLimit,
+      IntPredicate allowsLoss,
+      Map<Integer, BitSet> refusedSequences) {
+    Flow(SendLedger sent, IntUnaryOperator duplicateLimit, IntPredicate allowsLoss) {
+      this(sent, duplicateLimit, allowsLoss, new HashMap<>());
+      for (Gap refusal : sent.refusals()) {
+        refusedSequences
+            .computeIfAbsent(refusal.device(), _ -> new BitSet())
+            .set(refusal.start(), refusal.end());
+      }
+    }
+
+    /** Returns one more than the highest acknowledged sequence of {@code device}. */
+    int getAcknowledgedEnd(int device) {
+      BitSet refused = getRefusedSequences(device);
+      int end = sent.acknowledgedCounts()[device];
+      for (int next = refused.nextSetBit(0);
+          next >= 0 && next < end;
+          next = refused.nextSetBit(next + 1)) {
+        end++;
+      }
+      return end;
+    }
+
+    BitSet getRefusedSequences(int device) {
+      return refusedSequences.getOrDefault(device, new BitSet());
+    }
+  }
 
   private Auditor(Workload workload, Ledgers ledgers, Findings findings) {
     this.workload = workload;
@@ -118,8 +149,7 @@ public final class Auditor {
         readCount += next;
         reportRange(scope, FindingKind.CORRUPTED, device, flow.sent().sentCounts()[device], next);
         if (!hasEndedEarly && !flow.allowsLoss().test(device)) {
-          reportRange(
-              scope, FindingKind.LOST, device, next, flow.sent().acknowledgedCounts()[device]);
+          reportUnread(scope, flow, device, next, flow.getAcknowledgedEnd(device), false);
         }
         allowedDuplicateCount +=
             checkDuplicates(scope, flow, device, ledger.duplicateCounts()[index]);
@@ -145,9 +175,26 @@ public final class Auditor {
   private void checkGap(String scope, Flow flow, Gap gap) {
     int device = gap.device();
     if (!flow.allowsLoss().test(device)) {
-      int boundary = Math.clamp(flow.sent().acknowledgedCounts()[device], gap.start(), gap.end());
-      reportRange(scope, FindingKind.LOST, device, gap.start(), boundary);
+      int boundary = Math.clamp(flow.getAcknowledgedEnd(device), gap.start(), gap.end());
+      reportUnread(scope, flow, device, gap.start(), boundary, true);
       reportRange(scope, FindingKind.SKIPPED, device, boundary, gap.end());
+    }
+  }
+
+  /** Reports a range as lost, except its refused sequences, which are skipped if {@code isGap}. */
+  private void reportUnread(
+      String scope, Flow flow, int device, int start, int end, boolean isGap) {
+    BitSet refused = flow.getRefusedSequences(device);
+    int rangeStart = start;
+    while (rangeStart < end) {
+      boolean isRefused = refused.get(rangeStart);
+      int boundary = isRefused ? refused.nextClearBit(rangeStart) : refused.nextSetBit(rangeStart);
+      int rangeEnd = boundary < 0 ? end : Math.min(boundary, end);
+      if (!isRefused || isGap) {
+        FindingKind kind = isRefused ? FindingKind.SKIPPED : FindingKind.LOST;
+        reportRange(scope, kind, device, rangeStart, rangeEnd);
+      }
+      rangeStart = rangeEnd;
     }
   }
 
@@ -199,6 +246,7 @@ public final class Auditor {
       System.arraycopy(part.acknowledgedCounts(), 0, merged.acknowledgedCounts(), start, size);
       System.arraycopy(part.retransmissionCounts(), 0, merged.retransmissionCounts(), start, size);
       System.arraycopy(part.disconnectCounts(), 0, merged.disconnectCounts(), start, size);
+      merged.refusals().addAll(part.refusals());
     }
     return merged;
   }

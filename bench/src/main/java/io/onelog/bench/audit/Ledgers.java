@@ -19,20 +19,24 @@ public record Ledgers(
    * The sender's side of a flow. Each device's sequence numbers start at 0 and have no gaps.
    *
    * @param acknowledgedCounts the number of acknowledgments; N of them promise the first N messages
+   *     that were not refused
    * @param retransmissionCounts PUBLISH packets resent with DUP
    * @param disconnectCounts established MQTT connections that were lost
+   * @param refusals the sequences for which a Kafka producer received a final error
    */
   public record SendLedger(
       DeviceRange devices,
       int[] sentCounts,
       int[] acknowledgedCounts,
       int[] retransmissionCounts,
-      int[] disconnectCounts) {
+      int[] disconnectCounts,
+      List<Gap> refusals) {
 
     /** Creates a ledger in which every count is zero. */
     public static SendLedger createEmpty(DeviceRange devices) {
       int size = devices.getSize();
-      return new SendLedger(devices, new int[size], new int[size], new int[size], new int[size]);
+      return new SendLedger(
+          devices, new int[size], new int[size], new int[size], new int[size], new ArrayList<>());
     }
   }
 

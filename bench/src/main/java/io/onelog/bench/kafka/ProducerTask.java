@@ -3,6 +3,7 @@ package io.onelog.bench.kafka;
 import io.onelog.bench.audit.FindingKind;
 import io.onelog.bench.audit.Findings;
 import io.onelog.bench.audit.Ledgers;
+import io.onelog.bench.audit.Ledgers.Gap;
 import io.onelog.bench.audit.Ledgers.SendLedger;
 import io.onelog.bench.metrics.Counter;
 import io.onelog.bench.metrics.Latency;
@@ -17,6 +18,9 @@ import io.onelog.bench.workload.Workload;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -43,6 +47,10 @@ public final class ProducerTask implements LoadTask {
   private final PayloadCodec codec;
   private final ArrivalQueue arrivals;
   private final SendLedger ledger;
+
+  /** By ledger index. Both threads record refusals, under this map's monitor. */
+  private final Map<Integer, BitSet> refusedSequences = new TreeMap<>();
+
   private final LatencyRecorder latency;
   private final AtomicLong remainingCount;
   private final Producer<byte[], byte[]> producer;
@@ -104,8 +112,20 @@ public final class ProducerTask implements LoadTask {
   public void stop(Ledgers ledgers) throws InterruptedException {
     close();
     thread.join();
+    synchronized (refusedSequences) {
+      refusedSequences.forEach(this::addRefusalsToLedger);
+    }
     (sendsCommands ? ledgers.commandsSent() : ledgers.readingsSent())
         .add(broadcasts ? createBroadcastLedger() : ledger);
+  }
+
+  private void addRefusalsToLedger(int index, BitSet sequences) {
+    int start = sequences.nextSetBit(0);
+    while (start >= 0) {
+      int end = sequences.nextClearBit(start);
+      ledger.refusals().add(new Gap(ledger.devices().start() + index, start, end));
+      start = sequences.nextSetBit(end);
+    }
   }
 
   private SendLedger createBroadcastLedger() {
@@ -113,6 +133,11 @@ public final class ProducerTask implements LoadTask {
         SendLedger.createEmpty(new DeviceRange(0, context.plan().workload().deviceCount()));
     Arrays.fill(expanded.sentCounts(), ledger.sentCounts()[0]);
     Arrays.fill(expanded.acknowledgedCounts(), ledger.acknowledgedCounts()[0]);
+    for (Gap refusal : ledger.refusals()) {
+      for (int device = 0; device < expanded.devices().end(); device++) {
+        expanded.refusals().add(new Gap(device, refusal.start(), refusal.end()));
+      }
+    }
     return expanded;
   }
 
@@ -154,17 +179,25 @@ public final class ProducerTask implements LoadTask {
             .getBytes(StandardCharsets.US_ASCII);
     producer.send(
         new ProducerRecord<>(topic, key, codec.encode(device, sequence)),
-        (metadata, failure) -> completeMessage(index, dueNanos, metadata, failure));
+        (metadata, failure) -> completeMessage(index, sequence, dueNanos, metadata, failure));
   }
 
   private void completeMessage(
-      int index, long dueNanos, RecordMetadata metadata, @Nullable Exception failure) {
+      int index,
+      int sequence,
+      long dueNanos,
+      RecordMetadata metadata,
+      @Nullable Exception failure) {
     if (failure == null) {
       // A batch that timed out after its append is acknowledged by a retry, after later batches.
-      // The producer is idempotent, so N acknowledgments in any order promise the first N records.
+      // The producer is idempotent, so N acknowledgments in any order promise the first N records
+      // that were not refused.
       ledger.acknowledgedCounts()[index]++;
       recordAcknowledgment(metadata.partition(), dueNanos);
     } else if (!stopped) {
+      synchronized (refusedSequences) {
+        refusedSequences.computeIfAbsent(index, _ -> new BitSet()).set(sequence);
+      }
       context.findings().add(getScope(), FindingKind.REFUSED, 1, failure.toString());
     }
     remainingCount.decrementAndGet();

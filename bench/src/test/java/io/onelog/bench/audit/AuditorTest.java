@@ -106,6 +106,35 @@ class AuditorTest {
   }
 
   @Test
+  void shouldNotReportRefusedReadingsAsLost() {
+    refuseSecondAndThirdReadings();
+
+    assertFindings(
+        run.audit(),
+        tuple(GROUP, FindingKind.SKIPPED, 2L),
+        tuple(Findings.READINGS, FindingKind.UNACKNOWLEDGED, 2L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 4})
+  void shouldFailOnLostReadingBesideRefusedOnes(int sequence) {
+    refuseSecondAndThirdReadings();
+    run.log.remove(new Message(0, sequence));
+
+    assertFindings(
+        run.audit(),
+        tuple(GROUP, FindingKind.LOST, 1L),
+        tuple(GROUP, FindingKind.SKIPPED, 2L),
+        tuple(Findings.READINGS, FindingKind.UNACKNOWLEDGED, 2L));
+  }
+
+  private void refuseSecondAndThirdReadings() {
+    run.readingsSent.acknowledgedCounts()[0] = 3;
+    run.readingsSent.refusals().add(new Ledgers.Gap(0, 1, 3));
+    run.log.removeAll(List.of(new Message(0, 1), new Message(0, 2)));
+  }
+
+  @Test
   void shouldFailOnReadingThatWasNeverSent() {
     run.log.add(new Message(0, RecordedRun.MESSAGES_PER_DEVICE));
 
