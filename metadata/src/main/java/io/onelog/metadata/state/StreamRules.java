@@ -20,6 +20,7 @@ import java.util.UUID;
 /** Creation, configuration and deletion of streams. */
 final class StreamRules {
   private static final int MAX_TOTAL_SHARDS = 100_000;
+  private static final String SESSION_STREAM_NAME = "__sessions";
 
   private StreamRules() {}
 
@@ -35,7 +36,7 @@ final class StreamRules {
     }
     addStream(
         state,
-        "__sessions",
+        SESSION_STREAM_NAME,
         placeShards(state, settings.sessionShardCount(), List.of()),
         new StreamConfig(
             TopicTemplate.parse("$sessions/{key}"),
@@ -235,6 +236,10 @@ final class StreamRules {
     if (state.getStreamByName(command.name()) != null) {
       return CommandResult.createFailure(
           Status.ALREADY_EXISTS, "stream '" + command.name() + "' already exists");
+    }
+    if (state.rulesVersion >= 5 && command.name().equals(SESSION_STREAM_NAME)) {
+      return CommandResult.createFailure(
+          Status.INVALID_NAME, "name '" + command.name() + "' is reserved for the internal stream");
     }
     CommandResult validation = validateShardCount(state, 0, command.shardCount());
     if (!validation.isOk()) {

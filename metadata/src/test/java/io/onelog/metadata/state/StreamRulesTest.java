@@ -32,6 +32,7 @@ class StreamRulesTest extends StateMachineTestBase {
     "orders, 1, orders/{key}, OK",
     "readings, 1, other/{key}, ALREADY_EXISTS",
     "a/b, 1, other/{key}, INVALID_NAME",
+    "__sessions, 1, other/{key}, INVALID_NAME",
     ".., 1, other/{key}, INVALID_NAME",
     "orders, 0, other/{key}, INVALID_SHARD_COUNT",
     "orders, 10001, other/{key}, INVALID_SHARD_COUNT",
