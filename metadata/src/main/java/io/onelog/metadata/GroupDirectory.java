@@ -44,6 +44,30 @@ public final class GroupDirectory {
     return groups.subList(index < 0 ? ~index : index + 1, groups.size());
   }
 
+  /** Returns the groups whose ids {@code other} lacks, in one pass over both images. */
+  @SuppressWarnings("ReferenceEquality") // Shared groups need no comparison of ids.
+  public List<GroupInfo> listGroupsAbsentFrom(GroupDirectory other) {
+    List<GroupInfo> absentGroups = new ArrayList<>();
+    int index = 0;
+    int otherIndex = 0;
+    while (index < groups.size() && otherIndex < other.groups.size()) {
+      GroupInfo group = groups.get(index);
+      GroupInfo otherGroup = other.groups.get(otherIndex);
+      int order = group == otherGroup ? 0 : group.groupId().compareTo(otherGroup.groupId());
+      if (order < 0) {
+        absentGroups.add(group);
+      }
+      if (order <= 0) {
+        index++;
+      }
+      if (order >= 0) {
+        otherIndex++;
+      }
+    }
+    absentGroups.addAll(groups.subList(index, groups.size()));
+    return absentGroups;
+  }
+
   /** Returns the groups for which {@link GroupInfo#readsStream} is true. */
   public List<GroupInfo> listReaders(StreamInfo stream) {
     ReaderIndex index = getReaderIndex();

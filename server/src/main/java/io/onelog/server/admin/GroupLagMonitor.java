@@ -50,6 +50,7 @@ final class GroupLagMonitor {
 
   private final EventLoop loop;
   private final MetadataClient metadata;
+  private final StorageAccess storage;
 
   private final SeriesGauge lagGauge;
   private final SeriesGauge idleGauge;
@@ -58,15 +59,24 @@ final class GroupLagMonitor {
   private Map<Key, Progress> progressByKey = Map.of();
   private List<UnreadRecords> idleGroups = List.of();
   private boolean isSampling;
+  private GroupDirectory lastDirectory;
 
-  GroupLagMonitor(Environment environment, MetadataClient metadata) {
+  /** The last images of the removed groups that await a sample of the shards' offsets. */
+  private final List<GroupInfo> unmeasuredGroups = new ArrayList<>();
+
+  private boolean isMeasuringRemovals;
+
+  GroupLagMonitor(Environment environment, MetadataClient metadata, StorageAccess storage) {
     this.loop = environment.loop();
     this.metadata = metadata;
+    this.storage = storage;
 
     lagGauge = new SeriesGauge(environment, "onelog.group.lag.records", "group");
     idleGauge = new SeriesGauge(environment, "onelog.group.idle.lag.records", "group");
     removedRecords = environment.metrics().counter("onelog.group.removed.unread.records");
     removedGroups = new UnreadRecordTotals(loop);
+    lastDirectory = metadata.getGroups();
+    metadata.addGroupListener(this::onGroupsChanged);
   }
 
   List<UnreadRecords> listIdleGroups() {
@@ -85,34 +95,69 @@ final class GroupLagMonitor {
     }
   }
 
-  /** One pass over the groups of the previous sample, and then over the current ones. */
+  private void onGroupsChanged(GroupDirectory directory) {
+    unmeasuredGroups.addAll(lastDirectory.listGroupsAbsentFrom(directory));
+    lastDirectory = directory;
+    measureRemovedGroups();
+  }
+
+  /** Takes its own sample, because the periodic one can be seconds older than the removal. */
+  private void measureRemovedGroups() {
+    if (isMeasuringRemovals || unmeasuredGroups.isEmpty()) {
+      return;
+    }
+    isMeasuringRemovals = true;
+    Iterator<GroupInfo> groups = List.copyOf(unmeasuredGroups).iterator();
+    unmeasuredGroups.clear();
+    storage.takeSample(
+        sample -> {
+          var leadersByStream = groupLeadersByStream(sample.replicas());
+          new BudgetedJob(loop, () -> measureNextRemovedGroup(groups, leadersByStream)).runSteps();
+        });
+  }
+
+  private boolean measureNextRemovedGroup(
+      Iterator<GroupInfo> groups, Map<Integer, List<ReplicaReport>> leadersByStream) {
+    if (!groups.hasNext()) {
+      isMeasuringRemovals = false;
+      measureRemovedGroups();
+      return false;
+    }
+    GroupInfo group = groups.next();
+    for (StreamInfo stream : group.listStreams(metadata.getMetadata())) {
+      List<ReplicaReport> leaders = leadersByStream.getOrDefault(stream.id(), List.of());
+      loop.getWorkBudget().charge(Math.ceilDiv(leaders.size(), SHARDS_PER_WORK_UNIT));
+      long lag = measureProgress(group, leaders, null, loop.getMonotonicNanos()).lag();
+      if (lag > 0) {
+        reportRemovedGroup(new Key(group.groupId(), stream.id()).toUnreadRecords(lag));
+      }
+    }
+    return true;
+  }
+
+  private static Map<Integer, List<ReplicaReport>> groupLeadersByStream(
+      List<ReplicaReport> replicas) {
+    return replicas.stream()
+        .filter(ReplicaReport::isLeader)
+        .collect(Collectors.groupingBy(replica -> replica.shardId().streamId()));
+  }
+
+  /** One pass over the groups. */
   private final class Sample {
     private final Map<Integer, List<ReplicaReport>> leadersByStream;
     private final long nowNanos = loop.getMonotonicNanos();
-    private final GroupDirectory directory = metadata.getGroups();
-    private final Iterator<Map.Entry<Key, Progress>> previous = progressByKey.entrySet().iterator();
-    private final Iterator<GroupInfo> groups = directory.getGroups().iterator();
+    private final Iterator<GroupInfo> groups = metadata.getGroups().getGroups().iterator();
     private final Map<Key, Progress> measured = new LinkedHashMap<>();
     private final Map<SeriesGauge.Series, Long> lags = new HashMap<>();
     private final Map<SeriesGauge.Series, Long> idleLags = new HashMap<>();
     private final List<UnreadRecords> idle = new ArrayList<>();
 
     Sample(List<ReplicaReport> replicas) {
-      leadersByStream =
-          replicas.stream()
-              .filter(ReplicaReport::isLeader)
-              .collect(Collectors.groupingBy(replica -> replica.shardId().streamId()));
+      leadersByStream = groupLeadersByStream(replicas);
     }
 
     boolean runStep() {
-      if (previous.hasNext()) {
-        Map.Entry<Key, Progress> entry = previous.next();
-        if (entry.getValue().lag() > 0
-            && directory.getGroup(entry.getKey().groupId()) == null
-            && metadata.getMetadata().getStream(entry.getKey().streamId()) != null) {
-          reportRemovedGroup(entry.getKey().toUnreadRecords(entry.getValue().lag()));
-        }
-      } else if (groups.hasNext()) {
+      if (groups.hasNext()) {
         addGroup(groups.next());
       } else {
         progressByKey = measured;

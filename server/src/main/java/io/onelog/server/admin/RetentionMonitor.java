@@ -44,7 +44,7 @@ public final class RetentionMonitor {
     this.metadata = metadata;
     this.storage = storage;
     this.minFreeBytes = minFreeBytes;
-    groups = new GroupLagMonitor(environment, metadata);
+    groups = new GroupLagMonitor(environment, metadata, storage);
     heldRecords = new SeriesGauge(environment, "onelog.retention.holder.records", "holder");
     heldBytes = new SeriesGauge(environment, "onelog.retention.holder.bytes", "holder");
     Gauge.builder("onelog.retention.written.bytes.per.second", () -> writtenBytesPerSecond)

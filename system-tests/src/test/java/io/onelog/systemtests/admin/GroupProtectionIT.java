@@ -91,6 +91,23 @@ class GroupProtectionIT {
     assertThat(api.fetchJson("/v1/groups/billing").get("released_streams")).isEmpty();
   }
 
+  @Test
+  void shouldReportLagAtTimeOfDeletion() throws Exception {
+    cli.readOutput("stream", "create", "orders", "--shards=1");
+    TopicPartition partition = new TopicPartition("orders", 0);
+    Program.run(kcat + " -P -t orders", "a", "b");
+    try (Admin admin = new KafkaClients(CLUSTER).createAdmin()) {
+      admin
+          .alterConsumerGroupOffsets("shipping", Map.of(partition, new OffsetAndMetadata(1)))
+          .all()
+          .get();
+      Program.run(kcat + " -P -t orders", "c", "d");
+      admin.deleteConsumerGroups(List.of("shipping")).all().get();
+    }
+
+    awaitWarning("group_removed", "group shipping in orders (3 records)");
+  }
+
   private void awaitWarning(String code, String text) {
     await()
         .atMost(LocalCluster.TIMEOUT)
