@@ -132,6 +132,25 @@ class VoterProgressTest extends VoterGroupTestBase {
   }
 
   @Test
+  void shouldVoteAfterMissingOwnAddition() {
+    commitEntries(1);
+    for (TestVoter founder : voters.values()) {
+      founder.transmissionTime =
+          (nodeId, request) ->
+              nodeId == 3 && isAppendToMember(request) ? Duration.ofHours(1) : Duration.ZERO;
+    }
+    startVoter(3, 13, 0);
+    waitUntil(() -> getLeader().ensureVoter(3, 13));
+    stopVoters();
+
+    startVoter(1, 11, 0);
+    startVoter(2, 12, 0);
+    startVoter(3, 13, 0);
+
+    expectFailure("joining-voter-withholds-vote", this::waitForLeader);
+  }
+
+  @Test
   void shouldReplaceDamagedSnapshotThatFollowerNeeds() throws IOException {
     int nodeId = (waitForLeader() + 1) % 3;
     long voterId = stopVoter(nodeId).voterId;
@@ -234,6 +253,16 @@ class VoterProgressTest extends VoterGroupTestBase {
     try {
       return request.method() == RpcChannel.Method.APPEND_ENTRIES
           && AppendEntriesRequestProto.parseFrom(request.body()).getEntriesCount() > 0;
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** Appends have the {@code initializing} flag while a new voter catches up. */
+  private static boolean isAppendToMember(RpcChannel.Request request) {
+    try {
+      return request.method() == RpcChannel.Method.APPEND_ENTRIES
+          && !AppendEntriesRequestProto.parseFrom(request.body()).getInitializing();
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
