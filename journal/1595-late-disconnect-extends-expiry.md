@@ -6,12 +6,11 @@ and stayed away for 18 s. All resumed their sessions, and no will was published.
 **Cause.** This is a regression of [the fix for storage outages](1524-storage-outage-expires-sessions.md). It adds the whole age of a disconnect's report to the expiry,
 assuming that the device could not have resumed meanwhile. That is false if only its gateway was cut off and it can reach another.
 
-**Fix.** The report's age extends the expiry only if the shard had an outage or a change of leader during it. The tester's script then found no resumed session and all 20 wills, in one run.
+**Open** as `late-disconnect-extends-expiry`. The shard receives the same messages for a device that stayed away as for one whose attempts all went to the failed nodes, so it must give both the same answer.
+It keeps the session, because the other answer loses acknowledged commands.
 
-**Cost.** A device that retries only at its cut-off gateway can lose its session, once its interval has passed.
+**Failed attempt.** The report's age extended the expiry only if the shard had an outage or a change of leader during it. The tester's script then found no resumed session and all 20 wills.
+But [devices that could reach no other gateway lost their sessions](1760-cut-off-gateway-loses-sessions.md), so the change was undone.
 
-**Open** as `late-disconnect-extends-expiry`: a device that stays away through an outage of its shard keeps its session for longer. The shard receives the same messages as for a device
-whose attempts all went to the failed nodes, so it must give both the same answer. It keeps the session, because the other answer loses acknowledged commands.
-
-**Tests.** `WillTest.shouldEndSessionAndPublishWillDespiteLateDisconnectReport` needs the fix with a cut-off gateway, and is expected to fail with a paused leader.
-`OutageExpiryTest.shouldNotTreatPeriodWithoutOfflineSessionAsOutage` covers a shard with earlier [heartbeats](1600-shard-outage-counts-toward-expiry.md).
+**Test.** `WillTest.shouldEndSessionAndPublishWillDespiteLateDisconnectReport` is expected to fail, with a cut-off gateway and with a paused leader.
+The earlier fix had removed the second case from `WillTest`. To pass that one too, gateways would have to report failed attempts to connect.

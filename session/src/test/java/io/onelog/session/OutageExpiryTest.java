@@ -234,10 +234,7 @@ class OutageExpiryTest {
   }
 
   @Test
-  void shouldNotTreatPeriodWithoutOfflineSessionAsOutage() {
-    reconnectWithDelayedWill();
-    cluster.runForSeconds(5);
-    cluster.failOver(shard, 0);
+  void shouldKeepSessionWhileOnlyGatewayIsPartitioned() {
     cluster.runForSeconds(20);
     var network = cluster.getSimulator().getNetwork();
     network.partition(List.of("host3"), List.of("host0", "host1", "host2"));
@@ -246,7 +243,7 @@ class OutageExpiryTest {
     network.heal();
     cluster.runForSeconds(4);
 
-    assertResumeOutcome(false);
+    assertThat(device.connect(0).session.sessionPresent()).isTrue();
   }
 
   @Test

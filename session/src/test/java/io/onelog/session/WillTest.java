@@ -435,11 +435,6 @@ class WillTest {
     cluster.runForSeconds(20);
 
     assertThat(device.closeReason).isNull();
-    if (isGatewayPartitioned) {
-      assertThat(wills).hasSize(1);
-      assertThat(device.session.sessionPresent()).isFalse();
-      return;
-    }
     expectFailure("late-disconnect-extends-expiry", () -> assertThat(wills).hasSize(1));
     expectFailure(
         "late-disconnect-extends-expiry",

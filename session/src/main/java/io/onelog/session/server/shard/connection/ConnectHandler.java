@@ -280,7 +280,7 @@ public final class ConnectHandler {
     } else {
       lifecycle.amendDisconnect(session, request.publishWill(), expirySeconds);
     }
-    lifecycle.excludeReportDelay(session, ageMs);
+    lifecycle.excludeCommitDelay(session, ageMs);
   }
 
   /**

@@ -185,16 +185,11 @@ public final class SessionLifecycle {
     }
   }
 
-  /** Without an outage in {@code reportAgeMs}, the device could have resumed at another gateway. */
-  void excludeReportDelay(Session session, long reportAgeMs) {
-    excludeCommitDelay(session, outages.getMillisSinceOutage() < reportAgeMs ? reportAgeMs : 0);
-  }
-
   /**
    * Excludes the time from the end of the latest connection, {@code reportAgeMs} ago, to its commit
    * from the expiry. Whatever delays that commit also keeps the device from resuming.
    */
-  private void excludeCommitDelay(Session session, long reportAgeMs) {
+  void excludeCommitDelay(Session session, long reportAgeMs) {
     if (session.getExpirySeconds() == 0) {
       return;
     }
@@ -375,7 +370,9 @@ public final class SessionLifecycle {
   public void onTick() {
     tickCount++;
     expiryDeferral.onTick(tickCount);
-    outages.onTick();
+    if (state.hasOfflineSessions()) {
+      outages.logHeartbeatIfDue();
+    }
     remainingCheckCount = MAX_SESSIONS_PER_TICK;
     remainingDeadlineCount = MAX_SESSIONS_PER_TICK;
   }

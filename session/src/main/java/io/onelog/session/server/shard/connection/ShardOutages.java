@@ -11,11 +11,11 @@ import io.onelog.session.server.state.SessionOperation;
 import io.onelog.session.server.state.SessionShardState;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Measures a session shard's outages, across changes of leader, as the delays of the heartbeats
- * that it logs while a session is offline.
+ * that it logs while a session is offline. A period without such a session also appears as an
+ * outage, but precedes the disconnects that matter.
  */
 final class ShardOutages {
   private static final long HEARTBEAT_INTERVAL_MS = 1000;
@@ -31,9 +31,6 @@ final class ShardOutages {
   private long heartbeatMonotonicMs;
   private long heartbeatIndex;
 
-  private long lastTickMonotonicMs;
-  private long tickGapEndMonotonicMs;
-
   ShardOutages(
       SessionShardContext context, Replica replica, SessionShardState state, OperationLog log) {
     clock = context.loop().getClock();
@@ -41,19 +38,6 @@ final class ShardOutages {
     this.replica = replica;
     this.state = state;
     this.log = log;
-    lastTickMonotonicMs = clock.getMonotonicMillis();
-    tickGapEndMonotonicMs = lastTickMonotonicMs;
-  }
-
-  /** Must be called only while the shard is writable. */
-  void onTick() {
-    if (isTickOverdue()) {
-      tickGapEndMonotonicMs = clock.getMonotonicMillis();
-    }
-    lastTickMonotonicMs = clock.getMonotonicMillis();
-    if (state.hasOfflineSessions()) {
-      logHeartbeatIfDue();
-    }
   }
 
   /** A heartbeat waits for the commit of the previous one, so a stalled commit is an outage too. */
@@ -62,31 +46,11 @@ final class ShardOutages {
         && replica.getCommitIndex() >= heartbeatIndex
         && clock.hasSeenAgreement()) {
       long nowMs = clock.getTimeMillis();
-      long outageMs = computeUnloggedOutageMs(nowMs);
-      if (!state.hasOfflineSessions()) {
-        // No heartbeat was due, so only the end of the latest outage is known.
-        long availableMs = getMillisSinceOutage();
-        if (availableMs < outageMs) {
-          log.bufferOperation(
-              new SessionOperation.Heartbeat(nowMs - availableMs, outageMs - availableMs));
-        }
-        outageMs = 0;
-      }
-      log.bufferOperation(new SessionOperation.Heartbeat(nowMs, outageMs));
+      log.bufferOperation(new SessionOperation.Heartbeat(nowMs, computeUnloggedOutageMs(nowMs)));
       heartbeatIndex = replica.getLastIndex() + 1;
       heartbeatMonotonicMs = clock.getMonotonicMillis();
       replica.requestDeferredFlush(Long.MAX_VALUE);
     }
-  }
-
-  /** Returns the time since the last outage or change of leader, even without heartbeats. */
-  long getMillisSinceOutage() {
-    long sinceGapMs = isTickOverdue() ? 0 : clock.getMonotonicMillis() - tickGapEndMonotonicMs;
-    return Math.min(sinceGapMs, TimeUnit.NANOSECONDS.toMillis(replica.getNanosSinceOutage()));
-  }
-
-  private boolean isTickOverdue() {
-    return clock.getMonotonicMillis() - lastTickMonotonicMs >= tickIntervalMs + MIN_OUTAGE_MS;
   }
 
   /** Returns false before the clocks agree, and if the disconnect precedes the first heartbeat. */
