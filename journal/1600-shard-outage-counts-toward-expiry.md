@@ -11,6 +11,6 @@ The expiry, and a will that is due at the session's end, exclude the outages tha
 On real processes, with an expiry of 35 s and two of three storage nodes killed for 40 s, 20 of 20 sessions resumed 20 s after the recovery, and 0 of 20 after 45 s, in one run.
 
 **Cost.** One small entry per second in each shard with an offline session, also in an otherwise idle cluster. Its CPU time was not measured. A new operation, and a field in version 6 of the session snapshot.
-Time on full disks is an outage too, so an offline session holds its records for longer.
+Time on disks that fill at once is an outage too, so an offline session holds its records for longer.
 
-**Limits.** Up to 2 s of each outage count. A shard keeps 32 outages.
+**Limits.** Up to 2 s of each outage count. A shard keeps 32 outages, and [measures none on its disk reserve](1761-heartbeats-use-up-disk-reserve.md).

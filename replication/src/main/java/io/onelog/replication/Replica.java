@@ -54,6 +54,9 @@ public interface Replica extends RecordSource {
    */
   long getNanosSinceOutage();
 
+  /** Returns whether this leader or a responsive follower would write into its disk reserve. */
+  boolean isUsingDiskReserve();
+
   /**
    * Returns whether an operator's removal of state should be accepted. Unlike {@link #isWritable}
    * it holds on full disks, for which a removal is the remedy: its entry needs only the

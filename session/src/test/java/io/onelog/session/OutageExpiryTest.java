@@ -266,6 +266,29 @@ class OutageExpiryTest {
     assertThat(shard.getEntryCount()).isEqualTo(entryCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 15", "false, 22", "true, 15", "true, 22"})
+  void shouldSuspendHeartbeatsButNotExpiryOnDiskReserve(boolean isSpaceFreed, int offlineSeconds) {
+    device.expirySeconds = 60;
+    reconnectWithDelayedWill();
+    disconnectBeforeOutage(70);
+    shard.setUsingDiskReserve(true);
+    endOutage();
+    cluster.runForSeconds(2);
+    cluster.failOver(shard, 0);
+    cluster.settle();
+    int entryCount = shard.getEntryCount();
+    cluster.runForSeconds(38);
+    assertThat(shard.getEntryCount()).isEqualTo(entryCount);
+
+    shard.setUsingDiskReserve(!isSpaceFreed);
+    cluster.runForSeconds(5);
+    assertThat(shard.getEntryCount() > entryCount).isEqualTo(isSpaceFreed);
+
+    cluster.runForSeconds(offlineSeconds - 5);
+    assertResumeOutcome(offlineSeconds < 19);
+  }
+
   private void reconnectWithDelayedWill() {
     device.disconnect();
     device.will = new Will(SessionCluster.createMessage("status/d1", 1, "offline"), 3600);

@@ -127,6 +127,12 @@ public final class LeaderState {
         && links.stream().noneMatch(link -> link.isRetentionOnly() && isRequiredForCommit(link));
   }
 
+  /** See {@link io.onelog.replication.Replica#isUsingDiskReserve}. */
+  public boolean isUsingDiskReserve() {
+    return context.getStore().getWritableBytes() == 0
+        || links.stream().anyMatch(FollowerLink::isUsingDiskReserve);
+  }
+
   /** See {@link io.onelog.replication.Replica#getWritableBytes}. */
   public long getWritableBytes() {
     return Math.min(

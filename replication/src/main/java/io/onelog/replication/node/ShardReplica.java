@@ -127,6 +127,12 @@ final class ShardReplica implements Replica {
   }
 
   @Override
+  public boolean isUsingDiskReserve() {
+    LeaderState leaderState = role.getLeadership();
+    return leaderState != null && leaderState.isUsingDiskReserve();
+  }
+
+  @Override
   public long getNanosSinceOutage() {
     LeaderState leaderState = role.getLeadership();
     return leaderState == null ? 0 : leaderState.getNanosSinceOutage();

@@ -126,6 +126,11 @@ final class InMemoryReplica implements Replica {
   }
 
   @Override
+  public boolean isUsingDiskReserve() {
+    return shard.usingDiskReserve;
+  }
+
+  @Override
   public long getNanosSinceOutage() {
     if (!isWritable()) {
       return 0;

@@ -41,6 +41,7 @@ public final class InMemoryShard {
   long logStartOffset;
   boolean cached = true;
   boolean writable = true;
+  boolean usingDiskReserve;
   boolean leaderAvailable = true;
   boolean readable = true;
 
@@ -123,6 +124,10 @@ public final class InMemoryShard {
   public void setAvailable(boolean leaderAvailable, boolean readable) {
     this.leaderAvailable = leaderAvailable;
     this.readable = readable;
+  }
+
+  public void setUsingDiskReserve(boolean usingDiskReserve) {
+    this.usingDiskReserve = usingDiskReserve;
   }
 
   public void setWritable(boolean writable) {

@@ -8,8 +8,9 @@ import java.util.List;
 /**
  * The periods of cluster time in which a session shard logged no heartbeat.
  *
- * @param firstHeartbeatAtMs earlier outages are unknown
- * @param heartbeatAtMs the time of the latest {@link SessionOperation.Heartbeat}, or 0
+ * @param firstHeartbeatAtMs earlier outages may be missing
+ * @param heartbeatAtMs the time of the latest {@link SessionOperation.Heartbeat}, or 0 before the
+ *     first and while heartbeats are suspended
  * @param outages disjoint, in ascending order
  */
 public record OutageHistory(long firstHeartbeatAtMs, long heartbeatAtMs, List<Outage> outages) {
@@ -19,6 +20,10 @@ public record OutageHistory(long firstHeartbeatAtMs, long heartbeatAtMs, List<Ou
 
   /** The cluster times from {@code startMs} to {@code endMs}. */
   public record Outage(long startMs, long endMs) {}
+
+  OutageHistory withoutHeartbeat() {
+    return new OutageHistory(Long.MAX_VALUE, 0, outages);
+  }
 
   /** A backward step of cluster time removes what would be in the future. */
   OutageHistory withHeartbeat(SessionOperation.Heartbeat heartbeat) {

@@ -79,6 +79,10 @@ public sealed interface SessionOperation {
   @TypeId(221)
   record Heartbeat(long atMs, long outageMs) implements SessionOperation {}
 
+  /** Records that no outage is measured until the next {@link Heartbeat}. */
+  @TypeId(222)
+  record SuspendHeartbeats() implements SessionOperation {}
+
   /** Removes a session. Its used shards stay on record until {@link CompleteClose}. */
   @TypeId(3)
   record EndSession(long sessionId) implements SessionOperation {}

@@ -206,6 +206,7 @@ public final class SessionShardState {
       case SessionOperation.DiscardWill discard -> getSession(discard.sessionId()).clearWill();
       case SessionOperation.SetTakeoverBounds bounds -> takeoverBounds = bounds;
       case SessionOperation.Heartbeat next -> outageHistory = outageHistory.withHeartbeat(next);
+      case SessionOperation.SuspendHeartbeats _ -> outageHistory = outageHistory.withoutHeartbeat();
       case SessionOperation.Barrier _ -> {}
       case SessionOperation.SkipEpoch _ -> consumeId(getNextConnectionEpoch());
       case SessionOperation.SkipIds skip -> consumeId(skip.lastId());

@@ -45,8 +45,16 @@ final class ShardOutages {
     if (computeOwnHeartbeatAgeMs() >= HEARTBEAT_INTERVAL_MS - tickIntervalMs / 2
         && replica.getCommitIndex() >= heartbeatIndex
         && clock.hasSeenAgreement()) {
+      // Heartbeats would use up the reserve, which devices need to resume.
+      boolean shouldSuspend = replica.isUsingDiskReserve();
+      if (shouldSuspend && state.getOutageHistory().heartbeatAtMs() == 0) {
+        return;
+      }
       long nowMs = clock.getTimeMillis();
       log.bufferOperation(new SessionOperation.Heartbeat(nowMs, computeUnloggedOutageMs(nowMs)));
+      if (shouldSuspend) {
+        log.bufferOperation(new SessionOperation.SuspendHeartbeats());
+      }
       heartbeatIndex = replica.getLastIndex() + 1;
       heartbeatMonotonicMs = clock.getMonotonicMillis();
       replica.requestDeferredFlush(Long.MAX_VALUE);
