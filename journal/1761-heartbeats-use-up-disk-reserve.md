@@ -11,3 +11,5 @@ so sessions still expire and release their records. Earlier outages stay exclude
 **Tests.** `OutageExpiryTest.shouldSuspendHeartbeatsButNotExpiryOnDiskReserve` fails without the fix. `CommitTest.shouldReportUseOfDiskReserveByAnyReplica` covers the detection.
 
 **Cost.** A new operation. An outage that begins on the reserve is not measured, so it only defers an expiry by up to 15 s. So does a change of leader, for sessions that were offline before heartbeats resumed.
+
+**Open** as `unmeasured-outage-counts-toward-expiry`: that outage. `shouldExcludeOutageOnDiskReserve` is expected to fail.

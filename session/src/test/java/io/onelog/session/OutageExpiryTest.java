@@ -1,7 +1,11 @@
 package io.onelog.session;
 
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.onelog.core.time.Calibration;
+import io.onelog.core.time.ClusterClock;
+import io.onelog.core.time.TimeGaps;
 import io.onelog.session.testing.Device;
 import io.onelog.session.testing.InMemoryShard;
 import io.onelog.session.testing.SessionCluster;
@@ -287,6 +291,107 @@ class OutageExpiryTest {
 
     cluster.runForSeconds(offlineSeconds - 5);
     assertResumeOutcome(offlineSeconds < 19);
+  }
+
+  @Test
+  void shouldExcludeOutageOnDiskReserve() {
+    device.expirySeconds = 60;
+    reconnectWithDelayedWill();
+    shard.setUsingDiskReserve(true);
+    cluster.runForSeconds(2);
+    disconnectBeforeOutage(70);
+    endOutage();
+    cluster.runForSeconds(20);
+
+    expectSessionLostToUnmeasuredOutage(device);
+  }
+
+  @Test
+  void shouldExcludeOutageDespiteCorrectedBackwardStep() {
+    device.expirySeconds = 60;
+    reconnectWithDelayedWill();
+    disconnectBeforeOutage(70);
+    endOutage();
+    cluster.runForSeconds(5);
+    calibrateLeaderClock(-3_600_000, TimeGaps.NONE);
+    cluster.runForSeconds(12);
+    calibrateLeaderClock(0, TimeGaps.NONE);
+    cluster.runForSeconds(5);
+
+    expectSessionLostToUnmeasuredOutage(device);
+  }
+
+  /** The shard is available for 50 s of the session's 60 s. */
+  @Test
+  void shouldExcludeSecondOutageIfFirstPrecedesHeartbeats() {
+    String clientId =
+        cluster.findClientIdOnNode((shard.getLeaderId() + 1) % SessionCluster.STORAGE_NODE_COUNT);
+    InMemoryShard otherShard = cluster.getSessionShard(clientId);
+    Device otherDevice = new Device(cluster, clientId);
+    otherDevice.expirySeconds = 60;
+    otherDevice.connect(0);
+    otherShard.setCommitsHeld(true);
+    otherShard.setWritable(false);
+    otherDevice.dropConnection();
+    cluster.runForSeconds(20);
+    cluster.failOver(otherShard, 0);
+    otherShard.setWritable(true);
+    cluster.runForSeconds(5);
+    otherShard.setWritable(false);
+    cluster.runForSeconds(20);
+    otherShard.setWritable(true);
+    cluster.runForSeconds(45);
+
+    expectSessionLostToUnmeasuredOutage(otherDevice);
+  }
+
+  /** The gap that a restart of all nodes leaves in cluster time outlasts the shard's outage. */
+  @Test
+  void shouldNotPublishWillBeforeSessionEndsAfterDowntime() {
+    device.expirySeconds = 60;
+    reconnectWithDelayedWill();
+    long startMs = cluster.getClock(shard.getLeaderId()).getTimeMillis() + 1000;
+    disconnectBeforeOutage(28);
+    endOutage();
+    calibrateLeaderClock(
+        0, TimeGaps.NONE.withGap(startMs, startMs + 68_000, TimeGaps.Cause.OUTAGE));
+    cluster.runForSeconds(70);
+
+    assertThat(device.connect(1).session.sessionPresent()).isTrue();
+    expectFailure(
+        "restart-publishes-will-early",
+        () -> assertThat(cluster.getStreams().getPublishedWills()).isEmpty());
+  }
+
+  @Test
+  void shouldExpireSessionDespiteSlowCommits() {
+    device.disconnect();
+    for (int count = 0; count < 7; count++) {
+      shard.setCommitsHeld(true);
+      cluster.runForSeconds(4);
+      shard.setCommitsHeld(false);
+      cluster.runUntil(() -> shard.getUncommittedCount() == 0);
+    }
+    device.connect(1);
+
+    expectFailure(
+        "slow-commits-delay-expiry", () -> assertThat(device.session.sessionPresent()).isFalse());
+  }
+
+  private static void expectSessionLostToUnmeasuredOutage(Device device) {
+    device.connect(1);
+
+    expectFailure(
+        "unmeasured-outage-counts-toward-expiry",
+        () -> assertThat(device.session.sessionPresent()).isTrue());
+  }
+
+  private void calibrateLeaderClock(long errorMs, TimeGaps gaps) {
+    ClusterClock clock = cluster.getClock(shard.getLeaderId());
+    long offsetMs = clock.getHostMillis() - clock.getMonotonicMillis() + errorMs;
+    clock.setCalibration(
+        new Calibration(
+            offsetMs, 0, 0, 0, Long.MAX_VALUE, 0, true, false, Long.MAX_VALUE, gaps, false));
   }
 
   private void reconnectWithDelayedWill() {
