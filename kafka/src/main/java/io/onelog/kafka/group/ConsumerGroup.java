@@ -207,13 +207,34 @@ final class ConsumerGroup implements CoordinatedGroup {
     if (member == null) {
       return Errors.UNKNOWN_MEMBER_ID;
     }
-    if (member.epoch != body.generationIdOrMemberEpoch()) {
+    if (!acceptsCommitEpoch(member, body)) {
       return Errors.STALE_MEMBER_EPOCH;
     }
     if (!ownsDeletedStream(member)) {
       member.positions.recordCommit(body);
     }
     return Errors.NONE;
+  }
+
+  /** An older epoch is valid if {@code member} has owned every partition since then (KIP-1251). */
+  private boolean acceptsCommitEpoch(ConsumerMember member, OffsetCommitRequestData body) {
+    int sentEpoch = body.generationIdOrMemberEpoch();
+    if (sentEpoch >= member.epoch) {
+      return sentEpoch == member.epoch;
+    }
+    for (var topic : body.topics()) {
+      StreamInfo stream = client.getMetadata().getStreamByName(topic.name());
+      for (var partition : topic.partitions()) {
+        if (stream == null
+            || partition.partitionIndex() < 0
+            || partition.partitionIndex() >= stream.getShardCount()
+            || !member.ownsPartitionSince(
+                new ShardId(stream.id(), partition.partitionIndex()), sentEpoch)) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   @Override
@@ -227,8 +248,7 @@ final class ConsumerGroup implements CoordinatedGroup {
     StreamInfo stream = client.getMetadata().getStream(shardId.streamId());
     return member != null
         && (hasEpochOfStream || stream == null || !member.mayHaveStalePosition(stream))
-        && (member.assigned.contains(shardId)
-            || member.revoking.contains(shardId)
+        && (member.ownsPartition(shardId)
             || member.positions.isTrusted(shardId.streamId(), hasEpochOfStream)
             || (hasEpochOfStream && !ownsDeletedStream(member)));
   }
@@ -501,7 +521,7 @@ final class ConsumerGroup implements CoordinatedGroup {
       other.assigned.forEach(available::remove);
       other.revoking.forEach(available::remove);
     }
-    return member.assigned.addAll(available) || hasChanged;
+    return member.assignPartitions(available) || hasChanged;
   }
 
   private void replyAfterSave(

@@ -6,6 +6,7 @@ import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.state.VersionedCodec;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
@@ -37,6 +38,9 @@ final class ConsumerMember {
 
   /** The partitions that it should have in the group's epoch. */
   final NavigableSet<ShardId> target = new TreeSet<>();
+
+  /** Its epoch when it got each partition, or when it was loaded. It is not saved. */
+  private final Map<ShardId, Integer> assignmentEpochs = new TreeMap<>();
 
   int epoch;
   int previousEpoch;
@@ -106,6 +110,8 @@ final class ConsumerMember {
     // A client need not repeat its acknowledgment at a new coordinator.
     member.assigned.forEach(member::recordAcknowledgment);
     member.revoking.forEach(member::recordAcknowledgment);
+    Stream.concat(member.assigned.stream(), member.revoking.stream())
+        .forEach(shardId -> member.assignmentEpochs.put(shardId, member.epoch));
     return member;
   }
 
@@ -155,6 +161,22 @@ final class ConsumerMember {
             && sentEpoch < epoch
             && owned != null
             && assigned.containsAll(owned));
+  }
+
+  /** Adds {@code unownedShardIds} in the current epoch, and returns whether there were any. */
+  boolean assignPartitions(Set<ShardId> unownedShardIds) {
+    assignmentEpochs.keySet().removeIf(shardId -> !ownsPartition(shardId));
+    unownedShardIds.forEach(shardId -> assignmentEpochs.put(shardId, epoch));
+    return assigned.addAll(unownedShardIds);
+  }
+
+  boolean ownsPartition(ShardId shardId) {
+    return assigned.contains(shardId) || revoking.contains(shardId);
+  }
+
+  /** Returns whether it got {@code shardId} in {@code sentEpoch} or earlier, and has kept it. */
+  boolean ownsPartitionSince(ShardId shardId, int sentEpoch) {
+    return ownsPartition(shardId) && assignmentEpochs.getOrDefault(shardId, epoch) <= sentEpoch;
   }
 
   boolean isReconciled(int groupEpoch) {

@@ -55,6 +55,7 @@ class ConsumerProtocolTest {
   private final class Client {
     final ConsumerGroupHeartbeatRequestData request;
     List<Integer> partitions = List.of();
+    int committedPartitionIndex;
 
     Client(String memberId, String instanceId) {
       request =
@@ -124,6 +125,7 @@ class ConsumerProtocolTest {
               .setPartitions(
                   List.of(
                       new OffsetCommitRequestData.OffsetCommitRequestPartition()
+                          .setPartitionIndex(committedPartitionIndex)
                           .setCommittedOffset(42)
                           .setCommittedLeaderEpoch(leaderEpoch)));
       OffsetCommitResponseData response =
@@ -157,6 +159,8 @@ class ConsumerProtocolTest {
 
     assertThat(second.partitions).containsExactly(2);
     assertThat(first.request.memberEpoch()).isEqualTo(2);
+    assertThat(first.commitOffset(1)).isEqualTo(Errors.NONE);
+    first.committedPartitionIndex = 2;
     assertThat(first.commitOffset(1)).isEqualTo(Errors.STALE_MEMBER_EPOCH);
   }
 
