@@ -9,7 +9,6 @@ Testers (models) noted these and had no time for them. They are from reading the
 - With `commit_quorum = 3`, idempotent librdkafka got success without an offset in two runs.
 - librdkafka's batch `consume()` missed records in three runs, once at a rebalance. With `poll()` it missed none.
 - After an upgrade from 0.1.0 the retained messages differed from those before it (one run). That release served stale inherited values.
-- Paho Java 5 got two QoS 2 commands twice across reconnects (one run).
 - A Mosquitto 2.0 bridge over MQTT 5 missed commands while it was disconnected, probably because it sets no session expiry.
 - `PayloadReader.storePayloads` may drop a queued retained message that is replaced after retention has deleted its record.
 - A due will from a healthy gateway was never published when its device reconnected during a quorum loss (seen in a run, not reproduced). `TakeoverBarrier` waits only 1 s
