@@ -4,6 +4,9 @@
 
 **Cause.** The check for an existing name ignores the internal stream.
 
-**Fix.** The controller refuses that name from rules version 5 on, so the entries of earlier releases replay unchanged. A stream that already has the name keeps it, and the ambiguity.
+**Fix.** The controller refuses that name from rules version 6 on, so earlier entries replay unchanged. A stream that already has the name keeps it, and the ambiguity.
 
-**Test.** `StreamRulesTest.shouldValidateWithoutCreating`.
+**Failed attempt.** The first fix used rules version 5, which be27a1b2 already wrote. Its tester (a model) replayed such a log: the creation was refused, later stream ids shifted,
+and another topic served the refused stream's records.
+
+**Tests.** In `StreamRulesTest`, `shouldValidateWithoutCreating` and `shouldReplayEarlierCreationWithReservedName`.

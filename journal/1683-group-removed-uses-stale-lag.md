@@ -11,3 +11,5 @@
 **Cost.** One pass over the groups per new image, and one sample of the replicas per batch of removals.
 
 **Limit.** A node that receives the last commit and the removal in one update, as after a disconnect, uses the offsets before that commit.
+A shard without a leader at the removal is not counted: the fix's tester (a model) deleted 600 groups during leader moves, and the metric counted 177,705 of 178,200 records, where be27a1b2 was exact.
+In both versions those removals left at most 60 log lines per node. These cases have no test: time ran out.

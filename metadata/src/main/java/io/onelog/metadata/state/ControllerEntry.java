@@ -23,6 +23,7 @@ public record ControllerEntry(
     @AddedIn(formatVersion = 4) long activityTimeMs,
     @AddedIn(formatVersion = 5, defaultValue = 4) int rulesVersion) {
   private static final int FORMAT_VERSION = 5;
+  private static final int RULES_VERSION = 6;
   public static final VersionedCodec<ControllerEntry> CODEC =
       new VersionedCodec<>(ControllerEntry.class, 3, FORMAT_VERSION);
 
@@ -31,7 +32,7 @@ public record ControllerEntry(
       List<ControllerRecord> records,
       long groupProtectionAgeMs,
       long activityTimeMs) {
-    this(runningTimeMs, records, groupProtectionAgeMs, activityTimeMs, FORMAT_VERSION);
+    this(runningTimeMs, records, groupProtectionAgeMs, activityTimeMs, RULES_VERSION);
   }
 
   public ControllerEntry(long runningTimeMs, List<ControllerRecord> records) {

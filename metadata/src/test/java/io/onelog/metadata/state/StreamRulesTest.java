@@ -48,6 +48,19 @@ class StreamRulesTest extends StateMachineTestBase {
     assertThat(stateMachine.getMetadata().getStreams()).hasSize(4);
   }
 
+  @ParameterizedTest
+  @CsvSource({"4", "5"})
+  void shouldReplayEarlierCreationWithReservedName(int rulesVersion) {
+    ControllerRecord batch = createBatch(0, new CreateStream("__sessions", 1, CONFIG, false));
+
+    stateMachine.apply(
+        stateMachine.getVersion() + 1,
+        new ControllerEntry(0, List.of(batch), 0, 0, rulesVersion),
+        (_, _) -> {});
+
+    assertThat(stateMachine.getMetadata().getStreams()).hasSize(5);
+  }
+
   @Test
   void shouldGiveRecreatedStreamNewIdAndUuid() {
     StreamInfo first = createOrders();
