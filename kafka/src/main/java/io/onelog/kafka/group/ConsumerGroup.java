@@ -192,6 +192,7 @@ final class ConsumerGroup implements CoordinatedGroup {
         && member.pendingResponseCount == 0) {
       // This may be the one full heartbeat with which the member reports a lost response.
       member.isAssignmentSent = false;
+      member.recordAcknowledgments(heartbeat.owned());
       heartbeat.callback().accept(new ConsumerHeartbeat.Reply(Errors.NONE, member.epoch, null));
     } else {
       heartbeat.refuse(Errors.COORDINATOR_NOT_AVAILABLE);
@@ -409,9 +410,7 @@ final class ConsumerGroup implements CoordinatedGroup {
     member.offsetFetches.renewEntries(
         member.listOwnedStreamIds()::contains, nowNanos, member.computePollDeadline(nowNanos));
     member.hasOwnedDeletedStream |= ownsDeletedStream(member);
-    if (heartbeat.owned() != null) {
-      heartbeat.owned().forEach(member::recordAcknowledgment);
-    }
+    member.recordAcknowledgments(heartbeat.owned());
     boolean isNewUser = !Objects.equals(member.userName, heartbeat.userName());
     member.userName = heartbeat.userName();
     boolean hasChanged =

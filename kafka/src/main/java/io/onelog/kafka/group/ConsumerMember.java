@@ -108,8 +108,8 @@ final class ConsumerMember {
     member.revoking.addAll(state.revoking());
     member.target.addAll(state.target());
     // A client need not repeat its acknowledgment at a new coordinator.
-    member.assigned.forEach(member::recordAcknowledgment);
-    member.revoking.forEach(member::recordAcknowledgment);
+    member.recordAcknowledgments(member.assigned);
+    member.recordAcknowledgments(member.revoking);
     Stream.concat(member.assigned.stream(), member.revoking.stream())
         .forEach(shardId -> member.assignmentEpochs.put(shardId, member.epoch));
     return member;
@@ -203,8 +203,12 @@ final class ConsumerMember {
         .collect(Collectors.toSet());
   }
 
-  void recordAcknowledgment(ShardId shardId) {
-    acknowledgedStreamIdLimit = Math.max(acknowledgedStreamIdLimit, shardId.streamId() + 1);
+  void recordAcknowledgments(@Nullable Set<ShardId> owned) {
+    if (owned != null) {
+      for (ShardId shardId : owned) {
+        acknowledgedStreamIdLimit = Math.max(acknowledgedStreamIdLimit, shardId.streamId() + 1);
+      }
+    }
   }
 
   /** Returns whether its position under the name of {@code stream} may be in a deleted stream. */

@@ -266,6 +266,27 @@ class RecreatedTopicOffsetsTest {
     assertError(commitAsMember(heartbeat), Errors.NONE);
   }
 
+  @Test
+  void shouldRecordAcknowledgmentWhileControllerIsUnreachable() {
+    var heartbeat = joinConsumerGroup(TOPIC);
+    executeCommand(new Command.DeleteStream(oldStream.id()));
+    acknowledgeAssignments(heartbeat);
+    createTopic();
+    appendRecords(50);
+    sendHeartbeat(heartbeat);
+    MetadataClient coordinator = metadata.getNode(coordinatorId).getClient();
+    blockMetadataUpdates();
+    cluster
+        .getSimulator()
+        .runUntil(() -> !coordinator.isControllerReachable(), Duration.ofSeconds(5));
+
+    sendHeartbeat(heartbeat);
+    cluster.getSimulator().getNetwork().heal();
+    cluster.getSimulator().runUntil(coordinator::isControllerReachable, Duration.ofSeconds(5));
+
+    assertError(commitAsMember(heartbeat), Errors.NONE);
+  }
+
   private short commitAsMember(ConsumerGroupHeartbeatRequestData heartbeat) {
     var request =
         client
