@@ -16,3 +16,7 @@ while it was created again. If it always sought, or called `committed`, its old 
 
 **Unexplained.** A Java 4.2 member that always seeks was refused a valid commit in 1 of 15 runs with this fix, and in none of 14 without it. Its requests were not recorded.
 One OffsetFetch before its first seek would explain that, as the cost of 1438.
+
+**Its tester** (a model) found two more cases of `commit-after-seek-refused`, which have no test of their own. `hasOwnedDeletedStream` names no topic, so the deletion of an unrelated one
+also causes a refusal in the callback. Java 4.2.0 often sends an OffsetFetch despite a seek, so 25 to 30 of 60 members that always seek were refused, against none on be27a1b2.
+The fixes stay, because skipped records are worse than refused commits.

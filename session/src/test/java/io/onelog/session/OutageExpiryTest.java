@@ -194,14 +194,30 @@ class OutageExpiryTest {
   @Test
   void shouldExpireSessionDespiteChangesOfLeader() {
     device.disconnect();
+    reconnectAfterFailovers();
+
+    assertThat(device.session.sessionPresent()).isFalse();
+  }
+
+  @Test
+  void shouldExpireSessionDespiteChangesOfLeaderAfterUseOfDiskReserve() {
+    device.disconnect();
+    shard.setUsingDiskReserve(true);
+    cluster.runForSeconds(2);
+    shard.setUsingDiskReserve(false);
+    reconnectAfterFailovers();
+
+    expectFailure(
+        "reserve-use-defers-expiry", () -> assertThat(device.session.sessionPresent()).isFalse());
+  }
+
+  private void reconnectAfterFailovers() {
     for (int count = 0; count < 3; count++) {
       cluster.runForSeconds(7);
       cluster.failOver(shard, 0);
       cluster.settle();
     }
     device.connect(1);
-
-    assertThat(device.session.sessionPresent()).isFalse();
   }
 
   @ParameterizedTest
