@@ -13,5 +13,5 @@ Testers (models) saw each of these once or twice on be27a1b2 or 78237f50, or inf
 | A repeated `user delete` that is still pending exits with 5. | Not repeated | |
 | Health asks for the drain of a dead node that is already drained. | Not repeated | |
 | `onelog local` does not start with the same options after `node remove`. | Not repeated | |
-| A stale position may be stored in a topic that was created again. | Reading of d7487775 | `ConsumerMember` trusts an unacknowledged topic once a later one is acknowledged, and `GroupCoordinator.updateOwnership` discards unsaved checks after an isolation. |
+| A stale position may be stored in a topic that was created again. | Reading of d7487775 | `ConsumerMember` trusts an unacknowledged topic once a later one is acknowledged. |
 | Obsolete outages may displace a session shard's real ones, and a restart may replay 300,000 heartbeats per shard. | Reading of 2e91d71e | `OutageHistory` removes outages only by count. |

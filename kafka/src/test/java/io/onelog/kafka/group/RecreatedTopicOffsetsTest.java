@@ -237,12 +237,7 @@ class RecreatedTopicOffsetsTest {
 
   @Test
   void shouldRefuseFormerMemberThatHasNotAcknowledgedNewTopic() {
-    var heartbeat = joinConsumerGroup(TOPIC);
-    executeCommand(new Command.DeleteStream(oldStream.id()));
-    acknowledgeAssignments(heartbeat);
-    createTopic();
-    appendRecords(50);
-    sendHeartbeat(heartbeat);
+    var heartbeat = receiveRecreatedAssignment();
     assertThat(heartbeat.topicPartitions()).hasSize(1);
     sendHeartbeat(heartbeat.setMemberEpoch(-1).setTopicPartitions(null));
 
@@ -252,12 +247,7 @@ class RecreatedTopicOffsetsTest {
 
   @Test
   void shouldRefuseMemberOfDeletedTopicUntilItHasAcknowledgedNewTopic() {
-    var heartbeat = joinConsumerGroup(TOPIC);
-    executeCommand(new Command.DeleteStream(oldStream.id()));
-    acknowledgeAssignments(heartbeat);
-    createTopic();
-    appendRecords(50);
-    sendHeartbeat(heartbeat);
+    var heartbeat = receiveRecreatedAssignment();
     assertThat(heartbeat.topicPartitions()).hasSize(1);
 
     assertError(commitAsMember(heartbeat), Errors.UNKNOWN_MEMBER_ID);
@@ -268,12 +258,7 @@ class RecreatedTopicOffsetsTest {
 
   @Test
   void shouldRecordAcknowledgmentWhileControllerIsUnreachable() {
-    var heartbeat = joinConsumerGroup(TOPIC);
-    executeCommand(new Command.DeleteStream(oldStream.id()));
-    acknowledgeAssignments(heartbeat);
-    createTopic();
-    appendRecords(50);
-    sendHeartbeat(heartbeat);
+    var heartbeat = receiveRecreatedAssignment();
     MetadataClient coordinator = metadata.getNode(coordinatorId).getClient();
     blockMetadataUpdates();
     cluster
@@ -285,6 +270,28 @@ class RecreatedTopicOffsetsTest {
     cluster.getSimulator().runUntil(coordinator::isControllerReachable, Duration.ofSeconds(5));
 
     assertError(commitAsMember(heartbeat), Errors.NONE);
+  }
+
+  @Test
+  void shouldRefuseUnacknowledgedMemberAfterReloadOfGroup() {
+    var heartbeat = receiveRecreatedAssignment();
+    replaceCoordinator();
+
+    short errorCode = commitAsMember(heartbeat);
+
+    assertThat(Errors.forCode(errorCode)).isIn(Errors.NONE, Errors.UNKNOWN_MEMBER_ID);
+    ExpectedFailure.expectFailure(
+        "older-java-member-keeps-position", () -> assertError(errorCode, Errors.UNKNOWN_MEMBER_ID));
+  }
+
+  private ConsumerGroupHeartbeatRequestData receiveRecreatedAssignment() {
+    var heartbeat = joinConsumerGroup(TOPIC);
+    executeCommand(new Command.DeleteStream(oldStream.id()));
+    acknowledgeAssignments(heartbeat);
+    createTopic();
+    appendRecords(50);
+    sendHeartbeat(heartbeat);
+    return heartbeat;
   }
 
   private short commitAsMember(ConsumerGroupHeartbeatRequestData heartbeat) {
