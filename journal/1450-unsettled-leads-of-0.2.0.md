@@ -1,6 +1,6 @@
 # Unsettled leads of 0.2.0
 
-Testers (models) saw each of these once or twice on be27a1b2 or 78237f50, or inferred it from the code. None was reproduced with a control or refuted: time ran out.
+Testers (models) saw each of these once or twice on a commit from be27a1b2 to d7487775, or inferred it from the code. None was reproduced with a control or refuted: time ran out.
 
 | Lead | Evidence | Suspected cause |
 |---|---|---|
@@ -15,3 +15,5 @@ Testers (models) saw each of these once or twice on be27a1b2 or 78237f50, or inf
 | `onelog local` does not start with the same options after `node remove`. | Not repeated | |
 | A stale position may be stored in a topic that was created again. | Reading of d7487775 | `ConsumerMember` trusts an unacknowledged topic once a later one is acknowledged. |
 | Obsolete outages may displace a session shard's real ones, and a restart may replay 300,000 heartbeats per shard. | Reading of 2e91d71e | `OutageHistory` removes outages only by count. |
+| A will with a delay of 6 s was not published, although its device returned after 7.7 s. | One history, around a node's kill, at a load average above 130 | |
+| A subscriber got the deletion of a retained message during its SUBSCRIBE, but not the message before it. Its final state was right. | Seen twice | |

@@ -59,6 +59,26 @@ class CoordinatorFailoverTest {
   }
 
   @Test
+  void shouldKeepMemberIfCoordinatorFailsBetweenJoinAndSync() {
+    int oldGeneration = first.getGeneration();
+    first.startJoin();
+    second.startJoin();
+    first.awaitJoin();
+    second.awaitJoin();
+    assertThat(first.getGeneration()).isGreaterThan(oldGeneration);
+
+    cluster.crashNode(coordinatorId);
+    cluster.runFor(Duration.ofSeconds(3));
+    first.connectVia(otherId);
+    Errors error = first.heartbeat();
+
+    assertThat(error).isIn(Errors.NONE, Errors.REBALANCE_IN_PROGRESS, Errors.ILLEGAL_GENERATION);
+    expectFailure(
+        "failover-forgets-joined-generation",
+        () -> assertThat(error).isNotEqualTo(Errors.ILLEGAL_GENERATION));
+  }
+
+  @Test
   void shouldNotLetDelayedCommitOfFormerCoordinatorUndoNewerOne() {
     cluster.getProcess(coordinatorId).pause();
     first.getConnection().send(first.createCommit(43), 8);
