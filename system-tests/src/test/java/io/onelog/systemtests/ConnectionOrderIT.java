@@ -32,6 +32,9 @@ class ConnectionOrderIT {
   private static final Duration MIN_PAUSE = Duration.ofMillis(700);
   private static final int READ_TIMEOUT_MS = 20_000;
 
+  /** A connection that does not await CONNACK has no order within this time (docs/mqtt.md). */
+  private static final Duration UNORDERED_WINDOW = Duration.ofMillis(300);
+
   @RegisterExtension static final LocalCluster CLUSTER = new LocalCluster(1);
 
   private final List<SocketDevice> devices = new ArrayList<>();
@@ -65,6 +68,10 @@ class ConnectionOrderIT {
           }
           for (int index = 0; index < DEVICE_COUNT; index++) {
             successors.get(index).publishMessage(kind + "/" + index, true, "new").close();
+          }
+          if (!isAnswered) {
+            // On a slow machine, MIN_PAUSE can elapse before the last old CONNECT is sent.
+            Thread.sleep(UNORDERED_WINDOW);
           }
         });
 
