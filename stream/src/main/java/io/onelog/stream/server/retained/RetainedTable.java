@@ -44,10 +44,13 @@ public final class RetainedTable {
    * @param maxBytes the size of the table above which the record is not stored. {@link
    *     RetainedQuota} lets only wills reach it.
    */
-  public record Policy(long nowMs, long maxBytes) {}
+  public record Policy(long nowMs, long maxBytes) {
+    public static final Policy UNLIMITED = new Policy(Long.MIN_VALUE, Long.MAX_VALUE);
+  }
 
   /** An empty {@code encoded} removes the topic's message. */
-  record Stored(String topic, long offset, long expiresAtMs, long sizeBytes, byte[] encoded) {}
+  public record Stored(
+      String topic, long offset, long expiresAtMs, long sizeBytes, byte[] encoded) {}
 
   /** A change that takes effect when the record at {@link #getOffset} is committed. */
   public sealed interface Change {
@@ -57,7 +60,7 @@ public final class RetainedTable {
   }
 
   @TypeId(1)
-  record Update(Stored stored, Policy policy, long clientKey) implements Change {
+  public record Update(Stored stored, Policy policy, long clientKey) implements Change {
     @Override
     public long getOffset() {
       return stored.offset();
@@ -428,9 +431,9 @@ public final class RetainedTable {
   /** Returns changes that rebuild the table through {@link #applyChange}. They never change. */
   public List<Change> listChanges() {
     List<Change> changes = new ArrayList<>(getCount() + uncommitted.getChanges().size());
-    Policy unlimited = new Policy(Long.MIN_VALUE, Long.MAX_VALUE);
+
     for (Stored stored : messagesByTopic.values()) {
-      changes.add(new Update(stored, unlimited, clientKeysByOffset.get(stored.offset())));
+      changes.add(new Update(stored, Policy.UNLIMITED, clientKeysByOffset.get(stored.offset())));
     }
     changes.addAll(tombstones.listChanges());
     changes.addAll(transfersByStreamId.values());

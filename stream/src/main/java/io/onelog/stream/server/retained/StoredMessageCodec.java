@@ -4,12 +4,11 @@ import io.onelog.core.codec.RecordCodec;
 import io.onelog.stream.mapping.MessageProperties;
 import io.onelog.stream.mapping.MqttMessage;
 import io.onelog.stream.mapping.RecordDecoder;
-import io.onelog.stream.record.BatchValidator;
 import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.server.retained.RetainedTable.Stored;
 
 /** Converts between retained messages and their form in a {@link RetainedTable}. */
-final class StoredMessageCodec {
+public final class StoredMessageCodec {
   private static final RecordCodec<RetainedMessage> MESSAGE_CODEC =
       RecordCodec.of(RetainedMessage.class);
 
@@ -30,26 +29,11 @@ final class StoredMessageCodec {
     return (long) OVERHEAD_BYTES + topic.length();
   }
 
-  static RetainedMessage decodeMessage(Stored stored) {
+  public static RetainedMessage decodeMessage(Stored stored) {
     return MESSAGE_CODEC.decode(stored.encoded());
   }
 
-  /** Leaves out the user properties that {@link RecordDecoder} would not decode today. */
-  static Stored limitUserProperties(Stored stored) {
-    int maxCount = BatchValidator.MAX_HEADERS_PER_RECORD;
-    if (stored.encoded().length <= maxCount) {
-      return stored;
-    }
-    RetainedMessage retained = MESSAGE_CODEC.decode(stored.encoded());
-    MqttMessage message = retained.message();
-    MqttMessage limited =
-        message.withProperties(message.properties().withFirstUserProperties(maxCount));
-    return encodeMessage(
-        new RetainedMessage(retained.offset(), retained.timestampMs(), limited),
-        stored.sizeBytes());
-  }
-
-  static Stored encodeMessage(RetainedMessage retained, long sizeBytes) {
+  public static Stored encodeMessage(RetainedMessage retained, long sizeBytes) {
     boolean isDeletion = retained.message().payload().length == 0;
     return createStored(
         retained, sizeBytes, isDeletion ? new byte[0] : MESSAGE_CODEC.encode(retained));

@@ -5,6 +5,7 @@ import io.onelog.metadata.StreamConfig;
 import io.onelog.replication.Replica;
 import io.onelog.stream.server.compaction.CompactedChunkIndex.CompactedChunk;
 import io.onelog.stream.server.compaction.CompactionLog;
+import io.onelog.stream.server.compaction.CompactionPart;
 import io.onelog.stream.server.compaction.CompactionState;
 import io.onelog.stream.server.compaction.IndexPart;
 import io.onelog.stream.server.compaction.PassResult;
@@ -34,7 +35,7 @@ record ChunkAppender(
 
   @Override
   public long appendChunk(ByteBuffer batch) {
-    return appendChange(log -> StateChanges.writeChunk(batch, log));
+    return appendChange(log -> CompactionPart.writeChunk(batch, log));
   }
 
   @Override
@@ -48,11 +49,12 @@ record ChunkAppender(
       position = endPosition;
     } while (position < chunks.size());
     PassResult header = result.withChunks(List.of());
-    appendChange(log -> state.getMutator().addPassResult(header, replica.getLogStartOffset(), log));
+    appendChange(
+        log -> state.getCompactionPart().addPassResult(header, replica.getLogStartOffset(), log));
   }
 
   private void appendIndexPart(int position, IndexPart part) {
-    appendChange(log -> state.getMutator().stageChunks(position, part, log));
+    appendChange(log -> state.getCompactionPart().stageChunks(position, part, log));
   }
 
   private long appendChange(Consumer<WireWriter> change) {

@@ -5,7 +5,8 @@ import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.protocol.ConnectionEpochs;
 import io.onelog.stream.protocol.WriteOperation;
-import io.onelog.stream.server.shard.ClientFences.Verdict;
+import io.onelog.stream.server.fence.ClientFences;
+import io.onelog.stream.server.fence.ClientFences.Verdict;
 import java.time.Duration;
 import java.util.function.LongToIntFunction;
 
@@ -16,8 +17,6 @@ import java.util.function.LongToIntFunction;
 final class ConnectionOrderGuard {
   /** Above the largest reconnect storm, even if all of its clients publish to one shard. */
   static final int MAX_GENERATION_FENCE_COUNT = 400_000;
-
-  static final int FENCE_BYTES = 48;
 
   private static final int MIN_GENERATION_FENCE_COUNT = 256;
   private static final long NEWER_GENERATION_PERCENT = 50;
@@ -60,10 +59,10 @@ final class ConnectionOrderGuard {
             * fences.getFenceCount()
             / Math.max(1, fences.getNewerFenceCount());
     int budgetFactor = generationAgeNanos < MIN_GENERATION_NANOS ? 2 : 1;
-    return account.hasRoom(FENCE_BYTES, budgetFactor * (int) Math.min(percent, 100))
+    return account.hasRoom(ClientFences.FENCE_BYTES, budgetFactor * (int) Math.min(percent, 100))
         ? MAX_GENERATION_FENCE_COUNT
         : Math.clamp(
-            account.getEqualPartBytes() / 2 / FENCE_BYTES,
+            account.getEqualPartBytes() / 2 / ClientFences.FENCE_BYTES,
             MIN_GENERATION_FENCE_COUNT,
             MAX_GENERATION_FENCE_COUNT);
   }
@@ -131,9 +130,8 @@ final class ConnectionOrderGuard {
   private void raiseFence(WriteOperation publish, long minEpoch, long floorEpoch, WireWriter log) {
 
     state
-        .getMutator()
-        .raiseClientFence(
-            publish.getClientKey(), publish.getKeySuffix(), minEpoch, floorEpoch, log);
+        .getClientFences()
+        .raiseFence(publish.getClientKey(), publish.getKeySuffix(), minEpoch, floorEpoch, log);
   }
 
   /** Returns whether another fence fits the budget, after a collection if one is due. */
@@ -155,6 +153,6 @@ final class ConnectionOrderGuard {
 
   private void collectGeneration(WireWriter log) {
     generationAgeNanos = 0;
-    state.getMutator().collectClientFences(log);
+    state.getClientFences().collectGeneration(log);
   }
 }

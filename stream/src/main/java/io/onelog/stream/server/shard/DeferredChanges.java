@@ -2,6 +2,9 @@ package io.onelog.stream.server.shard;
 
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
+import io.onelog.stream.server.fence.SessionFenceTable;
+import io.onelog.stream.server.state.StateChanges;
+import io.onelog.stream.server.writer.WriterTable;
 import java.nio.ByteBuffer;
 
 /**
@@ -48,16 +51,16 @@ final class DeferredChanges {
   private static boolean skipReadingChanges(WireReader input) {
     while (input.hasRemaining()) {
       byte type = input.readByte();
-      if (type != StateChanges.WRITER
-          && type != StateChanges.MESSAGE_HELD
-          && type != StateChanges.ID_RELEASED) {
+      if (type != WriterTable.WRITER
+          && type != SessionFenceTable.MESSAGE_HELD
+          && type != SessionFenceTable.ID_RELEASED) {
         return false;
       }
       input.readUnsignedVarint();
       input.readUnsignedVarint();
-      if (type == StateChanges.MESSAGE_HELD) {
+      if (type == SessionFenceTable.MESSAGE_HELD) {
         input.skip(Long.BYTES);
-      } else if (type == StateChanges.WRITER) {
+      } else if (type == WriterTable.WRITER) {
         input.readUnsignedVarint();
         if (input.readLength() > 0) {
           return false;

@@ -68,7 +68,7 @@ final class EntryAppender {
    * entry's records only after its changes.
    */
   void flushRetainedRecords() {
-    if (state.hasRetainedRecords()) {
+    if (state.getRetainedPart().hasRetainedRecords()) {
       flush();
     }
   }
@@ -100,7 +100,7 @@ final class EntryAppender {
     hasRecordWithoutTimestamp = false;
     if (logsAppendTime) {
       appendTimeMillis = computeAppendTime();
-      StateChanges.writeAppendTime(appendTimeMillis, entry.changes());
+      AppendTimes.writeAppendTime(appendTimeMillis, entry.changes());
     }
 
     return entry;
@@ -113,7 +113,9 @@ final class EntryAppender {
         new RetainedTable.Policy(
             state.getRetainedTable().computeRemovalTimeMs(context.loop().getClock()),
             RetainedQuota.getCapacityBytes(context.config().maxRetainedBytes()));
-    state.getMutator().markRetainedRecords(entry.batches().getEndOffset(), policy, entry.changes());
+    state
+        .getRetainedPart()
+        .markRetainedRecords(entry.batches().getEndOffset(), policy, entry.changes());
   }
 
   boolean isFull() {
@@ -161,13 +163,13 @@ final class EntryAppender {
               replica.getEndOffset(), batches.getEndOffset(), appendTimeMillis, appendTimeMillis);
       long firstKeptOffset = state.getFirstKeptOffset(replica);
       if (expiresFromAppend) {
-        state.getMutator().addAppendRange(range, firstKeptOffset, entry.changes());
+        state.getAppendTimes().addAppendRange(range, firstKeptOffset, entry.changes());
       } else {
-        state.getMutator().addRetentionRange(range, firstKeptOffset, entry.changes());
+        state.getAppendTimes().addRetentionRange(range, firstKeptOffset, entry.changes());
       }
     }
     ByteBuffer changes = entry.changes().getView();
-    if (state.hasRetainedRecords()) {
+    if (state.getRetainedPart().hasRetainedRecords()) {
       List<Replacement> replacements = new ArrayList<>();
       state.applyRetainedRecords(context.recordReader(), records, maxTimestamp, replacements);
       changes = LoggedReplacements.insertReplacements(changes, replacements);

@@ -3,6 +3,8 @@ package io.onelog.stream.server.shard;
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.stream.server.retained.Replacement;
+import io.onelog.stream.server.retained.RetainedPart;
+import io.onelog.stream.server.state.StateChanges;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +35,7 @@ public final class LoggedReplacements {
     ByteBuffer rest = skipLeadingChange(changes).getBuffer();
     WireWriter output = new WireWriter(changes.remaining() + items.getSize());
     output.writeRaw(changes, changes.position(), changes.remaining() - rest.remaining());
-    return StateChanges.startChange(StateChanges.REPLACEMENTS, items.getSize(), output)
+    return StateChanges.startChange(RetainedPart.REPLACEMENTS, items.getSize(), output)
         .writeRaw(items.getView())
         .writeRaw(rest)
         .getView();
@@ -42,7 +44,7 @@ public final class LoggedReplacements {
   /** Returns the replacements among the {@code changes} of an entry, in log order. */
   public static List<Replacement> readReplacements(ByteBuffer changes) {
     WireReader input = skipLeadingChange(changes);
-    if (!input.hasRemaining() || input.readByte() != StateChanges.REPLACEMENTS) {
+    if (!input.hasRemaining() || input.readByte() != RetainedPart.REPLACEMENTS) {
       return List.of();
     }
     WireReader items = new WireReader(input.readSlice((int) input.readUnsignedVarint()));
@@ -63,13 +65,11 @@ public final class LoggedReplacements {
   private static WireReader skipLeadingChange(ByteBuffer changes) {
     WireReader input = StateChanges.openChanges(changes.duplicate());
     byte type = input.hasRemaining() ? input.getBuffer().get(input.getBuffer().position()) : 0;
-    if (type == StateChanges.APPEND_TIME || type == StateChanges.PRODUCER_ARCHIVED) {
+    if (type == AppendTimes.APPEND_TIME) {
       input.skip(1);
       input.readUnsignedVarint();
     }
-    if (type == StateChanges.PRODUCER_ARCHIVED) {
-      ProducerArchive.Node.CODEC.read(input);
-    }
+
     return input;
   }
 }

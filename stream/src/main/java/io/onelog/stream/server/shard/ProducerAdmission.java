@@ -92,10 +92,10 @@ final class ProducerAdmission {
     }
     WireWriter changes = appender.getOpenEntry().changes();
     if (node.firstSequence() != 0) {
-      state.getMutator().setFirstSequence(node.producerId(), node.firstSequence(), changes);
+      state.getProducerPart().setFirstSequence(node.producerId(), node.firstSequence(), changes);
     }
     for (ProducerTable.Batch batch : node.batches()) {
-      state.getMutator().addProducerBatch(batch.withLoggedTime(loggedTimeMs), changes);
+      state.getProducerPart().addProducerBatch(batch.withLoggedTime(loggedTimeMs), changes);
     }
     return true;
   }
@@ -104,11 +104,16 @@ final class ProducerAdmission {
   private void expireProducer(long producerId) {
     appender.flush();
     WireWriter changes = new WireWriter();
-    StateMutator mutator = state.getMutator();
-    mutator.archiveProducer(
-        state.getProducers().createArchiveNode(producerId, replica.getLastIndex() + 1), changes);
-    mutator.boundUnknownTimestamps(producerId, context.loop().getClock().getTimeMillis(), changes);
-    mutator.expireProducer(producerId, changes);
+
+    state
+        .getProducerPart()
+        .archiveProducer(
+            state.getProducers().createArchiveNode(producerId, replica.getLastIndex() + 1),
+            changes);
+    state
+        .getProducerPart()
+        .boundUnknownTimestamps(producerId, context.loop().getClock().getTimeMillis(), changes);
+    state.getProducerPart().expireProducer(producerId, changes);
     replica.requestFlush();
     replica.append(changes.getView(), ByteBuffer.allocate(0), 0, Entry.NO_TIMESTAMP);
     context.metrics().expiredProducers.increment();

@@ -3,6 +3,7 @@ package io.onelog.stream.server.shard;
 import io.onelog.core.codec.RecordCodec;
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
+import io.onelog.stream.server.state.StateChanges;
 import java.util.Arrays;
 import java.util.List;
 
@@ -57,7 +58,7 @@ final class ProducerArchive {
 
   void writeSnapshot(WireWriter log) {
     if (!isEmpty()) {
-      StateChanges.startChange(StateChanges.PRODUCER_ARCHIVE_HEADS, 0, log);
+      StateChanges.startChange(ProducerPart.PRODUCER_ARCHIVE_HEADS, 0, log);
       Arrays.stream(headIndexes).forEach(log::writeLong);
     }
   }

@@ -364,7 +364,7 @@ final class ProducerBatchHandler {
         && evicted.baseOffset() < epochStartOffset
         && PinnedBatches.mayBeRetried(evicted, loggedTimeMs)
         && producerAdmission.hasRoomForPinnedBatch()) {
-      state.getMutator().pinBatch(evicted, entry.changes());
+      state.getProducerPart().pinBatch(evicted, entry.changes());
     }
   }
 
@@ -395,7 +395,7 @@ final class ProducerBatchHandler {
                 || maxTimestamp > nowMillis + AppendTimes.TOLERANCE_MILLIS);
     if (needsAppendTime) {
       appender.startEntryWithAppendTime(produced.minTimestamp());
-    } else if (state.hasRetainedRecords() && !produced.hasRetainedRecord()) {
+    } else if (state.getRetainedPart().hasRetainedRecords() && !produced.hasRetainedRecord()) {
       // The open entry's mark would apply to an mqtt.retain header that the validation has ignored.
       appender.flush();
     }
@@ -429,11 +429,13 @@ final class ProducerBatchHandler {
       }
       int firstSequence = state.getProducers().computeFirstSequence(batch);
       if (firstSequence != state.getProducers().getFirstSequence(batch.getProducerId())) {
-        state.getMutator().setFirstSequence(batch.getProducerId(), firstSequence, entry.changes());
+        state
+            .getProducerPart()
+            .setFirstSequence(batch.getProducerId(), firstSequence, entry.changes());
       }
       pinBatchOfFormerLeader(loggedTimeMs, entry);
       state
-          .getMutator()
+          .getProducerPart()
           .addProducerBatch(
               new ProducerTable.Batch(
                   batch.getProducerId(),

@@ -109,7 +109,7 @@ final class ProducerLookups {
       return;
     }
     ProducerArchive.Node node =
-        changes == null || !changes.hasRemaining() ? null : StateChanges.readArchiveNode(changes);
+        changes == null || !changes.hasRemaining() ? null : ProducerPart.readArchiveNode(changes);
     if (node == null) {
       completeLookup(producerId, Missing.CHAIN_TRUNCATED);
     } else if (node.producerId() == producerId) {

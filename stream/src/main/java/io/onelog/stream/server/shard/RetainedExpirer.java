@@ -48,8 +48,8 @@ final class RetainedExpirer implements CommitWaiter {
     if (replica.isWritable() && state.getRetainedTable().hasExpiryBefore(checkedAtMs)) {
       EntryBuffer entry = appender.getOpenEntry();
       state
-          .getMutator()
-          .changeRetainedTransfer(
+          .getRetainedPart()
+          .logChange(
               new RetainedTable.Expiry(entry.batches().getEndOffset(), checkedAtMs),
               entry.changes());
       appender.awaitCommit(this);

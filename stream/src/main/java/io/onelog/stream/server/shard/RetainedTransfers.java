@@ -51,10 +51,10 @@ final class RetainedTransfers {
     appender.flushRetainedRecords();
     streamCount = metadata.getStreams().size();
     for (int streamId : metadata.getDeletedBuiltInStreamIds()) {
-      if (!state.getDeletionOffsets().containsKey(streamId)) {
+      if (!state.getRetainedPart().getDeletionOffsets().containsKey(streamId)) {
         EntryBuffer entry = appender.getOpenEntry();
         state
-            .getMutator()
+            .getRetainedPart()
             .setDeletionOffset(streamId, entry.batches().getEndOffset(), entry.changes());
       }
     }
@@ -84,7 +84,7 @@ final class RetainedTransfers {
 
   /** Covers a stream that was created and deleted while this shard could log nothing. */
   private void logDeletionIfNew(StreamDeletion deletion) {
-    if (deletion.number() <= state.getDeletionNumber()) {
+    if (deletion.number() <= state.getRetainedPart().getDeletionNumber()) {
       return;
     }
     if (state.getRetainedTable().hasTopicOf(deletion.template())) {
@@ -93,14 +93,13 @@ final class RetainedTransfers {
               new RetainedTable.Transfer(endOffset, deletion.streamId(), deletion.template()));
       logChange(endOffset -> new RetainedTable.TransferRemoval(endOffset, deletion.streamId()));
     }
-    state.getMutator().setDeletionNumber(deletion.number(), appender.getOpenEntry().changes());
+    state.getRetainedPart().setDeletionNumber(deletion.number(), appender.getOpenEntry().changes());
   }
 
   private void logChange(LongFunction<RetainedTable.Change> createChange) {
     EntryBuffer entry = appender.getOpenEntry();
     state
-        .getMutator()
-        .changeRetainedTransfer(
-            createChange.apply(entry.batches().getEndOffset()), entry.changes());
+        .getRetainedPart()
+        .logChange(createChange.apply(entry.batches().getEndOffset()), entry.changes());
   }
 }

@@ -12,10 +12,13 @@ import io.onelog.stream.protocol.WriteOperation;
 import io.onelog.stream.protocol.WriteOperationType;
 import io.onelog.stream.record.BatchWriter;
 import io.onelog.stream.record.RecordReader;
+import io.onelog.stream.server.fence.SessionFenceTable;
 import io.onelog.stream.server.retained.RetainedForm;
 import io.onelog.stream.server.retained.RetainedQuota;
 import io.onelog.stream.server.shard.EntryBufferPool.EntryBuffer;
 import io.onelog.stream.server.shard.ShardMetrics.ShardBatchRefusal;
+import io.onelog.stream.server.state.LongRowTable;
+import io.onelog.stream.server.writer.WriterTable;
 import java.nio.ByteBuffer;
 import org.agrona.collections.LongArrayList;
 import org.agrona.collections.LongHashSet;
@@ -131,7 +134,7 @@ final class ShardBatchHandler {
         refused = drainSequences(newlyRefused, refused);
       }
       state
-          .getMutator()
+          .getWriters()
           .putWriter(
               batch.getWriterId(),
               batch.getWriterEpoch(),
@@ -205,12 +208,12 @@ final class ShardBatchHandler {
         }
       }
       case RELEASE ->
-          state.getMutator().releasePacketId(sessionId, operation.getPacketId(), entry.changes());
+          state.getSessions().releasePacketId(sessionId, operation.getPacketId(), entry.changes());
       case OPEN_SESSION ->
           state
-              .getMutator()
+              .getSessions()
               .raiseSessionEpoch(sessionId, operation.getConnectionEpoch(), entry.changes());
-      case CLOSE_SESSION -> state.getMutator().closeSession(sessionId, entry.changes());
+      case CLOSE_SESSION -> state.getSessions().closeSession(sessionId, entry.changes());
     }
     return true;
   }
@@ -245,11 +248,11 @@ final class ShardBatchHandler {
     long nowMs = state.getRetainedTable().computeRemovalTimeMs(context.loop().getClock());
     if (channel.isFromSessionShard()) {
       RetainedForm form = retainedQuota.reserveWill(record, clientKey, endOffset, nowMs);
-      state.getMutator().markWillForm(endOffset - 1, form, entry.changes());
+      state.getRetainedPart().markWillForm(endOffset - 1, form, entry.changes());
     } else if (!retainedQuota.tryReserve(record, clientKey, endOffset, nowMs)) {
       return false;
     }
-    state.getMutator().markRetainedPublisher(endOffset - 1, clientKey, entry.changes());
+    state.getRetainedPart().markRetainedPublisher(endOffset - 1, clientKey, entry.changes());
     return true;
   }
 
@@ -261,7 +264,7 @@ final class ShardBatchHandler {
     }
     long epoch = operation.getConnectionEpoch();
     if (epoch > fenceEpoch) {
-      state.getMutator().raiseSessionEpoch(operation.getSessionId(), epoch, entry.changes());
+      state.getSessions().raiseSessionEpoch(operation.getSessionId(), epoch, entry.changes());
     }
     return epoch >= fenceEpoch;
   }
@@ -328,7 +331,7 @@ final class ShardBatchHandler {
     long epoch = operation.getConnectionEpoch();
     if (operation.getClientKey() == Publication.NO_CLIENT) {
       state
-          .getMutator()
+          .getSessions()
           .raiseSessionEpoch(
               operation.getSessionId(), ConnectionEpochs.getExcludingFence(epoch), entry.changes());
     } else {
@@ -346,7 +349,7 @@ final class ShardBatchHandler {
     }
     if (operation.getPacketId() != 0) {
       state
-          .getMutator()
+          .getSessions()
           .holdPacketId(
               operation.getSessionId(),
               operation.getPacketId(),

@@ -98,13 +98,13 @@ final class StreamShard
   @Override
   public long getDeletionOffset(int streamId) {
     return Math.min(
-        state.getDeletionOffsets().getOrDefault(streamId, Long.MAX_VALUE),
+        state.getRetainedPart().getDeletionOffsets().getOrDefault(streamId, Long.MAX_VALUE),
         replica.getCommitOffset());
   }
 
   @Override
   public long getDeletionNumber() {
-    return state.getDeletionNumber();
+    return state.getRetainedPart().getDeletionNumber();
   }
 
   @Override
@@ -115,7 +115,7 @@ final class StreamShard
     }
     deferredChanges.applyTo(state);
     state.apply(changes);
-    if (state.hasRetainedRecords()) {
+    if (state.getRetainedPart().hasRetainedRecords()) {
       state.applyRetainedRecords(
           context.recordReader(), entry.sliceRecords(), entry.getMaxTimestamp(), null);
     }
@@ -164,8 +164,8 @@ final class StreamShard
     } else {
       EntryBuffer entry = leadership.appender().getOpenEntry();
       state
-          .getMutator()
-          .removeRetainedMessages(
+          .getRetainedPart()
+          .logChange(
               new RetainedTable.Removal(entry.batches().getEndOffset(), clientKey, keyTopic),
               entry.changes());
       leadership.appender().awaitCommit(new RemovalWaiter(callback));
@@ -239,7 +239,7 @@ final class StreamShard
       leadership.shardBatches().onCommit(commitIndex);
       leadership.appender().onCommit(commitIndex);
     }
-    if (leadership != null && state.usesRetainedTable()) {
+    if (leadership != null && state.getRetainedPart().isUsed()) {
       leadership.tombstoneCollector().startCollectionIfDue();
       leadership.retainedExpirer().scheduleCheckIfNeeded();
       leadership.supersededMessages().scheduleQueryIfNeeded();
@@ -271,7 +271,7 @@ final class StreamShard
 
   @Override
   public void onEntriesLost() {
-    state.invalidateLastPass();
+    state.getCompactionPart().invalidateLastPass();
   }
 
   @Override
@@ -331,18 +331,15 @@ final class StreamShard
     if (!state.takeSizeChange()) {
       return;
     }
-    RetainedTable table = state.getRetainedTable();
+
     accounts
         .retainedMessages()
         .setUsedBytes(
             leadership == null
-                ? table.getSizeBytes() + table.getTombstones().getChargedBytes()
+                ? state.getRetainedPart().getSizeBytes()
                 : leadership.retainedQuota().getChargedBytes());
-    accounts.packetIds().setUsedBytes(state.getSessions().getPacketIdBytes());
-    accounts
-        .clientFences()
-        .setUsedBytes(
-            (long) state.getClientFences().getFenceCount() * ConnectionOrderGuard.FENCE_BYTES);
+    accounts.packetIds().setUsedBytes(state.getSessions().getSizeBytes());
+    accounts.clientFences().setUsedBytes(state.getClientFences().getSizeBytes());
     accounts.producers().setUsedBytes(state.getProducers().getSizeBytes());
   }
 
@@ -356,7 +353,7 @@ final class StreamShard
   }
 
   private void commitRetainedChanges() {
-    if (state.usesRetainedTable()) {
+    if (state.getRetainedPart().isUsed()) {
       int unretainedCount = state.getRetainedTable().commitChanges(replica.getCommitOffset());
       if (leadership != null) {
         leadership.retainedQuota().releaseCommitted(replica.getCommitOffset());

@@ -52,8 +52,8 @@ final class SupersededMessageRemover {
     if (replica.isWritable()) {
       EntryBuffer entry = appender.getOpenEntry();
       state
-          .getMutator()
-          .changeRetainedTransfer(
+          .getRetainedPart()
+          .logChange(
               new RetainedTable.Supersession(
                   entry.batches().getEndOffset(), reply.commitOffset(), reply.topics()),
               entry.changes());

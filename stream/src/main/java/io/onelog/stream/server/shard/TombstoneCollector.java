@@ -106,8 +106,8 @@ final class TombstoneCollector implements CommitWaiter {
       long checkedOffset, List<String> topics, List<String> inheritedTopics) {
     EntryBuffer entry = appender.getOpenEntry();
     state
-        .getMutator()
-        .changeRetainedTransfer(
+        .getRetainedPart()
+        .logChange(
             new RetainedTable.TombstoneCollection(
                 entry.batches().getEndOffset(),
                 checkedOffset,

@@ -23,6 +23,8 @@ import io.onelog.stream.mapping.TopicResolver;
 import io.onelog.stream.record.BatchWriter;
 import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.record.Slice;
+import io.onelog.stream.server.migration.RetainedSnapshotV1;
+import io.onelog.stream.server.state.ChangeDispatcher;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
@@ -248,7 +250,8 @@ class RetainedTableTest {
     assertThatThrownBy(
             () ->
                 RetainedSnapshotV1.readSnapshot(
-                    new WireReader(snapshot.getView()), new RetainedTable(TopicTemplate.CATCH_ALL)))
+                    new WireReader(snapshot.getView()),
+                    new RetainedPart(new ChangeDispatcher(), TopicTemplate.CATCH_ALL)))
         .isInstanceOf(DecodeException.class);
   }
 

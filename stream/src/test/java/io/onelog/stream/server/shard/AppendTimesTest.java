@@ -2,10 +2,11 @@ package io.onelog.stream.server.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.onelog.stream.server.state.ChangeDispatcher;
 import org.junit.jupiter.api.Test;
 
 class AppendTimesTest {
-  private final AppendTimes times = new AppendTimes();
+  private final AppendTimes times = new AppendTimes(new ChangeDispatcher());
 
   /** The record at offset N is appended at time N. */
   @Test

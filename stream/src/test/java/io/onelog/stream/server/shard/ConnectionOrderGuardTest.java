@@ -1,9 +1,9 @@
 package io.onelog.stream.server.shard;
 
-import static io.onelog.stream.server.shard.ClientFences.Verdict.ACCEPT;
-import static io.onelog.stream.server.shard.ClientFences.Verdict.ACCEPT_AND_RAISE_FENCE;
-import static io.onelog.stream.server.shard.ClientFences.Verdict.OWNERSHIP_EXPIRED;
-import static io.onelog.stream.server.shard.ClientFences.Verdict.SUPERSEDED;
+import static io.onelog.stream.server.fence.ClientFences.Verdict.ACCEPT;
+import static io.onelog.stream.server.fence.ClientFences.Verdict.ACCEPT_AND_RAISE_FENCE;
+import static io.onelog.stream.server.fence.ClientFences.Verdict.OWNERSHIP_EXPIRED;
+import static io.onelog.stream.server.fence.ClientFences.Verdict.SUPERSEDED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.codec.WireReader;
@@ -13,7 +13,10 @@ import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.protocol.ConnectionEpochs;
 import io.onelog.stream.protocol.WriteOperation;
 import io.onelog.stream.protocol.WriteOperationType;
-import io.onelog.stream.server.shard.ClientFences.Verdict;
+import io.onelog.stream.server.fence.ClientFences;
+import io.onelog.stream.server.fence.ClientFences.Verdict;
+import io.onelog.stream.server.migration.LegacyChanges;
+import io.onelog.stream.server.state.StateChanges;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Random;
@@ -166,7 +169,7 @@ class ConnectionOrderGuardTest {
       assertThat(fences.checkPublish(1, keySuffix, oldEpoch, oldEpoch))
           .isEqualTo(OWNERSHIP_EXPIRED);
       assertThat(fences.checkPublish(2, keySuffix, oldEpoch, oldEpoch)).isEqualTo(SUPERSEDED);
-      fences.collectGeneration();
+      fences.collectGeneration(new WireWriter());
       assertThat(fences.checkPublish(2, keySuffix, oldEpoch, oldEpoch))
           .isEqualTo(OWNERSHIP_EXPIRED);
       assertThat(fences.checkPublish(3, keySuffix, oldEpoch, oldEpoch)).isEqualTo(SUPERSEDED);
@@ -196,7 +199,7 @@ class ConnectionOrderGuardTest {
   void shouldApplyFenceOfEarlierReleaseWithoutKeySuffix() {
     long epoch = 5 * EPOCH_STEP + sessionShardIndex;
     WireWriter change =
-        StateChanges.startChange(StateChanges.CLIENT_FENCE, epoch, new WireWriter())
+        StateChanges.startChange(LegacyChanges.UNSUFFIXED_FENCE, epoch, new WireWriter())
             .writeUnsignedVarint(epoch)
             .writeLong(7);
 

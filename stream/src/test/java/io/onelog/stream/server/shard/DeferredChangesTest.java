@@ -21,7 +21,7 @@ class DeferredChangesTest {
     int deferredCount = 0;
 
     for (int index = 0; index < 5000; index++) {
-      ByteBuffer entry = createEntry(leader.getMutator(), index, random);
+      ByteBuffer entry = createEntry(leader, index, random);
       if (deferred.tryAddEntry(entry)) {
         deferredCount++;
       } else {
@@ -34,17 +34,18 @@ class DeferredChangesTest {
     assertThat(deferredCount).isBetween(4900, 4990);
   }
 
-  private static ByteBuffer createEntry(StateMutator mutator, int index, SplittableRandom random) {
+  private static ByteBuffer createEntry(
+      StreamShardState state, int index, SplittableRandom random) {
     WireWriter log = new WireWriter();
     if (index % 1000 == 0) {
-      mutator.closeSession(1, log);
-      mutator.raiseSessionEpoch(1, index, log);
+      state.getSessions().closeSession(1, log);
+      state.getSessions().raiseSessionEpoch(1, index, log);
     }
-    mutator.holdPacketId(1, random.nextInt(1, 9), random.nextLong(), log);
-    mutator.releasePacketId(1, random.nextInt(1, 9), log);
+    state.getSessions().holdPacketId(1, random.nextInt(1, 9), random.nextLong(), log);
+    state.getSessions().releasePacketId(1, random.nextInt(1, 9), log);
     SequenceList fenced =
         SequenceList.EMPTY.withAppended(index % 700 == 0 ? new long[] {1} : new long[0]);
-    mutator.putWriter(random.nextInt(3), 1, index, fenced, SequenceList.EMPTY, log);
+    state.getWriters().putWriter(random.nextInt(3), 1, index, fenced, SequenceList.EMPTY, log);
     return log.getView();
   }
 }

@@ -18,17 +18,17 @@ class LoggedReplacementsTest {
         List.of(new Replacement(9, "a/é", 3, 2, -7), new Replacement(10, "b", 9, 0, 0));
     WireWriter log = new WireWriter();
     if (hasAppendTime) {
-      StateChanges.writeAppendTime(1234, log);
+      AppendTimes.writeAppendTime(1234, log);
     }
-    StateChanges.startChange(StateChanges.DELETION_NUMBER, 5, log);
+    new StreamShardState(TopicTemplate.NONE).getRetainedPart().setDeletionNumber(5, log);
     assertThat(LoggedReplacements.readReplacements(log.getView())).isEmpty();
 
     ByteBuffer changes = LoggedReplacements.insertReplacements(log.getView(), replacements);
 
     assertThat(LoggedReplacements.readReplacements(changes)).isEqualTo(replacements);
-    assertThat(changes.get(1) == StateChanges.APPEND_TIME).isEqualTo(hasAppendTime);
+    assertThat(changes.get(1) == AppendTimes.APPEND_TIME).isEqualTo(hasAppendTime);
     StreamShardState state = new StreamShardState(TopicTemplate.parse("a/{key}"));
     state.apply(changes);
-    assertThat(state.getDeletionNumber()).isEqualTo(5);
+    assertThat(state.getRetainedPart().getDeletionNumber()).isEqualTo(5);
   }
 }

@@ -14,16 +14,18 @@ class LostEntriesTest {
 
   @Test
   void shouldApplyChangesWhosePredecessorsAreLost() {
-    StateMutator leader = new StreamShardState(TopicTemplate.NONE).getMutator();
+    StreamShardState leader = new StreamShardState(TopicTemplate.NONE);
     List<Consumer<WireWriter>> changes =
         List.of(
-            log -> leader.raiseSessionEpoch(SESSION_ID, 5, log),
+            log -> leader.getSessions().raiseSessionEpoch(SESSION_ID, 5, log),
             log ->
-                leader.addProducerBatch(new ProducerTable.Batch(7, 0, 0, 1, 0, -1, 8, 9, 6), log),
-            log -> leader.holdPacketId(SESSION_ID, 1, 11, log),
-            log -> leader.releasePacketId(SESSION_ID, 1, log),
-            log -> leader.expireProducer(7, log),
-            log -> leader.holdPacketId(SESSION_ID, 2, 12, log));
+                leader
+                    .getProducerPart()
+                    .addProducerBatch(new ProducerTable.Batch(7, 0, 0, 1, 0, -1, 8, 9, 6), log),
+            log -> leader.getSessions().holdPacketId(SESSION_ID, 1, 11, log),
+            log -> leader.getSessions().releasePacketId(SESSION_ID, 1, log),
+            log -> leader.getProducerPart().expireProducer(7, log),
+            log -> leader.getSessions().holdPacketId(SESSION_ID, 2, 12, log));
     List<WireWriter> entries = changes.stream().map(LostEntriesTest::encodeEntry).toList();
 
     for (int firstIndex = 1; firstIndex < entries.size(); firstIndex++) {

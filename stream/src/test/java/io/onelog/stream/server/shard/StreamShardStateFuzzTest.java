@@ -22,16 +22,18 @@ class StreamShardStateFuzzTest {
     StreamShardState state = new StreamShardState(TopicTemplate.NONE);
     WireWriter log = new WireWriter();
     state
-        .getMutator()
+        .getWriters()
         .putWriter(
             1, 2, 9, SequenceList.EMPTY, SequenceList.EMPTY.withAppended(new long[] {3}), log);
-    state.getMutator().raiseSessionEpoch(4, 5, log);
-    state.getMutator().holdPacketId(4, 6, 7, log);
-    state.getMutator().raiseClientFence(-1, 1, 5, 5, log);
-    state.getMutator().collectClientFences(log);
-    state.getMutator().addProducerBatch(new ProducerTable.Batch(7, 0, 0, 1, 0, -1, 8, 9, 6), log);
+    state.getSessions().raiseSessionEpoch(4, 5, log);
+    state.getSessions().holdPacketId(4, 6, 7, log);
+    state.getClientFences().raiseFence(-1, 1, 5, 5, log);
+    state.getClientFences().collectGeneration(log);
     state
-        .getMutator()
+        .getProducerPart()
+        .addProducerBatch(new ProducerTable.Batch(7, 0, 0, 1, 0, -1, 8, 9, 6), log);
+    state
+        .getCompactionPart()
         .addPassResult(
             new PassResult(
                 new CompactedChunkIndex(

@@ -12,6 +12,8 @@ import io.onelog.stream.protocol.SequenceList;
 import io.onelog.stream.record.InvalidBatchException;
 import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.record.RecordBatch;
+import io.onelog.stream.server.fence.SessionFenceTable;
+import io.onelog.stream.server.state.StateChanges;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
@@ -49,11 +51,11 @@ class StreamShardStateTest {
   @Test
   void shouldRecognizeRetryOfExpiredProducerThatVersion010Logged() {
     state
-        .getMutator()
+        .getProducerPart()
         .addProducerBatch(
             new ProducerTable.Batch(9, 0, 0, 1, 0, -1, 0, ProducerTable.UNKNOWN_TIMESTAMP, 6), log);
-    state.getMutator().boundUnknownTimestamps(9, 5000, log);
-    state.getMutator().expireProducer(9, log);
+    state.getProducerPart().boundUnknownTimestamps(9, 5000, log);
+    state.getProducerPart().expireProducer(9, log);
     StreamShardState follower = new StreamShardState(TopicTemplate.NONE);
 
     follower.apply(log.getView());
@@ -67,7 +69,7 @@ class StreamShardStateTest {
 
   @Test
   void shouldNotBoundSequencesOfRangeFromEarlierRelease() {
-    StateChanges.startChange(StateChanges.EXPIRED_PRODUCER_RANGE, 9, log)
+    StateChanges.startChange(ProducerPart.EXPIRED_PRODUCER_RANGE, 9, log)
         .writeUnsignedVarint(9)
         .writeLong(5000);
 
@@ -81,8 +83,8 @@ class StreamShardStateTest {
   @Test
   void shouldRestoreArchiveHeadsFromSnapshot() {
     addBatch(9, 0, 0, 0);
-    state.getMutator().archiveProducer(state.getProducers().createArchiveNode(9, 42), log);
-    state.getMutator().expireProducer(9, log);
+    state.getProducerPart().archiveProducer(state.getProducers().createArchiveNode(9, 42), log);
+    state.getProducerPart().expireProducer(9, log);
     StreamShardState restored = new StreamShardState(TopicTemplate.NONE);
 
     restored.apply(ByteBuffer.wrap(state.takeSnapshot()));
@@ -99,15 +101,15 @@ class StreamShardStateTest {
         () -> {
           changeRandomly(changing, random);
           changing
-              .getMutator()
-              .raiseClientFence(
+              .getClientFences()
+              .raiseFence(
                   random.nextInt(1, 9),
                   random.nextInt(3),
                   random.nextInt(1, 99),
                   random.nextInt(1, 3),
                   log);
           if (random.nextInt(8) == 0) {
-            changing.getMutator().collectClientFences(log);
+            changing.getClientFences().collectGeneration(log);
           }
         };
     for (int count = 0; count < 50; count++) {
@@ -130,7 +132,7 @@ class StreamShardStateTest {
   void shouldEncodeAndRestoreManySessionsInBoundedSlices() {
     int sliceBytes = 64 << 10;
     for (long sessionId = 1; sessionId <= 420_000; sessionId++) {
-      state.getMutator().raiseSessionEpoch(sessionId << 20, sessionId << 20, log.clear());
+      state.getSessions().raiseSessionEpoch(sessionId << 20, sessionId << 20, log.clear());
     }
     WireWriter output = new WireWriter();
 
@@ -154,22 +156,22 @@ class StreamShardStateTest {
   @Test
   void shouldHoldPacketIdsLikeSet() {
     SplittableRandom random = new SplittableRandom(1);
-    SessionFenceTable sessions = new SessionFenceTable();
-    sessions.raiseEpoch(1, 1);
+    SessionFenceTable sessions = state.getSessions();
+    sessions.raiseSessionEpoch(1, 1, log);
     Set<Integer> expected = new HashSet<>();
     for (int i = 0; i < 2000; i++) {
       int packetId = random.nextInt(65_531, 65_536);
       if (random.nextBoolean()) {
-        sessions.addPacketId(1, packetId, i);
+        sessions.holdPacketId(1, packetId, i, log);
         expected.add(packetId);
       } else {
-        sessions.removePacketId(1, packetId);
+        sessions.releasePacketId(1, packetId, log);
         expected.remove(packetId);
       }
       assertThat(IntStream.range(65_531, 65_536).filter(id -> sessions.isPacketIdHeld(1, id)))
           .containsExactlyInAnyOrderElementsOf(expected);
       if (expected.isEmpty()) {
-        assertThat(sessions.getPacketIdBytes()).isZero();
+        assertThat(sessions.getSizeBytes()).isZero();
       }
     }
   }
@@ -215,14 +217,14 @@ class StreamShardStateTest {
     for (int sequence = 0; sequence < 7; sequence++) {
       addBatch(4, 0, sequence, 0);
     }
-    state.getMutator().expireProducer(5, log);
+    state.getProducerPart().expireProducer(5, log);
 
     assertThat(state.getProducers().isForgottenDuplicate(wrapBatch(4, 0, 0))).isTrue();
   }
 
   @Test
   void shouldNotTakeEarlierSequenceForDuplicateIfProducerWasAdopted() {
-    state.getMutator().setFirstSequence(5, ProducerTable.UNKNOWN_FIRST_SEQUENCE, log);
+    state.getProducerPart().setFirstSequence(5, ProducerTable.UNKNOWN_FIRST_SEQUENCE, log);
     addBatch(5, 0, 9, 0);
 
     assertThat(state.getProducers().isForgottenDuplicate(wrapBatch(5, 0, 8))).isFalse();
@@ -232,7 +234,7 @@ class StreamShardStateTest {
 
   @Test
   void shouldRecognizeOldDuplicateOfProducerThatEarlierReleaseAdopted() {
-    state.getMutator().setFirstSequence(5, ProducerTable.UNKNOWN_FIRST_SEQUENCE, log);
+    state.getProducerPart().setFirstSequence(5, ProducerTable.UNKNOWN_FIRST_SEQUENCE, log);
     for (int sequence = 9; sequence < 15; sequence++) {
       addBatch(5, 0, sequence, 0);
     }
@@ -249,7 +251,7 @@ class StreamShardStateTest {
     for (int index = 0; index < 5000; index++) {
       int sequence = (index * step) & Integer.MAX_VALUE;
       int firstSequence = producers.computeFirstSequence(wrapBatch(5, 0, sequence));
-      state.getMutator().setFirstSequence(5, firstSequence, log);
+      state.getProducerPart().setFirstSequence(5, firstSequence, log);
       addBatch(5, 0, sequence, 0);
 
       int retriedSequence = (sequence - 6 * step) & Integer.MAX_VALUE;
@@ -294,36 +296,36 @@ class StreamShardStateTest {
       case 0 -> {
         SequenceList fenced = SequenceList.EMPTY.withAppended(new long[] {number, 300});
         leader
-            .getMutator()
+            .getWriters()
             .putWriter(id, number, 301, fenced, number % 2 == 0 ? fenced : SequenceList.EMPTY, log);
       }
-      case 1 -> leader.getMutator().raiseSessionEpoch(id, number, log);
-      case 2 -> leader.getMutator().closeSession(id, log);
+      case 1 -> leader.getSessions().raiseSessionEpoch(id, number, log);
+      case 2 -> leader.getSessions().closeSession(id, log);
       case 3 ->
           leader
-              .getMutator()
+              .getProducerPart()
               .addProducerBatch(
                   new ProducerTable.Batch(id, number / 4, 1, 2, 3, number - 1, 4, number, 6), log);
       case 4 -> {
         if (leader.getProducers().hasProducer(id)) {
           leader
-              .getMutator()
+              .getProducerPart()
               .archiveProducer(leader.getProducers().createArchiveNode(id, number + 1L), log);
         }
-        leader.getMutator().expireProducer(id, log);
-        leader.getMutator().setFirstSequence(number, number - 1, log);
+        leader.getProducerPart().expireProducer(id, log);
+        leader.getProducerPart().setFirstSequence(number, number - 1, log);
         leader
-            .getMutator()
+            .getProducerPart()
             .pinBatch(new ProducerTable.Batch(id, 0, number, 2, 3, -1, 4, 5, 6), log);
       }
-      case 5, 6 -> leader.getMutator().releasePacketId(id, number, log);
-      default -> leader.getMutator().holdPacketId(id, number, number + 1L, log);
+      case 5, 6 -> leader.getSessions().releasePacketId(id, number, log);
+      default -> leader.getSessions().holdPacketId(id, number, number + 1L, log);
     }
   }
 
   private void addBatch(long producerId, int epoch, int sequence, long loggedTimeMs) {
     state
-        .getMutator()
+        .getProducerPart()
         .addProducerBatch(
             new ProducerTable.Batch(
                 producerId, epoch, sequence, 1, sequence, -1, loggedTimeMs, 1, 6),

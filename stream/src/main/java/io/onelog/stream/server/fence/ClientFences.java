@@ -1,7 +1,14 @@
-package io.onelog.stream.server.shard;
+package io.onelog.stream.server.fence;
 
+import io.onelog.core.codec.DecodeException;
+import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.stream.protocol.ConnectionEpochs;
+import io.onelog.stream.server.state.ChangeDispatcher;
+import io.onelog.stream.server.state.LongRowTable;
+import io.onelog.stream.server.state.SnapshotEncoder;
+import io.onelog.stream.server.state.StateChanges;
+import io.onelog.stream.server.state.StatePart;
 import java.util.Arrays;
 
 /**
@@ -12,10 +19,17 @@ import java.util.Arrays;
  * <em>floor</em> per session shard: a publish is accepted only if its connection is known to have
  * owned its session at that epoch, which holds for no connection that a collected fence excluded.
  * Collection is therefore safe at any time.
+ *
+ * <pre>
+ * 16 FENCES_COLLECTED  0
+ * 17 CLIENT_FENCE      floorEpoch, minEpoch, int64 clientKey, int64 keySuffix
+ * </pre>
  */
-final class ClientFences {
+public final class ClientFences implements StatePart {
+  private static final byte FENCES_COLLECTED = 16;
+  public static final byte CLIENT_FENCE = 17;
 
-  enum Verdict {
+  public enum Verdict {
     ACCEPT,
     /** The publish is its connection's first, and no floor excludes the earlier connections. */
     ACCEPT_AND_RAISE_FENCE,
@@ -24,6 +38,9 @@ final class ClientFences {
     /** The connection's will has been published, or its ownership epoch is below the floor. */
     OWNERSHIP_EXPIRED
   }
+
+  /** The heap cost of a fence. */
+  public static final int FENCE_BYTES = 48;
 
   private static final int FLOOR = 0;
 
@@ -34,8 +51,14 @@ final class ClientFences {
   private final LongRowTable floorsBySessionShard = new LongRowTable(3);
   private FenceGeneration older = new FenceGeneration();
   private FenceGeneration newer = new FenceGeneration();
+  private final ChangeDispatcher changes;
 
-  Verdict checkPublish(long clientKey, long keySuffix, long connectionEpoch, long ownershipEpoch) {
+  public ClientFences(ChangeDispatcher changes) {
+    this.changes = changes;
+  }
+
+  public Verdict checkPublish(
+      long clientKey, long keySuffix, long connectionEpoch, long ownershipEpoch) {
     int row = floorsBySessionShard.findRow(ConnectionEpochs.getSessionShardIndex(connectionEpoch));
     if (row == LongRowTable.NO_ROW) {
       return Verdict.ACCEPT_AND_RAISE_FENCE;
@@ -58,7 +81,41 @@ final class ClientFences {
    * Excludes the connections of {@code clientKey} below {@code minEpoch}. Once the fence is
    * collected, the floor of their session shard is at least {@code floorEpoch}.
    */
-  void raiseFence(long clientKey, long keySuffix, long minEpoch, long floorEpoch) {
+  public void raiseFence(
+      long clientKey, long keySuffix, long minEpoch, long floorEpoch, WireWriter log) {
+    changes.logAndApply(
+        writeClientFence(clientKey, keySuffix, minEpoch, floorEpoch, changes.clearScratch()), log);
+  }
+
+  public void collectGeneration(WireWriter log) {
+    changes.logAndApply(changes.startChange(FENCES_COLLECTED, 0), log);
+  }
+
+  @Override
+  public byte[] listChangeTypes() {
+    return new byte[] {FENCES_COLLECTED, CLIENT_FENCE};
+  }
+
+  @Override
+  public boolean applyChange(byte type, long id, WireReader input) {
+    switch (type) {
+      case FENCES_COLLECTED -> applyCollection();
+      case CLIENT_FENCE ->
+          applyFence(id, input.readUnsignedVarint(), input.readLong(), input.readLong());
+      default -> throw StateChanges.createUnknownTypeError(type);
+    }
+    return true;
+  }
+
+  @Override
+  public long getSizeBytes() {
+    return (long) getFenceCount() * FENCE_BYTES;
+  }
+
+  private void applyFence(long floorEpoch, long minEpoch, long clientKey, long keySuffix) {
+    if (floorEpoch <= 0) {
+      throw new DecodeException("floorEpoch=" + floorEpoch + " is not positive");
+    }
     raiseFloor(
         floorsBySessionShard.addRow(ConnectionEpochs.getSessionShardIndex(floorEpoch)),
         NEWER_FLOOR,
@@ -66,7 +123,7 @@ final class ClientFences {
     newer.raiseFence(clientKey, keySuffix, minEpoch);
   }
 
-  void collectGeneration() {
+  private void applyCollection() {
     for (long sessionShardIndex : floorsBySessionShard.copyKeys()) {
       int row = floorsBySessionShard.findRow(sessionShardIndex);
       raiseFloor(row, FLOOR, floorsBySessionShard.getValue(row, OLDER_FLOOR));
@@ -78,28 +135,26 @@ final class ClientFences {
     newer = new FenceGeneration();
   }
 
-  int getNewerFenceCount() {
+  public int getNewerFenceCount() {
     return newer.getFenceCount();
   }
 
-  int getFenceCount() {
+  public int getFenceCount() {
     return older.getFenceCount() + newer.getFenceCount();
   }
 
-  /**
-   * Adds the changes that rebuild the present state to {@code snapshot}. A floor appears as a fence
-   * that is empty.
-   */
-  void addToSnapshot(SnapshotEncoder snapshot, WireWriter log) {
+  /** A floor appears as a fence that is empty. */
+  @Override
+  public void addToSnapshot(SnapshotEncoder snapshot, WireWriter log) {
     long[] sessionShardIndexes = floorsBySessionShard.copyKeys();
     if (sessionShardIndexes.length == 0) {
       return;
     }
     Arrays.sort(sessionShardIndexes);
     addFloors(snapshot, sessionShardIndexes, FLOOR, log);
-    snapshot.addItem(() -> StateChanges.startChange(StateChanges.FENCES_COLLECTED, 0, log));
+    snapshot.addItem(() -> StateChanges.startChange(FENCES_COLLECTED, 0, log));
     older.addToSnapshot(snapshot, addFloors(snapshot, sessionShardIndexes, OLDER_FLOOR, log), log);
-    snapshot.addItem(() -> StateChanges.startChange(StateChanges.FENCES_COLLECTED, 0, log));
+    snapshot.addItem(() -> StateChanges.startChange(FENCES_COLLECTED, 0, log));
     newer.addToSnapshot(snapshot, addFloors(snapshot, sessionShardIndexes, NEWER_FLOOR, log), log);
   }
 
@@ -117,11 +172,19 @@ final class ClientFences {
       if (floorEpoch > 0) {
         snapshot.addItem(
             () ->
-                StateChanges.writeClientFence(
+                writeClientFence(
                     0, FenceGeneration.ANY_SUFFIX, FenceGeneration.NO_FENCE, floorEpoch, log));
         maxFloorEpoch = Math.max(maxFloorEpoch, floorEpoch);
       }
     }
     return maxFloorEpoch;
+  }
+
+  static WireWriter writeClientFence(
+      long clientKey, long keySuffix, long minEpoch, long floorEpoch, WireWriter log) {
+    return StateChanges.startChange(CLIENT_FENCE, floorEpoch, log)
+        .writeUnsignedVarint(minEpoch)
+        .writeLong(clientKey)
+        .writeLong(keySuffix);
   }
 }

@@ -12,23 +12,23 @@ import java.util.HexFormat;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-class StateMutatorTest {
+class StateChangesTest {
   private static final long SESSION_ID = 7;
 
   private final StreamShardState state = new StreamShardState(TopicTemplate.NONE);
-  private final StateMutator mutator = state.getMutator();
+
   private final WireWriter log = new WireWriter();
 
   @Test
   void shouldLogOneVersionAndOnlyEffectiveChanges() {
-    mutator.closeSession(SESSION_ID, log);
-    mutator.raiseSessionEpoch(SESSION_ID, 8, log);
-    mutator.releasePacketId(SESSION_ID, 0, log);
-    mutator.releasePacketId(SESSION_ID, 9, log);
-    mutator.holdPacketId(SESSION_ID, 9, 1, log);
-    mutator.holdPacketId(SESSION_ID, 9, 2, log);
-    mutator.releasePacketId(SESSION_ID, 9, log);
-    mutator.closeSession(SESSION_ID, log);
+    state.getSessions().closeSession(SESSION_ID, log);
+    state.getSessions().raiseSessionEpoch(SESSION_ID, 8, log);
+    state.getSessions().releasePacketId(SESSION_ID, 0, log);
+    state.getSessions().releasePacketId(SESSION_ID, 9, log);
+    state.getSessions().holdPacketId(SESSION_ID, 9, 1, log);
+    state.getSessions().holdPacketId(SESSION_ID, 9, 2, log);
+    state.getSessions().releasePacketId(SESSION_ID, 9, log);
+    state.getSessions().closeSession(SESSION_ID, log);
 
     assertThat(HexFormat.of().formatHex(log.toByteArray()))
         .isEqualTo(
@@ -44,9 +44,9 @@ class StateMutatorTest {
   @Test
   void shouldApplyChangesAroundOneThatExceedsScratchBuffer() {
     SequenceList fenced = SequenceList.EMPTY.withAppended(LongStream.range(0, 1000).toArray());
-    mutator.raiseSessionEpoch(SESSION_ID, 1, log);
-    mutator.putWriter(1, 1, 1000, fenced, SequenceList.EMPTY, log);
-    mutator.holdPacketId(SESSION_ID, 9, 1, log);
+    state.getSessions().raiseSessionEpoch(SESSION_ID, 1, log);
+    state.getWriters().putWriter(1, 1, 1000, fenced, SequenceList.EMPTY, log);
+    state.getSessions().holdPacketId(SESSION_ID, 9, 1, log);
     StreamShardState follower = new StreamShardState(TopicTemplate.NONE);
 
     follower.apply(log.getView());
@@ -72,12 +72,12 @@ class StateMutatorTest {
   void shouldNotAllocateForQos2Publish() {
     int publishCount = 100_000;
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    mutator.raiseSessionEpoch(SESSION_ID, 1, log);
+    state.getSessions().raiseSessionEpoch(SESSION_ID, 1, log);
     long startBytes = threads.getCurrentThreadAllocatedBytes();
 
     for (int index = 0; index < publishCount; index++) {
-      mutator.holdPacketId(SESSION_ID, 9, 1, log.clear());
-      mutator.releasePacketId(SESSION_ID, 9, log);
+      state.getSessions().holdPacketId(SESSION_ID, 9, 1, log.clear());
+      state.getSessions().releasePacketId(SESSION_ID, 9, log);
     }
 
     assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(publishCount);

@@ -1,4 +1,4 @@
-package io.onelog.stream.server.shard;
+package io.onelog.stream.server.state;
 
 import io.onelog.core.codec.WireWriter;
 import io.onelog.replication.SlicedTask;
@@ -11,7 +11,7 @@ import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /** Writes the items of a snapshot in slices. The items must not change once they are added. */
-final class SnapshotEncoder implements SlicedTask {
+public final class SnapshotEncoder implements SlicedTask {
   /** A prime above every item count, so that its multiples visit each index once. */
   private static final long INDEX_STRIDE = 2_654_435_761L;
 
@@ -23,16 +23,24 @@ final class SnapshotEncoder implements SlicedTask {
   private int nextIndex;
 
   /** With {@code sortsKeys}, equal states give equal bytes, but the sorting is not sliced. */
-  SnapshotEncoder(WireWriter output, boolean sortsKeys) {
+  public SnapshotEncoder(WireWriter output, boolean sortsKeys) {
     this.output = output;
     this.sortsKeys = sortsKeys;
   }
 
-  void addItem(Runnable writeItem) {
+  /**
+   * Returns whether the state may change before the snapshot ends. One such snapshot runs at a
+   * time.
+   */
+  public boolean isSliced() {
+    return !sortsKeys;
+  }
+
+  public void addItem(Runnable writeItem) {
     groups.add(new ItemGroup(1, _ -> writeItem.run()));
   }
 
-  <T> void addItems(List<T> items, Consumer<T> writeItem) {
+  public <T> void addItems(List<T> items, Consumer<T> writeItem) {
     groups.add(new ItemGroup(items.size(), index -> writeItem.accept(items.get(index))));
   }
 
@@ -40,7 +48,7 @@ final class SnapshotEncoder implements SlicedTask {
    * Adds the entries of a hash table; {@code writeEntry} gets an index into {@code keys}. They are
    * not written in hash order, which would make the restoring table cluster as it grows.
    */
-  void addTableEntries(long[] keys, IntConsumer writeEntry) {
+  public void addTableEntries(long[] keys, IntConsumer writeEntry) {
     if (sortsKeys) {
       addItems(
           IntStream.range(0, keys.length)

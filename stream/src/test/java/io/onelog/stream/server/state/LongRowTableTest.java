@@ -1,4 +1,4 @@
-package io.onelog.stream.server.shard;
+package io.onelog.stream.server.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,9 +1,16 @@
-package io.onelog.stream.server.shard;
+package io.onelog.stream.server.fence;
 
-import static io.onelog.stream.server.shard.LongRowTable.NO_ROW;
+import static io.onelog.stream.server.state.LongRowTable.NO_ROW;
 
+import io.onelog.core.codec.DecodeException;
+import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.stream.mapping.MessageFingerprint;
+import io.onelog.stream.server.state.ChangeDispatcher;
+import io.onelog.stream.server.state.LongRowTable;
+import io.onelog.stream.server.state.SnapshotEncoder;
+import io.onelog.stream.server.state.StateChanges;
+import io.onelog.stream.server.state.StatePart;
 import java.util.stream.LongStream;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -14,10 +21,24 @@ import org.jspecify.annotations.Nullable;
  * Each packet id has the fingerprint of its message. A session's row holds one packet id, so a
  * device with one publish in flight needs no object. Any change opens its session, because an
  * accepted loss may have removed the entry that did.
+ *
+ * <pre>
+ *  2 SESSION_EPOCH   sessionId, connectionEpoch
+ *  3 SESSION_CLOSED  sessionId
+ *  5 ID_RELEASED     sessionId, packetId
+ * 13 MESSAGE_HELD    sessionId, packetId, int64 fingerprint
+ * 14 END_OF_RESENDS  sessionId (its current connection has appended a QoS 2 message)
+ * </pre>
  */
-final class SessionFenceTable {
+public final class SessionFenceTable implements StatePart {
+  private static final byte SESSION_EPOCH = 2;
+  private static final byte SESSION_CLOSED = 3;
+  public static final byte ID_RELEASED = 5;
+  public static final byte MESSAGE_HELD = 13;
+  private static final byte END_OF_RESENDS = 14;
+
   /** The connection epoch of a session that is not open. */
-  static final long NOT_OPEN = -1;
+  public static final long NOT_OPEN = -1;
 
   private static final int NO_PACKET_ID = 0;
   private static final int SET_BYTES = 64;
@@ -50,20 +71,72 @@ final class SessionFenceTable {
   /** The sets that a snapshot has yet to encode. They are copied before a change. */
   private @Nullable Long2ObjectHashMap<Long2LongHashMap> setsOfSnapshot;
 
+  private final ChangeDispatcher changes;
   private long packetIdBytes;
 
+  public SessionFenceTable(ChangeDispatcher changes) {
+    this.changes = changes;
+  }
+
+  /** Opens the session if necessary, and raises its fence to at least {@code connectionEpoch}. */
+  public void raiseSessionEpoch(long sessionId, long connectionEpoch, WireWriter log) {
+    changes.logAndApply(writeSessionEpoch(sessionId, connectionEpoch, changes.clearScratch()), log);
+  }
+
+  public void closeSession(long sessionId, WireWriter log) {
+    if (getConnectionEpoch(sessionId) != NOT_OPEN) {
+      changes.logAndApply(changes.startChange(SESSION_CLOSED, sessionId), log);
+    }
+  }
+
+  /** Holds {@code packetId} of an open session for a new message, in place of any earlier one. */
+  public void holdPacketId(long sessionId, int packetId, long fingerprint, WireWriter log) {
+    changes.logAndApply(
+        writeHeldPacketId(sessionId, packetId, fingerprint, changes.clearScratch()), log);
+    if (!haveResendsEnded(sessionId)) {
+      changes.logAndApply(changes.startChange(END_OF_RESENDS, sessionId), log);
+    }
+  }
+
+  public void releasePacketId(long sessionId, int packetId, WireWriter log) {
+    if (isPacketIdHeld(sessionId, packetId)) {
+      changes.logAndApply(
+          changes.startChange(ID_RELEASED, sessionId).writeUnsignedVarint(packetId), log);
+    }
+  }
+
+  @Override
+  public byte[] listChangeTypes() {
+    return new byte[] {SESSION_EPOCH, SESSION_CLOSED, ID_RELEASED, MESSAGE_HELD, END_OF_RESENDS};
+  }
+
+  @Override
+  public boolean applyChange(byte type, long id, WireReader input) {
+    long previousBytes = packetIdBytes;
+    switch (type) {
+      case SESSION_EPOCH -> raiseEpoch(id, input.readUnsignedVarint());
+      case SESSION_CLOSED -> removeSession(id);
+      case ID_RELEASED -> removePacketId(id, readPacketId(input));
+      case MESSAGE_HELD -> addPacketId(id, readPacketId(input), input.readLong());
+      case END_OF_RESENDS -> endResends(id);
+      default -> throw StateChanges.createUnknownTypeError(type);
+    }
+    return packetIdBytes != previousBytes;
+  }
+
   /** Returns the fence of {@code sessionId}, or {@link #NOT_OPEN}. */
-  long getConnectionEpoch(long sessionId) {
+  public long getConnectionEpoch(long sessionId) {
     int row = rows.findRow(sessionId);
     return row == NO_ROW ? NOT_OPEN : rows.getValue(row, EPOCH);
   }
 
   /** Returns the heap cost of the sets that hold a packet id. */
-  long getPacketIdBytes() {
+  @Override
+  public long getSizeBytes() {
     return packetIdBytes;
   }
 
-  boolean isPacketIdHeld(long sessionId, int packetId) {
+  public boolean isPacketIdHeld(long sessionId, int packetId) {
     return getFingerprint(sessionId, packetId) != MessageFingerprint.ABSENT;
   }
 
@@ -71,7 +144,8 @@ final class SessionFenceTable {
    * Returns whether a publish repeats the message that holds its {@code packetId}. A client that
    * has lost its state reuses the id for a new message, and some clients resend without DUP.
    */
-  boolean isResend(long sessionId, int packetId, long fingerprint, boolean hasDuplicateFlag) {
+  public boolean isResend(
+      long sessionId, int packetId, long fingerprint, boolean hasDuplicateFlag) {
     long heldFingerprint = getFingerprint(sessionId, packetId);
     return hasDuplicateFlag
         ? heldFingerprint == fingerprint || heldFingerprint == MessageFingerprint.UNKNOWN
@@ -87,11 +161,11 @@ final class SessionFenceTable {
   }
 
   /** Returns whether {@link #isResend} can be true for a publish without DUP. */
-  boolean awaitsResend(long sessionId) {
+  public boolean awaitsResend(long sessionId) {
     return getPacketIds(sessionId) != NO_PACKET_ID && !haveResendsEnded(sessionId);
   }
 
-  void endResends(long sessionId) {
+  private void endResends(long sessionId) {
     int row = rows.addRow(sessionId);
     rows.setValue(row, PACKET_IDS, rows.getValue(row, PACKET_IDS) | RESENDS_ENDED);
   }
@@ -106,12 +180,12 @@ final class SessionFenceTable {
   }
 
   /** Returns whether holding {@code packetId} takes no further memory. */
-  boolean hasSlotFor(long sessionId, int packetId) {
+  public boolean hasSlotFor(long sessionId, int packetId) {
     return (char) getPacketIds(sessionId) == NO_PACKET_ID || isPacketIdHeld(sessionId, packetId);
   }
 
   /** Opens the session if necessary. */
-  void raiseEpoch(long sessionId, long connectionEpoch) {
+  private void raiseEpoch(long sessionId, long connectionEpoch) {
     int row = rows.addRow(sessionId);
     if (connectionEpoch > rows.getValue(row, EPOCH)) {
       rows.setValue(row, EPOCH, connectionEpoch);
@@ -119,7 +193,7 @@ final class SessionFenceTable {
     }
   }
 
-  void removeSession(long sessionId) {
+  private void removeSession(long sessionId) {
     int row = rows.findRow(sessionId);
     if (row != NO_ROW) {
       rows.removeRow(row);
@@ -128,7 +202,7 @@ final class SessionFenceTable {
   }
 
   /** Replaces the fingerprint if {@code packetId} is held. */
-  void addPacketId(long sessionId, int packetId, long fingerprint) {
+  private void addPacketId(long sessionId, int packetId, long fingerprint) {
     int row = rows.addRow(sessionId);
     long packetIds = rows.getValue(row, PACKET_IDS);
     if ((char) packetIds == packetId
@@ -142,7 +216,7 @@ final class SessionFenceTable {
     }
   }
 
-  void removePacketId(long sessionId, int packetId) {
+  private void removePacketId(long sessionId, int packetId) {
     int row = rows.addRow(sessionId);
     long packetIds = rows.getValue(row, PACKET_IDS);
     if (packetId == (char) packetIds) {
@@ -154,13 +228,8 @@ final class SessionFenceTable {
     }
   }
 
-  /**
-   * Adds the changes that rebuild the present sessions to {@code snapshot}.
-   *
-   * @param isSliced whether sessions may change before the snapshot ends; one such snapshot at a
-   *     time
-   */
-  void addToSnapshot(SnapshotEncoder snapshot, boolean isSliced, WireWriter log) {
+  @Override
+  public void addToSnapshot(SnapshotEncoder snapshot, WireWriter log) {
     long[] sessionIds = rows.copyKeys();
     long[] epochs = rows.copyColumn(EPOCH);
     long[] packetIds = rows.copyColumn(PACKET_IDS);
@@ -169,13 +238,13 @@ final class SessionFenceTable {
     snapshot.addTableEntries(
         sessionIds,
         index -> {
-          StateChanges.writeSessionEpoch(sessionIds[index], epochs[index], log);
+          writeSessionEpoch(sessionIds[index], epochs[index], log);
           writePacketIds(sessionIds[index], packetIds[index], fingerprints[index], sets, log);
           if ((packetIds[index] & RESENDS_ENDED) != 0) {
-            StateChanges.startChange(StateChanges.RESENDS_ENDED, sessionIds[index], log);
+            StateChanges.startChange(END_OF_RESENDS, sessionIds[index], log);
           }
         });
-    if (isSliced) {
+    if (snapshot.isSliced()) {
       setsOfSnapshot = sets;
       snapshot.addItem(() -> setsOfSnapshot = null);
     }
@@ -196,10 +265,10 @@ final class SessionFenceTable {
           .sorted()
           .forEach(
               packetId ->
-                  StateChanges.writeHeldPacketId(
+                  writeHeldPacketId(
                       sessionId, (int) packetId, set.getOrDefault(packetId, rowFingerprint), log));
     } else if ((char) packetIds != NO_PACKET_ID) {
-      StateChanges.writeHeldPacketId(sessionId, (char) packetIds, rowFingerprint, log);
+      writeHeldPacketId(sessionId, (char) packetIds, rowFingerprint, log);
     }
   }
 
@@ -237,5 +306,26 @@ final class SessionFenceTable {
   private long getPacketIds(long sessionId) {
     int row = rows.findRow(sessionId);
     return row == NO_ROW ? NO_PACKET_ID : rows.getValue(row, PACKET_IDS);
+  }
+
+  private static WireWriter writeSessionEpoch(
+      long sessionId, long connectionEpoch, WireWriter log) {
+    return StateChanges.startChange(SESSION_EPOCH, sessionId, log)
+        .writeUnsignedVarint(connectionEpoch);
+  }
+
+  private static WireWriter writeHeldPacketId(
+      long sessionId, int packetId, long fingerprint, WireWriter log) {
+    return StateChanges.startChange(MESSAGE_HELD, sessionId, log)
+        .writeUnsignedVarint(packetId)
+        .writeLong(fingerprint);
+  }
+
+  private static int readPacketId(WireReader input) {
+    long packetId = input.readUnsignedVarint();
+    if (packetId < 1 || packetId > Character.MAX_VALUE) {
+      throw new DecodeException("packetId=" + packetId + " is outside 1 to 65535");
+    }
+    return (int) packetId;
   }
 }

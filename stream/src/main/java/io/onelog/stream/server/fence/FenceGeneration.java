@@ -1,20 +1,22 @@
-package io.onelog.stream.server.shard;
+package io.onelog.stream.server.fence;
 
-import static io.onelog.stream.server.shard.LongRowTable.NO_ROW;
+import static io.onelog.stream.server.state.LongRowTable.NO_ROW;
 
 import io.onelog.core.codec.WireWriter;
+import io.onelog.stream.server.state.LongRowTable;
+import io.onelog.stream.server.state.SnapshotEncoder;
 
 /**
  * One generation of {@link ClientFences}. A client id is named by its key and its key suffix. If
  * the key has a row with another suffix, its fence is stored under the next key.
  */
-final class FenceGeneration {
+public final class FenceGeneration {
   static final long NO_FENCE = 0;
 
   /**
    * The suffix of a fence from an earlier release, which applies to every client id with its key.
    */
-  static final long ANY_SUFFIX = 0;
+  public static final long ANY_SUFFIX = 0;
 
   private static final long RESERVED_KEY = -1;
   private static final int KEY_SUFFIX = 0;
@@ -52,7 +54,7 @@ final class FenceGeneration {
     snapshot.addTableEntries(
         keys,
         index ->
-            StateChanges.writeClientFence(
+            ClientFences.writeClientFence(
                 keys[index], keySuffixes[index], minEpochs[index], floorEpoch, log));
   }
 

@@ -1,4 +1,4 @@
-package io.onelog.stream.server.shard;
+package io.onelog.stream.server.state;
 
 import static io.onelog.core.Invariants.checkInvariant;
 
@@ -10,8 +10,8 @@ import org.agrona.collections.Hashing;
  * lookup costs one cache miss. It uses linear probing. A row index is valid until the next {@link
  * #addRow} or {@link #removeRow}.
  */
-final class LongRowTable {
-  static final int NO_ROW = -1;
+public final class LongRowTable {
+  public static final int NO_ROW = -1;
 
   private static final int INITIAL_CAPACITY = 4;
 
@@ -23,19 +23,19 @@ final class LongRowTable {
   private int indexMask = INITIAL_CAPACITY - 1;
   private int rowCount;
 
-  LongRowTable(int columnCount) {
+  public LongRowTable(int columnCount) {
     rowLength = 1 + columnCount;
     cells = new long[INITIAL_CAPACITY * rowLength];
   }
 
   /** Returns the row of {@code key}, or {@link #NO_ROW}. */
-  int findRow(long key) {
+  public int findRow(long key) {
     int row = probeRows(key);
     return isEmpty(row) ? NO_ROW : row;
   }
 
   /** Returns the row of {@code key}. The columns of a new row are 0. */
-  int addRow(long key) {
+  public int addRow(long key) {
     int row = probeRows(key);
     if (isEmpty(row)) {
       checkInvariant(~key != EMPTY, "key=%d is reserved", key);
@@ -49,7 +49,7 @@ final class LongRowTable {
   }
 
   /** Removes {@code row}, and moves back the later rows whose probes would end at the gap. */
-  void removeRow(int row) {
+  public void removeRow(int row) {
     rowCount--;
     int gap = row;
     for (int next = (gap + 1) & indexMask; !isEmpty(next); next = (next + 1) & indexMask) {
@@ -62,26 +62,26 @@ final class LongRowTable {
     Arrays.fill(cells, gap * rowLength, (gap + 1) * rowLength, EMPTY);
   }
 
-  long getKey(int row) {
+  public long getKey(int row) {
     return ~cells[row * rowLength];
   }
 
-  long getValue(int row, int column) {
+  public long getValue(int row, int column) {
     return cells[row * rowLength + 1 + column];
   }
 
-  void setValue(int row, int column, long value) {
+  public void setValue(int row, int column, long value) {
     cells[row * rowLength + 1 + column] = value;
   }
 
   /** Returns the keys, in the order of {@link #copyColumn}. */
-  long[] copyKeys() {
+  public long[] copyKeys() {
     long[] keys = copyCells(0);
     Arrays.setAll(keys, index -> ~keys[index]);
     return keys;
   }
 
-  long[] copyColumn(int column) {
+  public long[] copyColumn(int column) {
     return copyCells(1 + column);
   }
 

@@ -1,15 +1,29 @@
-package io.onelog.stream.server.shard;
+package io.onelog.stream.server.writer;
 
+import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.stream.protocol.SequenceList;
+import io.onelog.stream.server.state.ChangeDispatcher;
+import io.onelog.stream.server.state.LongRowTable;
+import io.onelog.stream.server.state.SnapshotEncoder;
+import io.onelog.stream.server.state.StateChanges;
+import io.onelog.stream.server.state.StatePart;
 import java.util.Arrays;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
  * What a shard knows of the latest epoch of each gateway and session shard that writes to it. The
  * getters take the result of {@link #findRow}.
+ *
+ * <pre>
+ *  1 WRITER           writerId, epoch, endSequence, SequenceList fenced
+ * 10 WRITER_REFUSALS  as WRITER, then SequenceList refused (used only if that is not empty)
+ * </pre>
  */
-final class WriterTable {
+public final class WriterTable implements StatePart {
+  public static final byte WRITER = 1;
+  private static final byte WRITER_REFUSALS = 10;
+
   private static final int EPOCH = 0;
   private static final int END_SEQUENCE = 1;
 
@@ -22,21 +36,26 @@ final class WriterTable {
 
   private final LongRowTable rows = new LongRowTable(3);
   private final Long2ObjectHashMap<Rejections> rejectionsByWriterId = new Long2ObjectHashMap<>();
+  private final ChangeDispatcher changes;
+
+  public WriterTable(ChangeDispatcher changes) {
+    this.changes = changes;
+  }
 
   /**
    * Returns the row of {@code writerId}, valid until the next change, or {@link
    * LongRowTable#NO_ROW}.
    */
-  int findRow(long writerId) {
+  public int findRow(long writerId) {
     return rows.findRow(writerId);
   }
 
-  long getEpoch(int row) {
+  public long getEpoch(int row) {
     return rows.getValue(row, EPOCH);
   }
 
   /** Returns the sequence of the next new operation. */
-  long getEndSequence(int row) {
+  public long getEndSequence(int row) {
     return rows.getValue(row, END_SEQUENCE);
   }
 
@@ -44,16 +63,48 @@ final class WriterTable {
    * Returns the fenced operations whose outcome the writer has not confirmed, so that a resend gets
    * the original outcome even after the session has been closed.
    */
-  SequenceList getFenced(int row) {
+  public SequenceList getFenced(int row) {
     return getRejections(row).fenced();
   }
 
   /** Likewise returns the retained publishes above the quota, and the probes of held packet ids. */
-  SequenceList getRefused(int row) {
+  public SequenceList getRefused(int row) {
     return getRejections(row).refused();
   }
 
-  void putWriter(
+  public void putWriter(
+      long writerId,
+      long epoch,
+      long endSequence,
+      SequenceList fenced,
+      SequenceList refused,
+      WireWriter log) {
+    changes.logAndApply(
+        writeWriter(writerId, epoch, endSequence, fenced, refused, changes.clearScratch()), log);
+  }
+
+  @Override
+  public byte[] listChangeTypes() {
+    return new byte[] {WRITER, WRITER_REFUSALS};
+  }
+
+  @Override
+  public boolean applyChange(byte type, long id, WireReader input) {
+    applyWriter(
+        id,
+        input.readUnsignedVarint(),
+        input.readUnsignedVarint(),
+        SequenceList.read(input),
+        type == WRITER ? SequenceList.EMPTY : SequenceList.read(input));
+    return false;
+  }
+
+  @Override
+  public long getSizeBytes() {
+    return 0;
+  }
+
+  private void applyWriter(
       long writerId, long epoch, long endSequence, SequenceList fenced, SequenceList refused) {
     int row = rows.addRow(writerId);
     boolean hasRejections = !fenced.isEmpty() || !refused.isEmpty();
@@ -67,11 +118,11 @@ final class WriterTable {
     rows.setValue(row, HAS_REJECTIONS, hasRejections ? 1 : 0);
   }
 
-  /** Appends the changes that rebuild this table, by ascending writer id. */
-  void writeSnapshot(WireWriter log) {
+  @Override
+  public void addToSnapshot(SnapshotEncoder snapshot, WireWriter log) {
     for (long writerId : Arrays.stream(rows.copyKeys()).sorted().toArray()) {
       int row = findRow(writerId);
-      StateChanges.writeWriter(
+      writeWriter(
           writerId, getEpoch(row), getEndSequence(row), getFenced(row), getRefused(row), log);
     }
   }
@@ -80,5 +131,23 @@ final class WriterTable {
     return rows.getValue(row, HAS_REJECTIONS) == 0
         ? Rejections.NONE
         : rejectionsByWriterId.getOrDefault(rows.getKey(row), Rejections.NONE);
+  }
+
+  private static WireWriter writeWriter(
+      long writerId,
+      long epoch,
+      long endSequence,
+      SequenceList fenced,
+      SequenceList refused,
+      WireWriter log) {
+    boolean hasRefusals = !refused.isEmpty();
+    StateChanges.startChange(hasRefusals ? WRITER_REFUSALS : WRITER, writerId, log)
+        .writeUnsignedVarint(epoch)
+        .writeUnsignedVarint(endSequence);
+    fenced.write(log);
+    if (hasRefusals) {
+      refused.write(log);
+    }
+    return log;
   }
 }

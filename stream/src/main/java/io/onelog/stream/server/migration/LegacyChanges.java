@@ -1,0 +1,65 @@
+package io.onelog.stream.server.migration;
+
+import io.onelog.core.codec.RecordCodec;
+import io.onelog.core.codec.WireReader;
+import io.onelog.core.codec.WireWriter;
+import io.onelog.stream.mapping.MessageFingerprint;
+import io.onelog.stream.server.fence.ClientFences;
+import io.onelog.stream.server.fence.FenceGeneration;
+import io.onelog.stream.server.fence.SessionFenceTable;
+import io.onelog.stream.server.retained.RetainedPart;
+import io.onelog.stream.server.retained.RetainedTable;
+import io.onelog.stream.server.state.ChangeDispatcher;
+import io.onelog.stream.server.state.ChangeHandler;
+import io.onelog.stream.server.state.StateChanges;
+
+/**
+ * Converts the changes to fences and retained messages that only earlier releases wrote.
+ *
+ * <pre>
+ *  4 ID_HELD           sessionId, packetId
+ *  9 RETAINED_TABLE    0, then a RetainedSnapshotV1
+ * 15 UNSUFFIXED_FENCE  floorEpoch, minEpoch, int64 clientKey
+ * 41 RETAINED_REMOVAL  0, then a RetainedTable.Removal
+ * </pre>
+ */
+public record LegacyChanges(ChangeDispatcher changes, RetainedPart retained)
+    implements ChangeHandler {
+  private static final byte ID_HELD = 4;
+  private static final byte RETAINED_TABLE = 9;
+  public static final byte UNSUFFIXED_FENCE = 15;
+  private static final byte RETAINED_REMOVAL = 41;
+  private static final RecordCodec<RetainedTable.Removal> REMOVAL_CODEC =
+      RecordCodec.of(RetainedTable.Removal.class);
+
+  @Override
+  public byte[] listChangeTypes() {
+    return new byte[] {ID_HELD, RETAINED_TABLE, UNSUFFIXED_FENCE, RETAINED_REMOVAL};
+  }
+
+  @Override
+  public boolean applyChange(byte type, long id, WireReader input) {
+    WireWriter discardedLog = new WireWriter(0);
+    switch (type) {
+      case ID_HELD ->
+          changes.logAndApply(
+              changes
+                  .startChange(SessionFenceTable.MESSAGE_HELD, id)
+                  .writeUnsignedVarint(input.readUnsignedVarint())
+                  .writeLong(MessageFingerprint.UNKNOWN),
+              discardedLog);
+      case RETAINED_TABLE -> RetainedSnapshotV1.readSnapshot(input, retained);
+      case UNSUFFIXED_FENCE ->
+          changes.logAndApply(
+              changes
+                  .startChange(ClientFences.CLIENT_FENCE, id)
+                  .writeUnsignedVarint(input.readUnsignedVarint())
+                  .writeLong(input.readLong())
+                  .writeLong(FenceGeneration.ANY_SUFFIX),
+              discardedLog);
+      case RETAINED_REMOVAL -> retained.logChange(REMOVAL_CODEC.read(input), discardedLog);
+      default -> throw StateChanges.createUnknownTypeError(type);
+    }
+    return true;
+  }
+}

@@ -1,0 +1,218 @@
+package io.onelog.stream.server.retained;
+
+import io.onelog.core.codec.WireReader;
+import io.onelog.core.codec.WireWriter;
+import io.onelog.metadata.TopicTemplate;
+import io.onelog.stream.mapping.Publication;
+import io.onelog.stream.record.RecordReader;
+import io.onelog.stream.server.state.ChangeDispatcher;
+import io.onelog.stream.server.state.SnapshotEncoder;
+import io.onelog.stream.server.state.StateChanges;
+import io.onelog.stream.server.state.StatePart;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a shard's state that holds its retained messages. Their content is only in an entry's
+ * records, so the entry's changes mark those records, and {@link #applyRecords} follows them.
+ *
+ * <pre>
+ *  8 RETAINED_RECORDS    firstOffset, nowMs, maxBytes (the entry has retained records from there on)
+ * 12 UNRETAINED_WILL     offset (a retained record of the entry for which there is no memory)
+ * 40 RETAINED_PUBLISHER  offset, int64 clientKey (of a retained record of the entry)
+ * 42 COMMITTED_CHANGE    0, then a RetainedTable.Change (only in snapshots)
+ * 45 CHANGE              0, then a RetainedTable.Change
+ * 46 DELETION_OFFSET     streamId, offset (where the topics of that deleted built-in stream begin)
+ * 47 DELETION_NUMBER     number (of the last StreamDeletion whose retained messages are removed)
+ * 48 REFERENCED_WILL     offset (a retained record of the entry whose content stays in the log)
+ * 49 REPLACEMENTS        length, then LoggedReplacements (changes nothing)
+ * </pre>
+ */
+public final class RetainedPart implements StatePart {
+  private static final byte RETAINED_RECORDS = 8;
+  private static final byte UNRETAINED_WILL = 12;
+  private static final byte RETAINED_PUBLISHER = 40;
+  private static final byte COMMITTED_CHANGE = 42;
+  private static final byte CHANGE = 45;
+  private static final byte DELETION_OFFSET = 46;
+  private static final byte DELETION_NUMBER = 47;
+  private static final byte REFERENCED_WILL = 48;
+  public static final byte REPLACEMENTS = 49;
+
+  private final ChangeDispatcher changes;
+  private final RetainedTable table;
+  private final SortedMap<Integer, Long> deletionOffsets = new TreeMap<>();
+  private long deletionNumber;
+  private boolean isUsed;
+
+  /** Set from the current entry's {@link #RETAINED_RECORDS} until its records have been read. */
+  private RetainedTable.@Nullable Policy entryPolicy;
+
+  private long firstRetainedOffset;
+  private final Long2ObjectHashMap<RetainedForm> formsByOffset = new Long2ObjectHashMap<>();
+  private final Long2LongHashMap publishersByOffset = new Long2LongHashMap(Publication.NO_CLIENT);
+
+  public RetainedPart(ChangeDispatcher changes, TopicTemplate template) {
+    this.changes = changes;
+    table = new RetainedTable(template);
+  }
+
+  public RetainedTable getTable() {
+    return table;
+  }
+
+  /** Returns false until a change concerns retained messages, which most shards never have. */
+  public boolean isUsed() {
+    return isUsed;
+  }
+
+  /** Returns, for queries only, where the topics of each deleted built-in stream begin. */
+  public SortedMap<Integer, Long> getDeletionOffsets() {
+    return deletionOffsets;
+  }
+
+  public long getDeletionNumber() {
+    return deletionNumber;
+  }
+
+  /** Returns whether the current entry needs {@link #applyRecords}. */
+  public boolean hasRetainedRecords() {
+    return entryPolicy != null;
+  }
+
+  /** A leader passes {@code replacements}, which gets the messages that the records replace. */
+  public void applyRecords(
+      RecordReader reader,
+      ByteBuffer records,
+      ToLongFunction<RecordReader> getPublishTime,
+      @Nullable List<Replacement> replacements) {
+    table.addRecords(
+        reader.wrap(records, firstRetainedOffset),
+        Objects.requireNonNull(entryPolicy),
+        getPublishTime,
+        offset -> formsByOffset.getOrDefault(offset, RetainedForm.COMPLETE),
+        publishersByOffset::get,
+        replacements);
+    publishersByOffset.clear();
+    formsByOffset.clear();
+    entryPolicy = null;
+  }
+
+  /** Does nothing if the entry has been marked. */
+  public void markRetainedRecords(long firstOffset, RetainedTable.Policy policy, WireWriter log) {
+    if (!hasRetainedRecords()) {
+      changes.logAndApply(
+          changes
+              .startChange(RETAINED_RECORDS, firstOffset)
+              .writeUnsignedVarint(policy.nowMs())
+              .writeUnsignedVarint(policy.maxBytes()),
+          log);
+    }
+  }
+
+  /** Has the table store the will at {@code offset} of the current entry in {@code form}. */
+  public void markWillForm(long offset, RetainedForm form, WireWriter log) {
+    if (form != RetainedForm.COMPLETE) {
+      byte type = form == RetainedForm.REFERENCE ? REFERENCED_WILL : UNRETAINED_WILL;
+      changes.logAndApply(changes.startChange(type, offset), log);
+    }
+  }
+
+  /** Records who published the retained record at {@code offset} of the current entry. */
+  public void markRetainedPublisher(long offset, long clientKey, WireWriter log) {
+    changes.logAndApply(changes.startChange(RETAINED_PUBLISHER, offset).writeLong(clientKey), log);
+  }
+
+  public void setDeletionOffset(int streamId, long offset, WireWriter log) {
+    changes.logAndApply(writeDeletionOffset(streamId, offset, changes.clearScratch()), log);
+  }
+
+  public void setDeletionNumber(int number, WireWriter log) {
+    changes.logAndApply(changes.startChange(DELETION_NUMBER, number), log);
+  }
+
+  /** Logs {@code change}, which takes effect when its offset is committed. */
+  public void logChange(RetainedTable.Change change, WireWriter log) {
+    changes.logAndApply(
+        StateChanges.writeRecord(
+            CHANGE, 0, RetainedTable.Change.CODEC, change, changes.clearScratch()),
+        log);
+  }
+
+  /** Applies {@code change} of a snapshot, all of which is committed by the time it is used. */
+  public void restoreChange(RetainedTable.Change change) {
+    isUsed = true;
+    table.applyChange(change);
+  }
+
+  @Override
+  public byte[] listChangeTypes() {
+    return new byte[] {
+      RETAINED_RECORDS,
+      UNRETAINED_WILL,
+      RETAINED_PUBLISHER,
+      COMMITTED_CHANGE,
+      CHANGE,
+      DELETION_OFFSET,
+      DELETION_NUMBER,
+      REFERENCED_WILL,
+      REPLACEMENTS
+    };
+  }
+
+  @Override
+  public boolean applyChange(byte type, long id, WireReader input) {
+    isUsed = true;
+    switch (type) {
+      case RETAINED_RECORDS -> {
+        firstRetainedOffset = id;
+        entryPolicy =
+            new RetainedTable.Policy(input.readUnsignedVarint(), input.readUnsignedVarint());
+      }
+      case UNRETAINED_WILL -> formsByOffset.put(id, RetainedForm.OMITTED);
+      case RETAINED_PUBLISHER -> putPublisher(id, input.readLong());
+      case COMMITTED_CHANGE -> restoreChange(RetainedTable.Change.CODEC.read(input));
+      case CHANGE -> table.addChange(RetainedTable.Change.CODEC.read(input));
+      case DELETION_OFFSET -> deletionOffsets.put((int) id, input.readUnsignedVarint());
+      case DELETION_NUMBER -> deletionNumber = id;
+      case REFERENCED_WILL -> formsByOffset.put(id, RetainedForm.REFERENCE);
+      case REPLACEMENTS -> input.skip((int) id);
+      default -> throw StateChanges.createUnknownTypeError(type);
+    }
+    return true;
+  }
+
+  @Override
+  public void addToSnapshot(SnapshotEncoder snapshot, WireWriter log) {
+    if (deletionNumber != 0) {
+      StateChanges.startChange(DELETION_NUMBER, deletionNumber, log);
+    }
+    deletionOffsets.forEach((streamId, offset) -> writeDeletionOffset(streamId, offset, log));
+    snapshot.addItems(
+        table.listChanges(),
+        change ->
+            StateChanges.writeRecord(COMMITTED_CHANGE, 0, RetainedTable.Change.CODEC, change, log));
+  }
+
+  @Override
+  public long getSizeBytes() {
+    return table.getSizeBytes() + table.getTombstones().getChargedBytes();
+  }
+
+  private void putPublisher(long offset, long clientKey) {
+    if (clientKey != Publication.NO_CLIENT) {
+      publishersByOffset.put(offset, clientKey);
+    }
+  }
+
+  private static WireWriter writeDeletionOffset(int streamId, long offset, WireWriter log) {
+    return StateChanges.startChange(DELETION_OFFSET, streamId, log).writeUnsignedVarint(offset);
+  }
+}
