@@ -1,6 +1,8 @@
 package io.onelog.replication;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.time.AppendTime;
+import io.onelog.storage.Entry;
 import io.onelog.storage.SegmentSummary;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -99,8 +101,19 @@ public interface Replica extends RecordSource {
    * @param records Kafka record batches whose offsets start at {@link #getEndOffset}; the remaining
    *     bytes are copied
    * @param maxTimestamp the greatest record timestamp, or -1 if {@code recordCount} is 0
+   * @param appendTime the reading of the leader's clock on which the records' ages rest
    */
-  long append(ByteBuffer state, ByteBuffer records, int recordCount, long maxTimestamp);
+  long append(
+      ByteBuffer state,
+      ByteBuffer records,
+      int recordCount,
+      long maxTimestamp,
+      AppendTime appendTime);
+
+  /** As {@link #append}, for an entry without records. */
+  default long appendState(ByteBuffer state) {
+    return append(state, Entry.NO_BYTES, 0, Entry.NO_TIMESTAMP, AppendTime.NONE);
+  }
 
   /**
    * Checks, by one round trip and no disk write, that no newer leader existed when this call was

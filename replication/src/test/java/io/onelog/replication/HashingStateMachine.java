@@ -142,7 +142,11 @@ final class HashingStateMachine implements ShardStateMachine {
     ByteBuffer state = new WireWriter().writeLong(hash).getView();
     long index =
         replica.append(
-            state, records.getView(), bufferedValues.size(), loop.getClock().getHostMillis());
+            state,
+            records.getView(),
+            bufferedValues.size(),
+            loop.getClock().getHostMillis(),
+            loop.getClock().getAppendTime());
     uncommitted.add(new Position(index, recordCount, hash, List.copyOf(bufferedValues)));
     bufferedValues.clear();
   }

@@ -1,5 +1,6 @@
 package io.onelog.storage;
 
+import io.onelog.core.time.AppendTime;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
@@ -13,30 +14,48 @@ import java.util.zip.CRC32C;
  *  4  int32  CRC32C of everything from byte 8 on
  *  8  int8   format version
  *  9  int8   type
- * 10  int16  reserved, zero
+ * 10  int16  flags: 1 if the append starts the expiry of the records
  * 12  int32  leader epoch
  * 16  int64  index, from 1
  * 24  int64  base offset: the first record's offset, or the next one if there is no record
  * 32  int64  greatest record timestamp, or NO_TIMESTAMP
  * 40  int32  record count
  * 44  int32  state length
- * 48         state bytes, then Kafka v2 record batches up to the end
+ * 48  int64  cluster time of the append
+ * 56  int64  elapsed time of the append
+ * 64         state bytes, then Kafka v2 record batches up to the end
  * </pre>
+ *
+ * <p>The header of version 1 ends at byte 48, and its greatest timestamp serves as both times. Such
+ * entries are read in place, because rewriting the logs would take as long as copying them.
  */
 public final class Entry {
-  public static final int HEADER_BYTES = 48;
+  /** The length of the header that {@link #encode} writes. */
+  public static final int HEADER_BYTES = 64;
+
+  /** The length of the fields that all versions have, which {@link #isValidHeader} reads. */
+  public static final int MIN_HEADER_BYTES = 48;
+
   public static final long NO_TIMESTAMP = -1;
 
-  private static final byte FORMAT_VERSION = 1;
+  /** An empty part of an entry. */
+  public static final ByteBuffer NO_BYTES = ByteBuffer.allocate(0).asReadOnlyBuffer();
+
+  private static final byte FORMAT_VERSION = 2;
+  private static final byte UNTIMED_VERSION = 1;
+  private static final short STARTS_EXPIRY_FLAG = 1;
   private static final int CHECKSUM_AT = 4;
   private static final int VERSION_AT = 8;
   private static final int TYPE_AT = 9;
+  private static final int FLAGS_AT = 10;
   private static final int EPOCH_AT = 12;
   private static final int INDEX_AT = 16;
   private static final int BASE_OFFSET_AT = 24;
   private static final int MAX_TIMESTAMP_AT = 32;
   private static final int RECORD_COUNT_AT = 40;
   private static final int STATE_LENGTH_AT = 44;
+  private static final int CLUSTER_TIME_AT = 48;
+  private static final int ELAPSED_TIME_AT = 56;
 
   private ByteBuffer buffer = ByteBuffer.allocate(0);
   private int position;
@@ -53,7 +72,7 @@ public final class Entry {
    */
   public static boolean isValid(ByteBuffer buffer, int position) {
     int available = buffer.limit() - position;
-    if (available < HEADER_BYTES || !isValidHeader(buffer, position)) {
+    if (available < MIN_HEADER_BYTES || !isValidHeader(buffer, position)) {
       return false;
     }
     int length = buffer.getInt(position);
@@ -65,10 +84,11 @@ public final class Entry {
   public static boolean isValidHeader(ByteBuffer buffer, int position) {
     int length = buffer.getInt(position);
     int stateLength = buffer.getInt(position + STATE_LENGTH_AT);
-    return length >= HEADER_BYTES
-        && buffer.get(position + VERSION_AT) == FORMAT_VERSION
+    byte version = buffer.get(position + VERSION_AT);
+    return (version == FORMAT_VERSION || version == UNTIMED_VERSION)
+        && length >= selectHeaderLength(version)
         && stateLength >= 0
-        && stateLength <= length - HEADER_BYTES;
+        && stateLength <= length - selectHeaderLength(version);
   }
 
   /** Points this view at the entry that starts at {@code position}, and returns this view. */
@@ -90,13 +110,16 @@ public final class Entry {
       long baseOffset,
       int recordCount,
       long maxTimestamp,
+      AppendTime appendTime,
       ByteBuffer state,
       ByteBuffer records) {
     int start = target.position();
     int length = computeLength(state.remaining(), records.remaining());
-    target.putInt(length).putInt(0).put(FORMAT_VERSION).put(type.getCode()).putShort((short) 0);
+    target.putInt(length).putInt(0).put(FORMAT_VERSION).put(type.getCode());
+    target.putShort(appendTime.startsExpiry() ? STARTS_EXPIRY_FLAG : 0);
     target.putInt(epoch).putLong(index).putLong(baseOffset).putLong(maxTimestamp);
     target.putInt(recordCount).putInt(state.remaining());
+    target.putLong(appendTime.clusterMillis()).putLong(appendTime.elapsedMillis());
     copyRange(state, state.position(), state.remaining(), target);
     copyRange(records, records.position(), records.remaining(), target);
     target.putInt(start + CHECKSUM_AT, computeChecksum(target, start, length));
@@ -118,14 +141,21 @@ public final class Entry {
     return buffer.getInt(position);
   }
 
+  public int getHeaderLength() {
+    return selectHeaderLength(buffer.get(position + VERSION_AT));
+  }
+
   public int getChecksum() {
     return buffer.getInt(position + CHECKSUM_AT);
   }
 
-  /** Returns the checksum of the header, to which the caller adds the rest of the entry. */
+  /**
+   * Returns the checksum up to {@link #MIN_HEADER_BYTES}, to which the caller adds the rest of the
+   * entry.
+   */
   public CRC32C startChecksum() {
     CRC32C checksum = new CRC32C();
-    checksum.update(buffer.slice(position + VERSION_AT, HEADER_BYTES - VERSION_AT));
+    checksum.update(buffer.slice(position + VERSION_AT, MIN_HEADER_BYTES - VERSION_AT));
     return checksum;
   }
 
@@ -158,9 +188,38 @@ public final class Entry {
     return buffer.getLong(position + MAX_TIMESTAMP_AT);
   }
 
+  public AppendTime getAppendTime() {
+    return hasAppendTime()
+        ? new AppendTime(
+            buffer.getLong(position + CLUSTER_TIME_AT),
+            buffer.getLong(position + ELAPSED_TIME_AT),
+            (buffer.getShort(position + FLAGS_AT) & STARTS_EXPIRY_FLAG) != 0)
+        : AppendTime.fromTimestamp(getMaxTimestamp());
+  }
+
+  /** Returns false for an entry of version 1. */
+  public boolean hasAppendTime() {
+    return buffer.get(position + VERSION_AT) != UNTIMED_VERSION;
+  }
+
+  /**
+   * Returns the elapsed time of the append or of the greatest timestamp, whichever is later, or
+   * {@link #NO_TIMESTAMP} for an entry without records. Retention counts from it.
+   */
+  public long getMaxElapsedMillis() {
+    long maxTimestamp = getMaxTimestamp();
+    if (maxTimestamp == NO_TIMESTAMP || !hasAppendTime()) {
+      return maxTimestamp;
+    }
+    long clusterMillis = buffer.getLong(position + CLUSTER_TIME_AT);
+    return buffer.getLong(position + ELAPSED_TIME_AT)
+        + Math.max(maxTimestamp, clusterMillis)
+        - clusterMillis;
+  }
+
   /** Returns where the state bytes start in {@link #getBuffer}. */
   public int getStatePosition() {
-    return position + HEADER_BYTES;
+    return position + getHeaderLength();
   }
 
   public int getStateLength() {
@@ -173,7 +232,7 @@ public final class Entry {
   }
 
   public int getRecordsLength() {
-    return getLength() - HEADER_BYTES - getStateLength();
+    return getLength() - getHeaderLength() - getStateLength();
   }
 
   /** Returns a view of the state bytes that shares the wrapped buffer's memory. */
@@ -189,6 +248,10 @@ public final class Entry {
   /** Appends the whole encoded entry to {@code target}. */
   public void copyTo(ByteBuffer target) {
     copyRange(buffer, position, getLength(), target);
+  }
+
+  private static int selectHeaderLength(byte version) {
+    return version == UNTIMED_VERSION ? MIN_HEADER_BYTES : HEADER_BYTES;
   }
 
   private static void copyRange(ByteBuffer source, int start, int length, ByteBuffer target) {

@@ -1,5 +1,6 @@
 package io.onelog.storage;
 
+import io.onelog.core.time.AppendTime;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -45,6 +46,7 @@ public record TestEntry(
             baseOffset,
             recordCount,
             timestamp,
+            AppendTime.fromTimestamp(timestamp),
             ByteBuffer.wrap(payload, 0, stateLength),
             ByteBuffer.wrap(payload, stateLength, payloadBytes - stateLength));
   }

@@ -66,6 +66,11 @@ public final class ClusterClock {
     return Math.min(computeTimeMillis(current), current.agreedUntilMillis());
   }
 
+  /** Returns the time for an entry that is appended now. */
+  public AppendTime getAppendTime() {
+    return AppendTime.fromTimestamp(getTimeMillis());
+  }
+
   /** Returns the reference for the age of a message that is about to be delivered. */
   public AgeReference getDeliveryReference() {
     Calibration current = calibration;

@@ -2,6 +2,7 @@ package io.onelog.replication.leader;
 
 import static io.onelog.core.Invariants.checkInvariant;
 
+import io.onelog.core.time.AppendTime;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.RemovedRecords;
@@ -191,9 +192,15 @@ public final class LeaderState {
   }
 
   /** See {@link io.onelog.replication.Replica#append}. */
-  public long appendData(ByteBuffer state, ByteBuffer records, int recordCount, long maxTimestamp) {
+  public long appendData(
+      ByteBuffer state,
+      ByteBuffer records,
+      int recordCount,
+      long maxTimestamp,
+      AppendTime appendTime) {
     checkInvariant(ready, "append in epoch=%d before its start is committed", epoch);
-    log.appendApplied(encodeEntry(EntryType.DATA, state, records, recordCount, maxTimestamp));
+    log.appendApplied(
+        encodeEntry(EntryType.DATA, state, records, recordCount, maxTimestamp, appendTime));
     return replicateEncodedEntry();
   }
 
@@ -227,7 +234,8 @@ public final class LeaderState {
       ByteBuffer batch =
           stateMachine.encodeEmptyBatch(storedLog.getEndOffset(), offsetCount, epoch);
       log.appendAndApply(
-          encodeEntry(EntryType.DATA, NO_BYTES, batch, offsetCount, Entry.NO_TIMESTAMP));
+          encodeEntry(
+              EntryType.DATA, NO_BYTES, batch, offsetCount, Entry.NO_TIMESTAMP, AppendTime.NONE));
       replicateEncodedEntry();
     }
     appendControlEntry(EntryType.EPOCH_START, NO_BYTES);
@@ -471,12 +479,17 @@ public final class LeaderState {
   }
 
   private long appendControlEntry(EntryType type, ByteBuffer state) {
-    log.appendAndApply(encodeEntry(type, state, NO_BYTES, 0, Entry.NO_TIMESTAMP));
+    log.appendAndApply(encodeEntry(type, state, NO_BYTES, 0, Entry.NO_TIMESTAMP, AppendTime.NONE));
     return replicateEncodedEntry();
   }
 
   private Entry encodeEntry(
-      EntryType type, ByteBuffer state, ByteBuffer records, int recordCount, long maxTimestamp) {
+      EntryType type,
+      ByteBuffer state,
+      ByteBuffer records,
+      int recordCount,
+      long maxTimestamp,
+      AppendTime appendTime) {
     return encodedEntry.encode(
         groupCommit.reserveEntryBuffer(Entry.computeLength(state.remaining(), records.remaining())),
         type,
@@ -485,6 +498,7 @@ public final class LeaderState {
         storedLog.getEndOffset(),
         recordCount,
         maxTimestamp,
+        appendTime,
         state,
         records);
   }

@@ -1,6 +1,7 @@
 package io.onelog.replication.log;
 
 import io.onelog.core.codec.WireWriter;
+import io.onelog.core.time.AppendTime;
 import io.onelog.replication.ShardStateMachine;
 import io.onelog.storage.Entry;
 import io.onelog.storage.EntryType;
@@ -115,6 +116,7 @@ public final class PlaceholderBuilder {
               offset,
               offsetCount,
               Entry.NO_TIMESTAMP,
+              AppendTime.NONE,
               NO_BYTES,
               batch);
       offset += offsetCount;

@@ -4,6 +4,7 @@ import static io.onelog.core.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.time.AppendTime;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.EntryVisitor;
@@ -196,7 +197,12 @@ final class ShardReplica implements Replica {
   }
 
   @Override
-  public long append(ByteBuffer state, ByteBuffer records, int recordCount, long maxTimestamp) {
+  public long append(
+      ByteBuffer state,
+      ByteBuffer records,
+      int recordCount,
+      long maxTimestamp,
+      AppendTime appendTime) {
     LeaderState leaderState = role.getLeadership();
     checkInvariant(
         leaderState != null,
@@ -204,7 +210,8 @@ final class ShardReplica implements Replica {
         recordCount,
         role.getEpoch(),
         shardId);
-    return requireNonNull(leaderState).appendData(state, records, recordCount, maxTimestamp);
+    return requireNonNull(leaderState)
+        .appendData(state, records, recordCount, maxTimestamp, appendTime);
   }
 
   @Override

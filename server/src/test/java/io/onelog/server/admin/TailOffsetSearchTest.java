@@ -4,6 +4,7 @@ import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.time.AppendTime;
 import io.onelog.kafka.KafkaDecompressor;
 import io.onelog.replication.EntryVisitor;
 import io.onelog.replication.ReadListener;
@@ -209,6 +210,7 @@ class TailOffsetSearchTest {
               offset,
               1,
               0,
+              AppendTime.fromTimestamp(0),
               ByteBuffer.allocate(0),
               batch);
     }

@@ -1,6 +1,7 @@
 package io.onelog.session.testing;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.time.AppendTime;
 import io.onelog.replication.EntryVisitor;
 import io.onelog.replication.ReadListener;
 import io.onelog.replication.Replica;
@@ -189,12 +190,17 @@ final class InMemoryReplica implements Replica {
   }
 
   @Override
-  public long append(ByteBuffer state, ByteBuffer records, int recordCount, long maxTimestamp) {
+  public long append(
+      ByteBuffer state,
+      ByteBuffer records,
+      int recordCount,
+      long maxTimestamp,
+      AppendTime appendTime) {
     if (!leader) {
       throw new IllegalStateException("append to shardId=" + shard.shardId + " by a follower");
     }
     appliedIndex++;
-    return shard.appendEntry(state, records, recordCount, maxTimestamp);
+    return shard.appendEntry(state, records, recordCount, maxTimestamp, appendTime);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.onelog.session.testing;
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.RecordCodec;
 import io.onelog.core.codec.WireWriter;
+import io.onelog.core.time.AppendTime;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.replication.ShardStateMachine;
@@ -94,7 +95,7 @@ public final class InMemoryShard {
   public void appendReleasedOperation(SessionOperation operation) {
     WireWriter writer = new WireWriter().writeByte(2);
     RecordCodec.of(SessionOperation.class).write(writer, operation);
-    appendEntry(writer.getView(), ByteBuffer.allocate(0), 0, Entry.NO_TIMESTAMP);
+    appendEntry(writer.getView(), ByteBuffer.allocate(0), 0, Entry.NO_TIMESTAMP, AppendTime.NONE);
   }
 
   public int getEntryCount() {
@@ -169,10 +170,20 @@ public final class InMemoryShard {
     if (appendedState == null) {
       appendedState = new InMemoryRetainedShard(this);
     }
-    appendEntry(appendedState.logReplacements(records), records, recordCount, maxTimestamp);
+    appendEntry(
+        appendedState.logReplacements(records),
+        records,
+        recordCount,
+        maxTimestamp,
+        AppendTime.fromTimestamp(maxTimestamp));
   }
 
-  long appendEntry(ByteBuffer state, ByteBuffer records, int recordCount, long maxTimestamp) {
+  long appendEntry(
+      ByteBuffer state,
+      ByteBuffer records,
+      int recordCount,
+      long maxTimestamp,
+      AppendTime appendTime) {
     entries.add(
         new Entry()
             .encode(
@@ -183,6 +194,7 @@ public final class InMemoryShard {
                 getEndOffset(entries.size()),
                 recordCount,
                 maxTimestamp,
+                appendTime,
                 state,
                 records));
     scheduleCommit();

@@ -172,6 +172,7 @@ final class BulkWriter {
     long nextIndex = firstIndex;
     long endOffset = baseOffset;
     long maxTimestamp = Entry.NO_TIMESTAMP;
+    long maxElapsedMillis = Entry.NO_TIMESTAMP;
     EpochHistory epochs = new EpochHistory();
     for (int at = 0; at < entries.limit(); at += entry.getLength()) {
       entry.wrap(entries, at);
@@ -183,11 +184,18 @@ final class BulkWriter {
       nextIndex++;
       endOffset = entry.getEndOffset();
       maxTimestamp = Math.max(maxTimestamp, entry.getMaxTimestamp());
+      maxElapsedMillis = Math.max(maxElapsedMillis, entry.getMaxElapsedMillis());
       epochs.addEntry(entry);
     }
     SegmentSummary summary =
         new SegmentSummary(
-            firstIndex, nextIndex - 1, baseOffset, endOffset, maxTimestamp, entries.limit());
+            firstIndex,
+            nextIndex - 1,
+            baseOffset,
+            endOffset,
+            maxTimestamp,
+            maxElapsedMillis,
+            entries.limit());
     return new Contents(entries, summary, epochs);
   }
 }

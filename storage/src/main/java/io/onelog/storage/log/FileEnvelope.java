@@ -17,7 +17,10 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class FileEnvelope {
-  private static final int FORMAT_VERSION = 1;
+  /** Version 1 has the same framing, and another payload in the manifest. */
+  static final int MIN_VERSION = 1;
+
+  private static final int FORMAT_VERSION = 2;
   private static final int VERSION_AT = 4;
   private static final int PAYLOAD_AT = 8;
 
@@ -71,6 +74,11 @@ final class FileEnvelope {
     return isIntact(envelope, payload.duplicate()) ? payload : null;
   }
 
+  /** Returns the format version of an intact {@code envelope}. */
+  static int getVersion(ByteBuffer envelope) {
+    return envelope.getInt(VERSION_AT);
+  }
+
   private static ByteBuffer sliceTransfer(byte[] bytes, int start) {
     return ByteBuffer.wrap(bytes).slice(start, Math.min(MAX_TRANSFER_BYTES, bytes.length - start));
   }
@@ -85,8 +93,14 @@ final class FileEnvelope {
       return false;
     }
     int version = header.getInt(VERSION_AT);
-    if (version != FORMAT_VERSION) {
-      throw new IOException("storage format version=" + version + ", expected " + FORMAT_VERSION);
+    if (version < MIN_VERSION || version > FORMAT_VERSION) {
+      throw new IOException(
+          "storage format version="
+              + version
+              + ", expected "
+              + MIN_VERSION
+              + " to "
+              + FORMAT_VERSION);
     }
     return true;
   }

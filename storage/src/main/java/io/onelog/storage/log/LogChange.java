@@ -3,6 +3,7 @@ package io.onelog.storage.log;
 import io.onelog.core.codec.TypeId;
 import io.onelog.storage.EpochStart;
 import io.onelog.storage.SegmentSummary;
+import io.onelog.storage.migration.SegmentSummaryV1;
 import java.util.List;
 
 /**
@@ -26,8 +27,13 @@ sealed interface LogChange {
   @TypeId(5)
   record Reset(long firstIndex, long startOffset, List<EpochStart> epochs) implements LogChange {}
 
-  /** Entries that are already durable in file {@code fileId} extend the log or replace a part. */
+  /** A {@link PutSegment} of an earlier release. It is no longer written. */
   @TypeId(6)
+  record PutSegmentV1(long fileId, SegmentSummaryV1 summary, List<EpochStart> epochs)
+      implements LogChange {}
+
+  /** Entries that are already durable in file {@code fileId} extend the log or replace a part. */
+  @TypeId(11)
   record PutSegment(long fileId, SegmentSummary summary, List<EpochStart> epochs)
       implements LogChange {}
 

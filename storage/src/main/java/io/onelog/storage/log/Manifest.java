@@ -9,6 +9,7 @@ import io.onelog.storage.SegmentSummary;
 import io.onelog.storage.UnreadableStoreException;
 import io.onelog.storage.log.LogChange.SetCommitPoint;
 import io.onelog.storage.log.LogChange.SetSnapshot;
+import io.onelog.storage.migration.ManifestV1;
 import io.onelog.storage.segment.DataPaths;
 import io.onelog.storage.wal.WalCursor;
 import java.io.IOException;
@@ -62,7 +63,9 @@ record Manifest(WalCursor cursor, int walBytes, boolean damaged, List<LogImage> 
         }
         ByteBuffer payload = FileEnvelope.unwrap(copy);
         if (payload != null) {
-          return CODEC.decode(payload);
+          return FileEnvelope.getVersion(copy) == FileEnvelope.MIN_VERSION
+              ? migrateManifest(ManifestV1.decode(payload))
+              : CODEC.decode(payload);
         }
       }
     }
@@ -71,6 +74,28 @@ record Manifest(WalCursor cursor, int walBytes, boolean damaged, List<LogImage> 
           "cannot read " + DataPaths.MANIFEST + ": " + readFailure, readFailure);
     }
     return null;
+  }
+
+  private static Manifest migrateManifest(ManifestV1 old) {
+    return new Manifest(
+        old.cursor(),
+        old.walBytes(),
+        old.damaged(),
+        old.logs().stream().map(Manifest::migrateLog).toList());
+  }
+
+  private static LogImage migrateLog(ManifestV1.LogImageV1 old) {
+    return new LogImage(
+        old.shardId(),
+        old.firstIndex(),
+        old.startOffset(),
+        old.epochs(),
+        old.segments().stream()
+            .map(segment -> new SegmentImage(segment.fileId(), segment.summary().toCurrent()))
+            .toList(),
+        new SetCommitPoint(old.commitIndex(), old.commitOffset()),
+        new SetSnapshot(old.snapshotIndex(), old.snapshotFileId()),
+        old.damaged());
   }
 
   /** Returns whether the two copies in the file differ, or one of them is unreadable. */

@@ -72,6 +72,9 @@ final class StoreState {
       case TruncateAfter truncation -> getLog(shardId).truncate(truncation);
       case DeleteThrough deletion -> getLog(shardId).deletePrefix(deletion);
       case Reset reset -> getLog(shardId).reset(reset);
+      case LogChange.PutSegmentV1 old ->
+          getLog(shardId)
+              .putSegment(new PutSegment(old.fileId(), old.summary().toCurrent(), old.epochs()));
       case PutSegment segment -> getLog(shardId).putSegment(segment);
       case SetCommitPoint(long index, long offset) -> getLog(shardId).setCommitPoint(index, offset);
       case SetSnapshot snapshot -> replaceSnapshot(getLog(shardId), snapshot);

@@ -144,7 +144,7 @@ final class EntrySearch {
       return next.baseOffset() == endOffset && next.position() <= align(spans.getEnd(), blockSize);
     }
     return missingCount > 0
-        && missingCount <= (next.position() - spans.getEnd()) / Entry.HEADER_BYTES
+        && missingCount <= (next.position() - spans.getEnd()) / Entry.MIN_HEADER_BYTES
         && next.baseOffset() >= endOffset;
   }
 
@@ -171,7 +171,7 @@ final class EntrySearch {
     if (spans.getSpanCount() == 0 || end > boundary) {
       return false;
     }
-    if (end + Entry.HEADER_BYTES > boundary
+    if (end + Entry.MIN_HEADER_BYTES > boundary
         || (align(end, blockSize) == boundary && scanner.isPadding(end, boundary))) {
       return true;
     }
@@ -183,7 +183,7 @@ final class EntrySearch {
 
   /** Returns whether the entry just read at {@code position} ends where its first batch does. */
   private boolean isLengthConfirmed(long position) {
-    long lengthAt = position + Entry.HEADER_BYTES + header.getStateLength() + BATCH_LENGTH_AT;
+    long lengthAt = position + header.getHeaderLength() + header.getStateLength() + BATCH_LENGTH_AT;
     ByteBuffer length = ByteBuffer.allocate(Integer.BYTES);
     return lengthAt + Integer.BYTES <= Math.min(endPosition, scanner.getFileSize())
         && scanner.readRange(lengthAt, lengthAt + Integer.BYTES, length::put)
@@ -320,7 +320,7 @@ final class EntrySearch {
       unreadableBlockCount = 0;
       while (position < blockStart + blockSize) {
         int at = (int) (position - blockStart);
-        if (at + Entry.HEADER_BYTES <= window.limit()
+        if (at + Entry.MIN_HEADER_BYTES <= window.limit()
             && Entry.isValidHeader(window, at)
             && scanner.readHeader(position, endPosition)
             && isCandidate(position)) {
@@ -338,7 +338,7 @@ final class EntrySearch {
    */
   private boolean isCandidate(long position) {
     long index = header.getIndex();
-    long maxMissingCount = (position - startPosition) / Entry.HEADER_BYTES;
+    long maxMissingCount = (position - startPosition) / Entry.MIN_HEADER_BYTES;
     return index >= previousIndex + getMinIndexStep(startPosition, position)
         && index <= maxIndex
         && (startPosition == 0 || index - previousIndex - 1 <= maxMissingCount)

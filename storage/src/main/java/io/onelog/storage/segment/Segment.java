@@ -12,6 +12,7 @@ public final class Segment {
   private long lastIndex;
   private long endOffset;
   private long maxTimestamp;
+  private long maxElapsedMillis;
   private long sizeBytes;
   private boolean isSizeLowerBound;
 
@@ -22,6 +23,7 @@ public final class Segment {
     lastIndex = summary.lastIndex();
     endOffset = summary.endOffset();
     maxTimestamp = summary.maxTimestamp();
+    maxElapsedMillis = summary.maxElapsedMillis();
     sizeBytes = summary.sizeBytes();
   }
 
@@ -47,7 +49,7 @@ public final class Segment {
 
   public SegmentSummary getSummary() {
     return new SegmentSummary(
-        firstIndex, lastIndex, baseOffset, endOffset, maxTimestamp, sizeBytes);
+        firstIndex, lastIndex, baseOffset, endOffset, maxTimestamp, maxElapsedMillis, sizeBytes);
   }
 
   long getBaseOffset() {
@@ -58,10 +60,12 @@ public final class Segment {
     return maxTimestamp;
   }
 
-  void extend(long newLastIndex, long newEndOffset, long timestamp, long addedBytes) {
+  void extend(
+      long newLastIndex, long newEndOffset, long timestamp, long elapsedMillis, long addedBytes) {
     lastIndex = newLastIndex;
     endOffset = newEndOffset;
     maxTimestamp = Math.max(maxTimestamp, timestamp);
+    maxElapsedMillis = Math.max(maxElapsedMillis, elapsedMillis);
     sizeBytes += addedBytes;
   }
 
@@ -76,7 +80,7 @@ public final class Segment {
   }
 
   private SegmentSummary summarizePart(long first, long last, long base, long end) {
-    return new SegmentSummary(first, last, base, end, maxTimestamp, 0);
+    return new SegmentSummary(first, last, base, end, maxTimestamp, maxElapsedMillis, 0);
   }
 
   /**

@@ -83,15 +83,17 @@ public final class SegmentList {
     SegmentFile file = selectFile(Source.WAL, index);
     if (isEmpty() || getLastSegment().getFile() != file) {
       long offset = entry.getBaseOffset();
-      insert(
-          segments.size(),
-          file,
-          new SegmentSummary(index, index - 1, offset, offset, Entry.NO_TIMESTAMP, 0));
+      insert(segments.size(), file, SegmentSummary.ofRange(index, index - 1, offset, offset));
     }
     file.addEntry(entry, config.indexIntervalBytes());
     file.getCachedEntries().add(index, entry.getBaseOffset(), walPosition);
     getLastSegment()
-        .extend(index, entry.getEndOffset(), entry.getMaxTimestamp(), entry.getLength());
+        .extend(
+            index,
+            entry.getEndOffset(),
+            entry.getMaxTimestamp(),
+            entry.getMaxElapsedMillis(),
+            entry.getLength());
     sizeBytes += entry.getLength();
   }
 
@@ -131,7 +133,11 @@ public final class SegmentList {
     if (slot > 0 && segments.get(slot - 1).getFile() == file) {
       Segment previous = segments.get(slot - 1);
       previous.extend(
-          summary.lastIndex(), summary.endOffset(), summary.maxTimestamp(), summary.sizeBytes());
+          summary.lastIndex(),
+          summary.endOffset(),
+          summary.maxTimestamp(),
+          summary.maxElapsedMillis(),
+          summary.sizeBytes());
       sizeBytes += summary.sizeBytes();
     } else {
       insert(slot, file, summary);
@@ -146,9 +152,7 @@ public final class SegmentList {
    * to {@code endOffset}. Segments that hold other entries too are cut; their files do not change.
    */
   public void remove(long firstIndex, long baseOffset, long lastIndex, long endOffset) {
-    cutSegments(
-        new SegmentSummary(firstIndex, lastIndex, baseOffset, endOffset, Entry.NO_TIMESTAMP, 0),
-        false);
+    cutSegments(SegmentSummary.ofRange(firstIndex, lastIndex, baseOffset, endOffset), false);
   }
 
   private void cutSegments(SegmentSummary removed, boolean isRepair) {

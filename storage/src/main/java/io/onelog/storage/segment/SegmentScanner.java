@@ -24,7 +24,7 @@ final class SegmentScanner {
   private final int blockSize;
   private final int intervalBytes;
   private final ByteBuffer buffer;
-  private final ByteBuffer headerBytes = ByteBuffer.allocate(Entry.HEADER_BYTES);
+  private final ByteBuffer headerBytes = ByteBuffer.allocate(Entry.MIN_HEADER_BYTES);
   private final Entry header = new Entry().wrap(headerBytes, 0);
   private long bufferStart;
 
@@ -139,8 +139,8 @@ final class SegmentScanner {
    * Reads the header at {@code position}, and returns whether it is valid and within {@code limit}.
    */
   boolean readHeader(long position, long limit) {
-    return position + Entry.HEADER_BYTES <= Math.min(limit, fileSize)
-        && readRange(position, position + Entry.HEADER_BYTES, headerBytes.clear()::put)
+    return position + Entry.MIN_HEADER_BYTES <= Math.min(limit, fileSize)
+        && readRange(position, position + Entry.MIN_HEADER_BYTES, headerBytes.clear()::put)
         && Entry.isValidHeader(headerBytes, 0);
   }
 
@@ -150,7 +150,8 @@ final class SegmentScanner {
       return false;
     }
     CRC32C checksum = header.startChecksum();
-    return readRange(position + Entry.HEADER_BYTES, position + header.getLength(), checksum::update)
+    return readRange(
+            position + Entry.MIN_HEADER_BYTES, position + header.getLength(), checksum::update)
         && (int) checksum.getValue() == header.getChecksum();
   }
 

@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
 import io.onelog.core.disk.FileSystem;
+import io.onelog.core.time.AppendTime;
 import io.onelog.storage.Entry;
 import io.onelog.storage.EntryType;
 import io.onelog.storage.LogStore;
@@ -180,7 +181,16 @@ public final class CommitDesignBenchmark {
         store.append(
             shard,
             entry.encode(
-                scratch.clear(), EntryType.DATA, 1, index, index - 1, 1, index, noState, payload));
+                scratch.clear(),
+                EntryType.DATA,
+                1,
+                index,
+                index - 1,
+                1,
+                index,
+                AppendTime.fromTimestamp(index),
+                noState,
+                payload));
         appendedBytes += length;
         lastAppendNanos = nextCommitNanos;
         if (offeredBytes == 0) {

@@ -3,6 +3,7 @@ package io.onelog.storage.disk;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
+import io.onelog.core.time.AppendTime;
 import io.onelog.storage.Entry;
 import io.onelog.storage.EntryType;
 import io.onelog.storage.IoClass;
@@ -149,7 +150,17 @@ public final class LogStoreBenchmark {
 
   private Entry encodeEntry(long index) {
     payload.clear().limit(random.nextInt(MAX_PAYLOAD_BYTES / 4, MAX_PAYLOAD_BYTES));
-    return entry.encode(scratch, EntryType.DATA, 1, index, index - 1, 1, index, noState, payload);
+    return entry.encode(
+        scratch,
+        EntryType.DATA,
+        1,
+        index,
+        index - 1,
+        1,
+        index,
+        AppendTime.fromTimestamp(index),
+        noState,
+        payload);
   }
 
   private void appendBulk(ShardLog log) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.disk.DiskFile;
+import io.onelog.core.time.AppendTime;
 import io.onelog.storage.Entry;
 import io.onelog.storage.EntryType;
 import io.onelog.storage.IoClass;
@@ -88,7 +89,17 @@ class DamagedSegmentTest {
     embedded.copyTo(payload.position(PAYLOAD_BYTES - embedded.getLength()));
     ByteBuffer target = entries.duplicate().position((int) getPosition(50));
     new Entry()
-        .encode(target, EntryType.DATA, 1, 50, 49, 1, 0, ByteBuffer.allocate(0), payload.flip());
+        .encode(
+            target,
+            EntryType.DATA,
+            1,
+            50,
+            49,
+            1,
+            0,
+            AppendTime.fromTimestamp(0),
+            ByteBuffer.allocate(0),
+            payload.flip());
     writeUnindexedSegment();
 
     for (int at = 0; at <= Entry.HEADER_BYTES; at++) {
@@ -331,7 +342,17 @@ class DamagedSegmentTest {
     ByteBuffer target = entries.duplicate().position(start);
     ByteBuffer state = ByteBuffer.allocate(0);
     new Entry()
-        .encode(target, EntryType.DATA, 1, carrierIndex, carrierIndex - 1, 1, 0, state, payload);
+        .encode(
+            target,
+            EntryType.DATA,
+            1,
+            carrierIndex,
+            carrierIndex - 1,
+            1,
+            0,
+            AppendTime.fromTimestamp(0),
+            state,
+            payload);
   }
 
   /** Sets the base offset, length, magic, attributes and checksum of a Kafka v2 record batch. */

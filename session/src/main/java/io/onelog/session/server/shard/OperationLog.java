@@ -10,7 +10,6 @@ import io.onelog.replication.Replica;
 import io.onelog.session.server.state.SessionOperation;
 import io.onelog.session.server.state.SessionShardState;
 import io.onelog.storage.Entry;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -39,7 +38,7 @@ public final class OperationLog {
   private final Replica replica;
   private final SessionShardState state;
   private final WireWriter buffer = new WireWriter();
-  private final ByteBuffer noRecords = ByteBuffer.allocate(0);
+
   private final Queue<Waiter> waiters = new ArrayDeque<>();
   private final WorkBudget workBudget;
   private final BudgetedJob waiterJob;
@@ -149,7 +148,7 @@ public final class OperationLog {
 
   void flush() {
     if (buffer.getSize() > 0) {
-      replica.append(buffer.getView(), noRecords, 0, Entry.NO_TIMESTAMP);
+      replica.appendState(buffer.getView());
       buffer.clear();
       bufferedTickCount = 0;
     }

@@ -1,6 +1,7 @@
 package io.onelog.stream.server.compaction;
 
 import io.onelog.core.loop.EventLoop;
+import io.onelog.core.time.AppendTime;
 import io.onelog.replication.EntryVisitor;
 import io.onelog.replication.ReadListener;
 import io.onelog.replication.RecordSource;
@@ -149,6 +150,7 @@ public final class CompactedRecords implements RecordSource {
             batch.getBaseOffset(),
             (int) (chunk.endOffset() - batch.getBaseOffset()),
             chunk.maxTimestamp(),
+            AppendTime.fromTimestamp(chunk.maxTimestamp()),
             ByteBuffer.allocate(0),
             bytes);
   }

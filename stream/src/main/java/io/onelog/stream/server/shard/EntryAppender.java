@@ -174,7 +174,12 @@ final class EntryAppender {
       state.applyRetainedRecords(context.recordReader(), records, maxTimestamp, replacements);
       changes = LoggedReplacements.insertReplacements(changes, replacements);
     }
-    replica.append(changes, records, batches.getRecordCount(), maxTimestamp);
+    replica.append(
+        changes,
+        records,
+        batches.getRecordCount(),
+        maxTimestamp,
+        context.loop().getClock().getAppendTime());
     ShardMetrics metrics = context.metrics();
     metrics.publishAppendStage.finishStage(
         this, replica.getLastIndex(), metrics.publishCommitStage);

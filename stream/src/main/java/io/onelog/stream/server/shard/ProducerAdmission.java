@@ -3,8 +3,6 @@ package io.onelog.stream.server.shard;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.replication.Replica;
-import io.onelog.storage.Entry;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 
 /**
@@ -115,7 +113,7 @@ final class ProducerAdmission {
         .boundUnknownTimestamps(producerId, context.loop().getClock().getTimeMillis(), changes);
     state.getProducerPart().expireProducer(producerId, changes);
     replica.requestFlush();
-    replica.append(changes.getView(), ByteBuffer.allocate(0), 0, Entry.NO_TIMESTAMP);
+    replica.appendState(changes.getView());
     context.metrics().expiredProducers.increment();
   }
 
