@@ -234,6 +234,50 @@
         <skipITs>true</skipITs>
       </properties>
     </profile>
+    <!-- -Dtest.job=ID runs tests on the classes of an earlier build, beside jobs with other ids. See scripts/test-job. -->
+    <profile>
+      <id>test-job</id>
+      <activation>
+        <property>
+          <name>test.job</name>
+        </property>
+      </activation>
+      <properties>
+        <tempDir>surefire-${test.job}</tempDir>
+      </properties>
+      <build>
+        <pluginManagement>
+          <plugins>
+            <plugin>
+              <artifactId>maven-resources-plugin</artifactId>
+              <configuration>
+                <skip>true</skip>
+              </configuration>
+            </plugin>
+            <plugin>
+              <artifactId>maven-compiler-plugin</artifactId>
+              <configuration>
+                <skipMain>true</skipMain>
+                <skip>true</skip>
+              </configuration>
+            </plugin>
+            <plugin>
+              <artifactId>maven-failsafe-plugin</artifactId>
+              <configuration>
+                <summaryFile>${project.build.directory}/failsafe-reports/summary-${test.job}.xml</summaryFile>
+              </configuration>
+            </plugin>
+          </plugins>
+        </pluginManagement>
+      </build>
+    </profile>
+    <!-- Lets the static checks compile while tests run, and keeps them from skipping classes that -Dquick compiled. -->
+    <profile>
+      <id>separate-output</id>
+      <build>
+        <directory>${project.basedir}/target/static-checks</directory>
+      </build>
+    </profile>
     <profile>
       <id>static-checks</id>
       <activation>
