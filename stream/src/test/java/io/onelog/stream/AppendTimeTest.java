@@ -1,6 +1,5 @@
 package io.onelog.stream;
 
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,12 +15,10 @@ import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.record.Compression;
 import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.server.retained.RetainedSource;
-import io.onelog.stream.server.shard.StreamSubscribers;
 import io.onelog.testkit.SimulatedProcess;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -79,21 +76,6 @@ class AppendTimeTest {
   }
 
   @Test
-  void shouldNotAcknowledgeCommandThatHasExpiredOnArrival() {
-    Header[] headers = {new RecordHeader("mqtt.message-expiry", "900".getBytes(UTF_8))};
-    SimpleRecord command =
-        new SimpleRecord(clock.getTimeMillis() - HOUR_MILLIS, new byte[1], new byte[1], headers);
-
-    StreamSubscribers subscribers = getSubscribers();
-
-    assertThat(produceRecords(command)).isEqualTo(ProduceError.NOT_ENOUGH_REPLICAS);
-    subscribers.setStreams(Set.of(), Integer.MAX_VALUE);
-    assertThat(produceRecords(command)).isEqualTo(ProduceError.NONE);
-    subscribers.addStream(cluster.shard.streamId());
-    assertThat(produceRecords(command)).isEqualTo(ProduceError.INVALID_TIMESTAMP);
-  }
-
-  @Test
   void shouldStoreExpiredRecordInBatchWithCurrentTimestamp() {
     assertThat(produceAfterExpiredCommand(clock.getTimeMillis())).isEqualTo(ProduceError.NONE);
   }
@@ -102,34 +84,16 @@ class AppendTimeTest {
   void shouldStoreDelayedRecordInBatchWithExpiredRecord() {
     ProduceError error = produceAfterExpiredCommand(clock.getTimeMillis() - 10_000);
 
-    expectFailure(
-        "expired-record-fails-batch", () -> assertThat(error).isEqualTo(ProduceError.NONE));
+    assertThat(error).isEqualTo(ProduceError.NONE);
   }
 
   /** Produces an expired command and a record without expiry at {@code timestamp} as one batch. */
   private ProduceError produceAfterExpiredCommand(long timestamp) {
-    getSubscribers().addStream(cluster.shard.streamId());
+
     Header[] headers = {new RecordHeader("mqtt.message-expiry", "5".getBytes(UTF_8))};
     return produceRecords(
         new SimpleRecord(clock.getTimeMillis() - 10_000, new byte[1], new byte[1], headers),
         new SimpleRecord(timestamp, new byte[1], new byte[1]));
-  }
-
-  @ParameterizedTest
-  @CsvSource({"other, INVALID_TIMESTAMP", "onelog.backfill, NONE"})
-  void shouldStoreExpiredRetainedCommandOnlyAsBackfill(String headerName, ProduceError expected) {
-    getSubscribers().setStreams(Set.of(), Integer.MAX_VALUE);
-    Header[] headers = {
-      new RecordHeader("mqtt.message-expiry", "900".getBytes(UTF_8)),
-      new RecordHeader("mqtt.retain", "1".getBytes(UTF_8)),
-      new RecordHeader(headerName, new byte[0])
-    };
-
-    assertThat(
-            produceRecords(
-                new SimpleRecord(
-                    clock.getTimeMillis() - HOUR_MILLIS, new byte[1], new byte[1], headers)))
-        .isEqualTo(expected);
   }
 
   @ParameterizedTest
@@ -214,10 +178,6 @@ class AppendTimeTest {
                 PublishClient.NO_PACKET_ID,
                 (_, outcome) -> done.accept(outcome),
                 0));
-  }
-
-  private StreamSubscribers getSubscribers() {
-    return StreamSubscribers.getShared(cluster.metadata.getNode(leaderId).getEnvironment());
   }
 
   private static SimpleRecord createRecord(String key, long timestamp) {

@@ -66,6 +66,24 @@ public final class ClusterClock {
     return Math.min(computeTimeMillis(current), current.agreedUntilMillis());
   }
 
+  /**
+   * Returns the best estimate of elapsed time, which all nodes share and no clock step moves. It
+   * counts outages and downtime. Every age is a difference of two such times.
+   */
+  public long getElapsedMillis() {
+    return getTimeMillis();
+  }
+
+  /** Returns a lower bound of {@link #getElapsedMillis}, for the end of an age. */
+  public long getEarliestElapsedMillis() {
+    return getEarliestMillis();
+  }
+
+  /** Returns an upper bound of {@link #getElapsedMillis}, for the start of an age. */
+  public long getLatestElapsedMillis() {
+    return getLatestMillis();
+  }
+
   /** Returns the time for an entry that is appended now. */
   public AppendTime getAppendTime() {
     return AppendTime.fromTimestamp(getTimeMillis());

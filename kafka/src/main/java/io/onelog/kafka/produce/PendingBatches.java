@@ -32,9 +32,6 @@ final class PendingBatches {
   /** The image in which the request's shards were found. */
   private final ClusterMetadata initialImage;
 
-  /** Kafka Streams and MirrorMaker 2 keep their input's timestamps, and stop at a refused batch. */
-  private final boolean hasCopiedTimestamps;
-
   private ShardTasks<BatchDispatcher> tasks;
   private int forwardedCount;
   private int validatedCount;
@@ -54,9 +51,6 @@ final class PendingBatches {
     this.completion = completion;
     this.onForwarded = onForwarded;
     this.initialImage = context.directory().getMetadata();
-    String clientId = request.getClientId();
-    this.hasCopiedTimestamps =
-        clientId.contains("-StreamThread-") || clientId.contains("MirrorSourceConnector");
     this.tasks = new ShardTasks<>(context.dispatchers());
     for (PartitionWrite write : writes) {
       unforwardedBytes += write.getBytes().remaining();
@@ -106,8 +100,7 @@ final class PendingBatches {
   }
 
   private void addValidatedBatch(ProducedBatch validated) {
-    ProducedBatch marked = writes.size() == 1 ? validated.asOnlyBatch() : validated;
-    ProducedBatch batch = hasCopiedTimestamps ? marked.withoutDeadlines() : marked;
+    ProducedBatch batch = writes.size() == 1 ? validated.asOnlyBatch() : validated;
     PartitionWrite write = writes.get(validatedCount++);
     int sizeBytes = batch.sent().remaining();
     write.releaseBytes();

@@ -1,6 +1,5 @@
 package io.onelog.stream.mapping;
 
-import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.stream.record.InvalidBatchException;
@@ -9,17 +8,11 @@ import io.onelog.stream.record.RecordBatch;
 import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.record.Slice;
 import io.onelog.stream.record.SparseBatchWriter;
-import java.nio.charset.StandardCharsets;
 import java.util.function.Consumer;
 
 /** Refuses a record from a Kafka producer that one shard could not deliver over MQTT as asked. */
 public final class ProducedRecordCheck implements Consumer<RecordReader> {
 
-  /** Marks a record that is to be stored even if its message expiry has passed. */
-  public static final String BACKFILL_HEADER = "onelog.backfill";
-
-  private static final byte[] BACKFILL_HEADER_BYTES =
-      BACKFILL_HEADER.getBytes(StandardCharsets.US_ASCII);
   private static final int MAX_TOPIC_LEVELS = 128;
 
   /** Every replica decodes them in one task. A default batch of librdkafka has as many records. */
@@ -30,10 +23,7 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
   private final TopicTemplate template;
   private final int shardCount;
   private final int shardIndex;
-  private final long defaultExpirySeconds;
   private boolean isCompacted;
-  private long deadlineMillis;
-  private long retainedDeadlineMillis;
   private int retainedRecordCount;
   private boolean hasWindowedRetain;
   private long minTimestamp;
@@ -45,7 +35,6 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
     this.template = stream.config().template();
     this.shardCount = stream.getShardCount();
     this.shardIndex = shardIndex;
-    this.defaultExpirySeconds = stream.config().messageExpirySeconds();
   }
 
   /** Precedes the records of each batch. */
@@ -54,8 +43,6 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
     retainedRecordCount = 0;
     hasWindowedRetain = false;
     minTimestamp = Long.MAX_VALUE;
-    deadlineMillis = Long.MAX_VALUE;
-    retainedDeadlineMillis = Long.MAX_VALUE;
     resetFingerprint();
   }
 
@@ -92,32 +79,12 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
       checkLevelCount(key);
     }
     EffectiveHeaders headers = new EffectiveHeaders(template, record);
-    long expirySeconds = defaultExpirySeconds;
-    int previousRetainedCount = retainedRecordCount;
-    boolean isBackfill = headers.isPublishCopy();
     while (headers.nextHeader()) {
       MqttHeader header = headers.getHeader();
-      if (header == null) {
-        isBackfill |= record.getHeaderName().hasContent(BACKFILL_HEADER_BYTES);
-      } else {
+      if (header != null) {
         checkHeader(header, record);
       }
-      if (header == MqttHeader.MESSAGE_EXPIRY) {
-        expirySeconds = MqttHeader.parseNumber(record.getHeaderValue());
-      }
     }
-    if (!isBackfill && expirySeconds != StreamConfig.UNLIMITED && record.getTimestamp() >= 0) {
-      long expiryMillis = record.getTimestamp() + expirySeconds * 1000;
-      deadlineMillis = Math.min(deadlineMillis, expiryMillis);
-      if (retainedRecordCount > previousRetainedCount && record.getValue().getLength() > 0) {
-        retainedDeadlineMillis = Math.min(retainedDeadlineMillis, expiryMillis);
-      }
-    }
-  }
-
-  /** Returns the deadlines of the current batch, by the timestamps as sent. */
-  public CommandDeadlines getDeadlines() {
-    return new CommandDeadlines(deadlineMillis, retainedDeadlineMillis);
   }
 
   /** Returns the lowest record timestamp of the current batch. */

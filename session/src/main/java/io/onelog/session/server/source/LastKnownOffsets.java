@@ -48,13 +48,8 @@ final class LastKnownOffsets {
         && voterSetVersion == metadata.getMembership().voters().version();
   }
 
-  /** Returns the id from which the shard has answered for no stream. */
-  int getNextStreamId() {
-    return confirmedReply == null ? 0 : confirmedReply.nextStreamId();
-  }
-
   /** Returns the streams that the shard is known to read, or to be about to read. */
-  Set<Integer> listUsedStreamIds(ClusterMetadata metadata) {
+  private Set<Integer> listUsedStreamIds(ClusterMetadata metadata) {
     Set<Integer> usedIds = new HashSet<>(intentRoundNumbers.keySet());
     if (confirmedReply != null) {
       usedIds.addAll(confirmedReply.pendingStreamIds());

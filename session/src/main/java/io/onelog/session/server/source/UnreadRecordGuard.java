@@ -13,7 +13,6 @@ import io.onelog.session.SessionConfig;
 import io.onelog.session.protocol.ClientIdPartitioner;
 import io.onelog.session.server.protocol.ReadIntent;
 import io.onelog.session.server.protocol.UnreadOffsetsQuery;
-import io.onelog.stream.server.shard.StreamSubscribers;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import java.time.Duration;
@@ -66,7 +65,6 @@ public final class UnreadRecordGuard implements RetentionGuard {
   private final Counter queryTimeouts;
   private final Map<Integer, LastKnownOffsets> lastKnownBySessionShard = new HashMap<>();
   private final Map<ShardId, List<RetentionGuard.Reader>> readersBySource = new HashMap<>();
-  private final StreamSubscribers subscribers;
   private Map<ShardId, Candidate> waitingCandidates = new TreeMap<>();
   private @Nullable Round round;
   private long roundNumber;
@@ -85,8 +83,6 @@ public final class UnreadRecordGuard implements RetentionGuard {
     this.loop = environment.loop();
     this.messenger = messenger;
     this.metadataView = metadataView;
-    subscribers = StreamSubscribers.getShared(environment);
-    publishSubscribers();
     timeoutTickCount = timeouts.requestTimeout().dividedBy(timeouts.tickInterval());
     limitedDeletions = environment.metrics().counter("onelog.session.retention.limited");
     queryTimeouts = environment.metrics().counter("onelog.session.retention.timeouts");
@@ -145,7 +141,6 @@ public final class UnreadRecordGuard implements RetentionGuard {
 
   private void handleIntent(Endpoint sender, ReadIntent intent) {
     getLastKnownOffsets(intent.sessionShardIndex()).recordIntent(intent.streamId(), roundNumber);
-    subscribers.addStream(intent.streamId());
     messenger.send(sender, new ReadIntent.Reply(intent, getVoters().version()));
   }
 
@@ -279,7 +274,6 @@ public final class UnreadRecordGuard implements RetentionGuard {
 
   private void finishRound(Round finished) {
     round = null;
-    publishSubscribers();
     readersBySource.clear();
     finished.candidates().values().forEach(candidate -> candidate.callback().accept(finished));
   }
@@ -298,19 +292,6 @@ public final class UnreadRecordGuard implements RetentionGuard {
               .toList());
     }
     return Math.min(unreadOffset, candidateOffset);
-  }
-
-  private void publishSubscribers() {
-    Set<Integer> usedIds = new HashSet<>();
-    lastKnownBySessionShard
-        .values()
-        .forEach(known -> usedIds.addAll(known.listUsedStreamIds(metadataView.getMetadata())));
-    subscribers.setStreams(
-        usedIds,
-        lastKnownBySessionShard.values().stream()
-            .mapToInt(LastKnownOffsets::getNextStreamId)
-            .min()
-            .orElse(0));
   }
 
   private long findUnreadOffset(Round finished, ShardId source) {

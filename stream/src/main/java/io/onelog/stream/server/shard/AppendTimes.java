@@ -172,12 +172,6 @@ public final class AppendTimes implements StatePart {
     return Long.MAX_VALUE;
   }
 
-  /** A false result shows that the timestamp at {@code offset}, unless deleted, was current. */
-  boolean containsOffset(long offset) {
-    return ranges.stream()
-        .anyMatch(range -> range.startOffset() <= offset && offset < range.endOffset());
-  }
-
   List<Range> listRanges() {
     return List.copyOf(ranges);
   }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.onelog.core.ShardId;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.StreamInfo;
-import io.onelog.stream.mapping.CommandDeadlines;
 import io.onelog.stream.record.InvalidBatchException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +32,6 @@ public record ProducedBatch(
     long maxTimestamp,
     long fingerprint,
     boolean hasRetainedRecord,
-    CommandDeadlines deadlines,
     boolean isOnlyBatch,
     @Nullable InvalidBatchException error,
     @Nullable InvalidBatchException duplicateError,
@@ -41,24 +39,17 @@ public record ProducedBatch(
 
   /** Returns this batch with buffers of its own. */
   ProducedBatch copyBytes() {
-    return createCopy(copyBuffer(sent), copyBuffer(converted), deadlines, isOnlyBatch);
-  }
-
-  /** Returns this batch as one that is stored even if its records' message expiry has passed. */
-  public ProducedBatch withoutDeadlines() {
-    return createCopy(sent, converted, CommandDeadlines.NONE, isOnlyBatch);
+    return createCopy(copyBuffer(sent), copyBuffer(converted), isOnlyBatch);
   }
 
   /** Returns this batch as the only one of its request. */
   public ProducedBatch asOnlyBatch() {
-    return createCopy(sent, converted, deadlines, true);
+    return createCopy(sent, converted, true);
   }
 
   private ProducedBatch createCopy(
-      ByteBuffer newSent,
-      ByteBuffer newConverted,
-      CommandDeadlines newDeadlines,
-      boolean newIsOnlyBatch) {
+      ByteBuffer newSent, ByteBuffer newConverted, boolean newIsOnlyBatch) {
+
     return new ProducedBatch(
         shardId,
         image,
@@ -68,7 +59,6 @@ public record ProducedBatch(
         maxTimestamp,
         fingerprint,
         hasRetainedRecord,
-        newDeadlines,
         newIsOnlyBatch,
         error,
         duplicateError,

@@ -84,7 +84,7 @@ public final class ProducedBatchValidator {
         maxTimestamp,
         recordCheck.getFingerprint(),
         recordCheck.hasRetainedRecord(),
-        recordCheck.getDeadlines(),
+
         /* isOnlyBatch= */ false,
         error,
         duplicateError,

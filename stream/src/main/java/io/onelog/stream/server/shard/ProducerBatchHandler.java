@@ -4,15 +4,12 @@ import io.onelog.metadata.BatchConfig;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.Replica;
-import io.onelog.stream.mapping.CommandDeadlines;
-import io.onelog.stream.mapping.ProducedRecordCheck;
 import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.record.InvalidBatchException;
 import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.record.RecordBatch;
 import io.onelog.stream.server.retained.RetainedQuota;
 import io.onelog.stream.server.shard.EntryBufferPool.EntryBuffer;
-import io.onelog.stream.server.shard.StreamSubscribers.Presence;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.function.Supplier;
@@ -155,7 +152,6 @@ final class ProducerBatchHandler {
       if (!isDuplicate) {
         stored = convertNewBatch(produced, config.get().batches(), nowMillis);
         checkProducer(lookup, produced);
-        checkDeadlines(produced.deadlines(), produced.maxTimestamp());
       }
     } catch (InvalidBatchException e) {
       refuseInvalidBatch(e, produced, callback);
@@ -250,44 +246,6 @@ final class ProducerBatchHandler {
       throw new InvalidBatchException(
           ProduceError.NOT_ENOUGH_REPLICAS,
           "baseSequence=" + batch.getBaseSequence() + " awaits the retry of other records");
-    }
-  }
-
-  /** Throws {@link InvalidBatchException} if a slow clock may have expired a device's command. */
-  private void checkDeadlines(CommandDeadlines deadlines, long maxTimestamp) {
-    long nowMillis = context.loop().getClock().getEarliestMillis();
-    long producerId = batch.getProducerId();
-    ProducerClocks clocks = context.producerClocks();
-    // A current timestamp shows that the producer's clock is not behind.
-    if (maxTimestamp >= nowMillis - AppendTimes.TOLERANCE_MILLIS) {
-      clocks.recordCurrentTimestamp(producerId, Math.min(maxTimestamp, nowMillis));
-      return;
-    }
-    if (batch.hasLogAppendTime()
-        || deadlines.earliestMillis() >= nowMillis
-        || clocks.isDelayed(
-            producerId,
-            maxTimestamp,
-            state.findCurrentTimestamp(producerId, replica),
-            nowMillis,
-            replica.getNanosSinceOutage())) {
-      return;
-    }
-    Presence presence =
-        deadlines.earliestRetainedMillis() < nowMillis
-            ? Presence.PRESENT
-            : context.subscribers().getPresence(replica.getShardId().streamId());
-    if (presence == Presence.PRESENT) {
-      clocks.recordSlowClock(producerId);
-    }
-    if (presence != Presence.ABSENT) {
-      throw new InvalidBatchException(
-          presence == Presence.UNKNOWN
-              ? ProduceError.NOT_ENOUGH_REPLICAS
-              : ProduceError.INVALID_TIMESTAMP,
-          "by its timestamp, a record's MQTT message expiry passed %d ms ago; check the producer's clock, or add the header %s to store the record undelivered"
-              .formatted(
-                  nowMillis - deadlines.earliestMillis(), ProducedRecordCheck.BACKFILL_HEADER));
     }
   }
 

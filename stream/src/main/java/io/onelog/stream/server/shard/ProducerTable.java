@@ -320,10 +320,6 @@ final class ProducerTable {
   }
 
   /** Returns the remembered batches of {@code producerId}, oldest first. */
-  List<Batch> listBatches(long producerId) {
-    ArrayDeque<Batch> batches = batchesByProducer.get(producerId);
-    return batches == null ? List.of() : List.copyOf(batches);
-  }
 
   /** Returns the batches in an order in which adding them rebuilds this table. */
   List<Batch> listBatches() {

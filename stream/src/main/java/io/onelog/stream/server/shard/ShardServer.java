@@ -79,8 +79,6 @@ public final class ShardServer {
             new BatchWriter(),
             resolver,
             new MisroutedPublishDetector(environment.loop(), view, resolver),
-            StreamSubscribers.getShared(environment),
-            new ProducerClocks(),
             messenger,
             responses,
             compactor,

@@ -30,8 +30,6 @@ record StreamShardContext(
     BatchWriter scratchBatch,
     TopicResolver resolver,
     MisroutedPublishDetector misroutedPublishes,
-    StreamSubscribers subscribers,
-    ProducerClocks producerClocks,
     Messenger messenger,
     WriteFrameBatcher responses,
     Compactor compactor,

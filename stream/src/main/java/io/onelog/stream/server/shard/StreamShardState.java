@@ -5,7 +5,6 @@ import io.onelog.core.codec.WireWriter;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.replication.Replica;
 import io.onelog.replication.SlicedTask;
-import io.onelog.stream.record.RecordBatch;
 import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.server.compaction.CompactedChunkIndex;
 import io.onelog.stream.server.compaction.CompactionPart;
@@ -97,22 +96,6 @@ final class StreamShardState {
 
   long findOffsetAppendedSince(long timeMillis, Replica log) {
     return appendTimes.findOffsetAppendedSince(timeMillis, getFirstKeptOffset(log));
-  }
-
-  /**
-   * Returns the last timestamp of the producer's remembered batches that was current at its append,
-   * or {@link ProducerClocks#NO_CURRENT_TIMESTAMP}.
-   */
-  long findCurrentTimestamp(long producerId, Replica log) {
-    long timestamp = ProducerClocks.NO_CURRENT_TIMESTAMP;
-    for (ProducerTable.Batch batch : getProducers().listBatches(producerId)) {
-      if (batch.appendTimeMillis() == RecordBatch.NO_TIMESTAMP
-          && batch.baseOffset() >= getFirstKeptOffset(log)
-          && !appendTimes.containsOffset(batch.baseOffset())) {
-        timestamp = Math.max(timestamp, batch.maxTimestamp());
-      }
-    }
-    return timestamp;
   }
 
   /** A leader passes {@code replacements}, which gets the messages that the records replace. */
