@@ -150,7 +150,7 @@ final class ClientSession implements SessionListener {
 
   /**
    * Detaches from the session and publishes or defers the will, unless DISCONNECT has already
-   * detached. A refused CONNECT has no will.
+   * detached. An unanswered CONNECT may have been accepted, so its will applies too.
    *
    * @param deferredDisconnect a DISCONNECT that was read and is still waiting for its turn
    */
@@ -169,18 +169,19 @@ final class ClientSession implements SessionListener {
     if (cause == CloseCause.SHUTDOWN) {
       handle.release();
     } else {
-      handle.disconnect(isAccepted || cause == CloseCause.SOCKET_CLOSED, SessionHandle.KEEP_EXPIRY);
+      handle.disconnect(true, SessionHandle.KEEP_EXPIRY);
     }
   }
 
   /**
-   * Returns null for a close without a packet. Only the session shard refuses a CONNECT with a
-   * will, because it may have committed that CONNECT and then publishes the will of a silent
-   * gateway.
+   * Returns null for a close without a packet. Only the session shard refuses a CONNECT that was
+   * sent to it, because its commit accepts that CONNECT.
    */
   @Nullable ReasonCode selectReasonCode(CloseCause cause) {
-    boolean isConnectingWithWill = request != null && request.packet().will() != null;
-    return isConnectingWithWill && !isClosedByShard ? null : cause.getReasonCode();
+    if (publisher != null) {
+      return cause.getReasonCode();
+    }
+    return isClosedByShard ? cause.getRefusalCode() : null;
   }
 
   @Override

@@ -29,7 +29,7 @@ enum CloseCause {
   PUBLISH_FENCED(ReasonCode.SESSION_TAKEN_OVER),
   TAKEN_OVER(ReasonCode.SESSION_TAKEN_OVER),
   /** The gateway was paused or fenced before it sent CONNACK. */
-  STALE_CONNECT(ReasonCode.SERVER_UNAVAILABLE),
+  STALE_CONNECT(null),
   NO_CREDENTIALS(ReasonCode.NOT_AUTHORIZED),
   BAD_DEVICE_PASSWORD(ReasonCode.BAD_USER_NAME_OR_PASSWORD),
   BAD_USER_PASSWORD(ReasonCode.BAD_USER_NAME_OR_PASSWORD),
@@ -42,7 +42,7 @@ enum CloseCause {
   TOKEN_EXPIRED(ReasonCode.MAXIMUM_CONNECT_TIME),
   REVOKED(ReasonCode.NOT_AUTHORIZED),
   /** The device was revoked or deleted while its CONNECT was pending. A retry gets the verdict. */
-  CREDENTIAL_CHANGED(ReasonCode.SERVER_UNAVAILABLE),
+  CREDENTIAL_CHANGED(null),
   /** The client id's session or password belongs to another principal. */
   FOREIGN_CLIENT_ID(ReasonCode.NOT_AUTHORIZED),
   CLIENT_ID_NOT_AUTHORIZED(ReasonCode.NOT_AUTHORIZED),
@@ -114,6 +114,18 @@ enum CloseCause {
   /** Returns the reason to send to the client, or null to close without a packet. */
   @Nullable ReasonCode getReasonCode() {
     return reasonCode;
+  }
+
+  /**
+   * Returns the reason for a negative CONNACK, or null for a transient cause. Some clients take
+   * every negative CONNACK as final, and all of them reconnect after a close.
+   */
+  @Nullable ReasonCode getRefusalCode() {
+    return reasonCode == ReasonCode.BAD_USER_NAME_OR_PASSWORD
+            || reasonCode == ReasonCode.NOT_AUTHORIZED
+            || reasonCode == ReasonCode.QUOTA_EXCEEDED
+        ? reasonCode
+        : null;
   }
 
   /** Returns whether the refusal is delayed, so that its time reveals no user name. */

@@ -399,7 +399,7 @@ final class MqttConnection implements ConnectionHandler {
   void close(CloseCause requestedCause) {
     CloseCause cause =
         connectAttempt == null ? requestedCause : connectAttempt.adjustCloseCause(requestedCause);
-    ReasonCode reason = session == null ? cause.getReasonCode() : session.selectReasonCode(cause);
+    ReasonCode reason = session == null ? cause.getRefusalCode() : session.selectReasonCode(cause);
     close(cause, state == State.AWAITING_CONNECT ? null : reason, null);
   }
 

@@ -121,7 +121,7 @@ class AuthenticationTest {
     fixture.getSession().listener.onClosed(CloseReason.BAD_PASSWORD);
     fixture.advanceSeconds(1);
 
-    assertThat(client.takeEvents()).containsExactly("CONNACK 0x89", "closed");
+    assertThat(client.takeEvents()).containsExactly("closed");
   }
 
   @Test
@@ -156,8 +156,7 @@ class AuthenticationTest {
   void shouldAskForRetryBeforeMetadataArrives() {
     fixture.metadata.publish(ClusterMetadata.EMPTY);
 
-    assertThat(sendLogin(MQTT_5, "d42", "d42", PASSWORD).takeEvents())
-        .containsExactly("CONNACK 0x89", "closed");
+    assertThat(sendLogin(MQTT_5, "d42", "d42", PASSWORD).takeEvents()).containsExactly("closed");
   }
 
   @Test

@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class ConnectTest {
   private final GatewayFixture fixture = new GatewayFixture();
@@ -120,21 +121,21 @@ class ConnectTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"MQTT_5, CONNACK 0x89", "MQTT_3_1_1, CONNACK 0x03"})
-  void shouldRefuseConnectWhileSessionShardIsUnavailable(ProtocolVersion version, String connAck) {
+  @EnumSource(ProtocolVersion.class)
+  void shouldCloseWithoutConnAckWhileSessionShardIsUnavailable(ProtocolVersion version) {
     TestClient client = fixture.sendConnect(version, "d42");
 
     fixture.advanceSeconds(31);
 
-    assertThat(client.takeEvents()).containsExactly(connAck, "closed");
-    assertThat(fixture.getSession().calls).containsExactly("disconnect will=false expiry=-1");
+    assertThat(client.takeEvents()).containsExactly("closed");
+    assertThat(fixture.getSession().calls).containsExactly("disconnect will=true expiry=-1");
   }
 
   @Test
   void shouldAdmitConnectsInOrderAndSkipClientsThatLeft() {
     List<TestClient> clients =
         IntStream.range(0, 5).mapToObj(index -> fixture.sendConnect(MQTT_5, "d" + index)).toList();
-    assertThat(clients.get(4).takeEvents()).containsExactly("CONNACK 0x89", "closed");
+    assertThat(clients.get(4).takeEvents()).containsExactly("closed");
     assertThat(fixture.sessions).hasSize(2);
 
     clients.get(2).closeSocket();
@@ -233,7 +234,7 @@ class ConnectTest {
 
     fixture.process.resume();
 
-    assertThat(waiting.takeEvents()).containsExactly("CONNACK 0x88", "closed");
+    assertThat(waiting.takeEvents()).containsExactly("closed");
     assertThat(accepted.takeEvents()).containsExactly("closed");
     assertThat(backlog).allSatisfy(client -> assertThat(client.takeEvents()).contains("closed"));
     assertThat(established.takeEvents()).isEmpty();
@@ -256,8 +257,7 @@ class ConnectTest {
             .build());
 
     assertThat(waiting)
-        .allSatisfy(
-            client -> assertThat(client.takeEvents()).containsExactly("CONNACK 0x88", "closed"));
+        .allSatisfy(client -> assertThat(client.takeEvents()).containsExactly("closed"));
     assertThat(established.takeEvents()).isEmpty();
     assertThat(fixture.sessions).hasSize(3);
   }

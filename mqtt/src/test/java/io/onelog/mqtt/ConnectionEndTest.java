@@ -190,15 +190,15 @@ class ConnectionEndTest {
     fixture.advanceSeconds(31);
 
     assertThat(client.takeEvents()).containsExactly("closed");
-    assertThat(fixture.getSession().calls).containsExactly("disconnect will=false expiry=-1");
+    assertThat(fixture.getSession().calls).containsExactly("disconnect will=true expiry=-1");
   }
 
   @Test
   void shouldForwardSessionShardsRefusalOfConnectWithWill() {
     TestClient client = sendConnectWithWill();
-    fixture.getSession().listener.onClosed(CloseReason.SERVER_BUSY);
+    fixture.getSession().listener.onClosed(CloseReason.MEMORY_LIMIT);
 
-    assertThat(client.takeEvents()).containsExactly("CONNACK 0x89", "closed");
+    assertThat(client.takeEvents()).containsExactly("CONNACK 0x97", "closed");
   }
 
   @Test
@@ -209,12 +209,12 @@ class ConnectionEndTest {
     fixture.process.resume();
 
     assertThat(client.takeEvents()).containsExactly("closed");
-    assertThat(fixture.getSession().calls).containsExactly("disconnect will=false expiry=-1");
+    assertThat(fixture.getSession().calls).containsExactly("disconnect will=true expiry=-1");
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void shouldDiscardWillOfRefusedConnect(boolean isPaused) {
+  void shouldReportUnansweredConnectAsLostConnection(boolean isPaused) {
     TestClient client = fixture.sendConnect(MQTT_5, "d1");
     if (isPaused) {
       fixture.process.pause();
@@ -223,9 +223,8 @@ class ConnectionEndTest {
     }
     fixture.advanceSeconds(35);
 
-    assertThat(client.takeEvents())
-        .containsExactly(isPaused ? "CONNACK 0x88" : "CONNACK 0x89", "closed");
-    assertThat(fixture.getSession().calls).containsExactly("disconnect will=false expiry=-1");
+    assertThat(client.takeEvents()).containsExactly("closed");
+    assertThat(fixture.getSession().calls).containsExactly("disconnect will=true expiry=-1");
   }
 
   @ParameterizedTest

@@ -77,12 +77,12 @@ class ReleaseTest {
   }
 
   @Test
-  void shouldRefuseUnansweredConnectWithRetriableReason() {
+  void shouldCloseUnansweredConnectWithoutConnAck() {
     TestClient client = fixture.sendConnect(MQTT_5, "waiting");
     startRelease();
     fixture.advanceSeconds(15);
 
-    assertThat(client.takeEvents()).containsExactly("CONNACK 0x88", "closed");
+    assertThat(client.takeEvents()).containsExactly("closed");
   }
 
   @Test

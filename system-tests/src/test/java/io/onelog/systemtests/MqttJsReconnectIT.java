@@ -1,6 +1,5 @@
 package io.onelog.systemtests;
 
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -19,7 +18,7 @@ class MqttJsReconnectIT {
       new LocalCluster(0, Map.of("ONELOG_TUNING_MQTT_TIMEOUTS_HOLD_TIMEOUT", "5s"));
 
   @Test
-  void shouldConnectAfterRetriableRefusal() throws Exception {
+  void shouldConnectAfterHoldTimeout() throws Exception {
     List<ClusterNode> majority = CLUSTER.getNodes().subList(1, 3);
     majority.forEach(ClusterNode::kill);
     try (Program client =
@@ -28,10 +27,7 @@ class MqttJsReconnectIT {
                 + CLUSTER.getNode(0).getMqttAddress())) {
       await()
           .atMost(LocalCluster.TIMEOUT)
-          .untilAsserted(
-              () ->
-                  assertThat(client.readOutput())
-                      .contains("Connection refused: Server unavailable"));
+          .untilAsserted(() -> assertThat(client.readOutput()).contains("closed"));
       for (ClusterNode node : majority) {
         node.restart();
       }
@@ -39,8 +35,7 @@ class MqttJsReconnectIT {
 
       client.closeInput();
       List<String> output = client.awaitOutput();
-      expectFailure(
-          "mqttjs-stops-after-retriable-connack", () -> assertThat(output).contains("connected"));
+      assertThat(output).contains("connected");
     }
   }
 }

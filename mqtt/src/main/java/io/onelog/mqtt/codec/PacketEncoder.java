@@ -66,13 +66,13 @@ public final class PacketEncoder {
       ProtocolVersion version, ReasonCode reason, @Nullable String description) {
     body.reset().writeByte(0);
     if (version == MQTT_5) {
-      writeReason(toConnAckReason(reason), description);
+      writeReason(reason, description);
       return finishPacket(PacketType.CONNACK);
     }
-    switch (toConnAckReason(reason)) {
+    switch (reason) {
       case UNSUPPORTED_PROTOCOL_VERSION -> body.writeByte(1);
       case CLIENT_IDENTIFIER_NOT_VALID -> body.writeByte(2);
-      case SERVER_UNAVAILABLE, SERVER_BUSY, QUOTA_EXCEEDED -> body.writeByte(3);
+      case QUOTA_EXCEEDED -> body.writeByte(3);
       case BAD_USER_NAME_OR_PASSWORD -> body.writeByte(4);
       case NOT_AUTHORIZED -> body.writeByte(5);
       default -> {
@@ -149,15 +149,6 @@ public final class PacketEncoder {
         .writeVarint(remainingLength)
         .writeAll(body)
         .finish();
-  }
-
-  /** Replaces the reasons that only DISCONNECT may carry with a retriable one. */
-  private static ReasonCode toConnAckReason(ReasonCode reason) {
-    return switch (reason) {
-      case SERVER_SHUTTING_DOWN, MAXIMUM_CONNECT_TIME, SESSION_TAKEN_OVER ->
-          ReasonCode.SERVER_UNAVAILABLE;
-      default -> reason;
-    };
   }
 
   private void writeReason(ReasonCode reason, @Nullable String description) {

@@ -67,6 +67,11 @@ final class PendingConnect {
     isAwaitingAnswer = false;
   }
 
+  /** Returns whether a transmission before the latest one is unanswered. */
+  boolean mayHaveBeenAccepted() {
+    return mayHaveBeenAccepted;
+  }
+
   /** Returns whether to repeat the request after {@code conflict}. */
   boolean resolveConflict(SessionEvent.ConnectConflict conflict, ClientState state, long nowNanos) {
     isAwaitingAnswer = false;

@@ -225,14 +225,13 @@ final class SessionConnection implements SessionHandle {
   }
 
   private SessionRequest createDisconnect(boolean publishWill, long expirySeconds) {
-    boolean isRefused = !established && !publishWill;
     return new SessionRequest.Disconnect(
         connectionId,
         options.clientId(),
         publishWill,
         expirySeconds,
         loop.getMonotonicNanos(),
-        isRefused,
+        !established,
         inFlight.getNextSequence());
   }
 
@@ -243,7 +242,7 @@ final class SessionConnection implements SessionHandle {
       disconnectRequest = new SessionRequest.Release(connectionId, inFlight.getNextSequence());
       channel.sendRequest(disconnectRequest);
     } else if (listener != null) {
-      disconnect(false, KEEP_EXPIRY);
+      disconnect(true, KEEP_EXPIRY);
     }
   }
 
@@ -361,7 +360,9 @@ final class SessionConnection implements SessionHandle {
 
   private void handleClosed(CloseReason reason) {
     canDiscardDueWill |= hasWill && listener != null && reason == CloseReason.TAKEN_OVER;
-    close(reason);
+    // The refusal of a replay says nothing about the earlier transmission.
+    boolean isInDoubt = pendingConnect != null && pendingConnect.mayHaveBeenAccepted();
+    close(isInDoubt && reason != CloseReason.SERVER_BUSY ? CloseReason.CONNECTION_LOST : reason);
     if (reason == CloseReason.TAKEN_OVER && drainingListener == null) {
       channel.sendRequest(new SessionRequest.Drain(connectionId, options.clientId(), true));
     }
@@ -464,7 +465,7 @@ final class SessionConnection implements SessionHandle {
     ClientState state = receiver.pollClientState();
     if (!pending.resolveConflict(conflict, state, loop.getMonotonicNanos())) {
       channel.countStaleConnect();
-      disconnect(false, KEEP_EXPIRY);
+      disconnect(true, KEEP_EXPIRY);
       receiver.onClosed(CloseReason.SERVER_BUSY);
     } else if (state == ClientState.WAITING && !conflict.isOwnerPending()) {
       sendConnect();

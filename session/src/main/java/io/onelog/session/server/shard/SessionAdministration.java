@@ -100,12 +100,7 @@ public final class SessionAdministration {
             : SessionDescription.describeSession(
                 session, attachment.channel.getGateway(), attachment.sendSequence);
     if (action != Action.DESCRIBE && session.isConnected()) {
-      // CONNACK has no reason code for an administrative action.
-      boolean isEstablished = attachment != null && attachment.established;
-      connects.endConnection(
-          session,
-          isEstablished ? CloseReason.ADMINISTRATIVE_ACTION : CloseReason.SERVER_BUSY,
-          true);
+      connects.endConnection(session, CloseReason.ADMINISTRATIVE_ACTION, true);
     }
     if (action == Action.DELETE) {
       // A clean start that no connection follows.

@@ -305,7 +305,11 @@ public final class ConnectHandler {
     boolean isRefused = attachment != null && !attachment.established;
     lifecycle.disconnectSession(session, keepWill && !isRefused, session.getExpirySeconds());
     if (attachment != null) {
-      sendClosed(attachment.channel, attachment.connectionId, reason);
+      // Before CONNACK, the gateway would take any other reason for a refusal.
+      sendClosed(
+          attachment.channel,
+          attachment.connectionId,
+          attachment.established ? reason : CloseReason.CONNECTION_LOST);
     }
   }
 
