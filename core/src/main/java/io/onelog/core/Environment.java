@@ -1,6 +1,7 @@
 package io.onelog.core;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.loop.EventLoop;
 import java.util.function.Supplier;
 
@@ -27,5 +28,10 @@ public record Environment(EventLoop loop, MeterRegistry metrics, SharedObjects s
   /** Returns the gauges for a component of which several loops have an instance. */
   public NodeGauges gauges() {
     return getShared(NodeGauges.class, () -> new NodeGauges(metrics));
+  }
+
+  /** Returns the node's cluster versions. The lookup takes a lock, so keep the result. */
+  public VersionGate getVersionGate() {
+    return getShared(VersionGate.class, VersionGate::new);
   }
 }

@@ -7,6 +7,7 @@ import io.onelog.core.Environment;
 import io.onelog.core.LoopCounter;
 import io.onelog.core.codec.DecodeException;
 import io.onelog.core.codec.RecordCodec;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.core.loop.EventLoop;
 import java.nio.ByteBuffer;
@@ -43,6 +44,7 @@ abstract sealed class EndpointMessenger implements Messenger
   private record Registration<M>(RecordCodec<M> codec, BiConsumer<Endpoint, M> handler) {}
 
   private final Environment environment;
+  private final VersionGate versionGate;
   private final Endpoint localEndpoint;
   private final ProcessContext process;
   private final Int2ObjectHashMap<Registration<?>> registrations = new Int2ObjectHashMap<>();
@@ -58,6 +60,7 @@ abstract sealed class EndpointMessenger implements Messenger
 
   EndpointMessenger(Environment environment, Endpoint localEndpoint, ProcessContext process) {
     this.environment = environment;
+    this.versionGate = environment.getVersionGate();
     this.localEndpoint = localEndpoint;
     this.process = process;
     this.localFrames = LoopCounter.register(environment.metrics(), FRAMES_METER, "peer", "local");
@@ -123,6 +126,7 @@ abstract sealed class EndpointMessenger implements Messenger
   }
 
   final void writeFrame(WireWriter output, Endpoint peer, Message message) {
+    output.setClusterVersion(versionGate.getActiveVersion());
     Frames.writeFrame(output, localEndpoint.instance(), peer.instance(), message);
   }
 
@@ -214,6 +218,10 @@ abstract sealed class EndpointMessenger implements Messenger
     return environment.loop();
   }
 
+  final VersionGate getVersionGate() {
+    return versionGate;
+  }
+
   final ProcessContext getProcess() {
     return process;
   }
@@ -249,7 +257,7 @@ abstract sealed class EndpointMessenger implements Messenger
   private <M> void callHandler(Registration<M> registration, Endpoint sender, ByteBuffer frame) {
     M message;
     try {
-      message = registration.codec().read(Frames.openBody(frame));
+      message = registration.codec().read(Frames.openMessage(frame, versionGate));
     } catch (DecodeException e) {
       LOGGER.debug("Closing the connections of node {}", sender.nodeId(), e);
       countEvent("malformed_frames");

@@ -6,6 +6,7 @@ import io.onelog.core.HostPort;
 import io.onelog.core.codec.DecodeException;
 import io.onelog.core.codec.RecordCodec;
 import io.onelog.core.codec.TypeId;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
 import java.nio.ByteBuffer;
@@ -19,15 +20,16 @@ import org.jspecify.annotations.Nullable;
  * uint16 type: a message's TypeId, or one of the control types below
  * int16  the instance of the sending endpoint
  * int16  the instance of the receiving endpoint
+ * uint8  the cluster version of the record; absent in a control frame
  * bytes  the record, encoded by RecordCodec
  * </pre>
  *
- * <p>The dialing side starts with {@link Hello}. Each side sends {@link Select} before its first
- * message on a connection.
+ * <p>The dialing side starts with {@link Hello}, which may be answered by {@link Refusal}. Each
+ * side sends {@link Select} before its first message on a connection.
  */
 final class Frames {
-  /** "OLG" and the format version. */
-  static final int MAGIC = 0x4F4C4704;
+  /** "OLG" and 5. Builds without cluster versions have a lower last byte. */
+  static final int MAGIC = 0x4F4C4705;
 
   static final int MAX_HELLO_BYTES = 1024;
 
@@ -37,6 +39,9 @@ final class Frames {
   private static final int BODY_OFFSET = 10;
   private static final int MIN_LENGTH = BODY_OFFSET - Integer.BYTES;
 
+  /** A frame that the connection itself handles. Every build decodes it. */
+  sealed interface ControlFrame extends Message {}
+
   /** Identifies the dialer, and names the node that it expects to reach. */
   @TypeId(1)
   record Hello(
@@ -45,8 +50,12 @@ final class Frames {
       int targetNodeId,
       Lane lane,
       @Nullable HostPort sourceAddress,
-      int shardLoopCount)
-      implements Message {}
+      NodeProfile profile)
+      implements ControlFrame {}
+
+  /** Precedes the closing of a connection whose {@link Hello} is incompatible with the sender. */
+  @TypeId(1350)
+  record Refusal(NodeProfile profile) implements ControlFrame {}
 
   /**
    * Says that the sender's messages now use this connection. {@code generation} rises with each
@@ -54,30 +63,38 @@ final class Frames {
    * holds.
    */
   @TypeId(2)
-  record Select(long bootId, long generation) implements Message {}
+  record Select(long bootId, long generation) implements ControlFrame {}
 
   @TypeId(3)
-  record Ping() implements Message {}
+  record Ping() implements ControlFrame {}
 
-  private record MessageType(int typeId, RecordCodec<Object> codec) {}
+  private record MessageType(int typeId, boolean hasVersion, RecordCodec<Object> codec) {}
 
   private static final ClassValue<MessageType> TYPES =
       new ClassValue<>() {
         @Override
         @SuppressWarnings("unchecked") // The codec is only given instances of its own class.
         protected MessageType computeValue(Class<?> type) {
-          return new MessageType(RecordCodec.getTypeId(type), RecordCodec.of((Class<Object>) type));
+          return new MessageType(
+              RecordCodec.getTypeId(type),
+              !ControlFrame.class.isAssignableFrom(type),
+              RecordCodec.of((Class<Object>) type));
         }
       };
 
   private Frames() {}
 
+  /** Writes {@code message} in the cluster version of {@code writer}. */
   static void writeFrame(
       WireWriter writer, int sourceInstance, int targetInstance, Message message) {
     MessageType type = TYPES.get(message.getClass());
     int start = writer.getSize();
     writer.writeInt(0).writeShort(type.typeId());
-    type.codec().write(writer.writeShort(sourceInstance).writeShort(targetInstance), message);
+    writer.writeShort(sourceInstance).writeShort(targetInstance);
+    if (type.hasVersion()) {
+      writer.writeByte(writer.getClusterVersion().getNumber());
+    }
+    type.codec().write(writer, message);
     int length = writer.getSize() - start - Integer.BYTES;
     checkInvariant(
         length <= Messenger.MAX_MESSAGE_BYTES,
@@ -118,5 +135,11 @@ final class Frames {
 
   static WireReader openBody(ByteBuffer frame) {
     return new WireReader(frame.position(BODY_OFFSET));
+  }
+
+  /** Returns the record of a frame that is no control frame. */
+  static WireReader openMessage(ByteBuffer frame, VersionGate gate) {
+    WireReader body = openBody(frame);
+    return body.setClusterVersion(gate.acceptVersion(Byte.toUnsignedInt(body.readByte())));
   }
 }

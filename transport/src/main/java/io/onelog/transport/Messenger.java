@@ -3,6 +3,7 @@ package io.onelog.transport;
 import io.onelog.core.HostPort;
 import io.onelog.core.ShardId;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
@@ -91,6 +92,14 @@ public interface Messenger {
    * attempt succeeds.
    */
   boolean isRefusingConnections(Endpoint peer);
+
+  /**
+   * Returns, by node id, why the recent handshakes with other nodes were refused. Only the endpoint
+   * that owns the connections knows any.
+   */
+  default Map<Integer, String> getIncompatibleNodes() {
+    return Map.of();
+  }
 
   void addListener(PeerListener listener);
 

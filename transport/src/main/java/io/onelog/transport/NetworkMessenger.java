@@ -4,6 +4,7 @@ import static io.onelog.core.Invariants.checkInvariant;
 
 import io.onelog.core.Environment;
 import io.onelog.core.HostPort;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.core.net.Connection;
 import io.onelog.core.net.Listener;
@@ -16,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -31,6 +33,14 @@ public final class NetworkMessenger extends EndpointMessenger {
   private static final Logger LOGGER = LoggerFactory.getLogger(NetworkMessenger.class);
   private static final Duration MIN_LOG_INTERVAL = Duration.ofSeconds(5);
 
+  /** A refused node that still runs repeats its attempt much sooner. */
+  private static final Duration INCOMPATIBILITY_RETENTION = Duration.ofSeconds(10);
+
+  private static final int MAX_INCOMPATIBLE_NODE_COUNT = 100;
+
+  private record Incompatibility(String reason, long expiryNanos) {}
+
+  private final Map<Integer, Incompatibility> incompatibilities = new TreeMap<>();
   private final Network network;
   private final long bootId;
   private final Long2ObjectHashMap<PeerLink> links = new Long2ObjectHashMap<>();
@@ -92,6 +102,14 @@ public final class NetworkMessenger extends EndpointMessenger {
   public boolean isRefusingConnections(Endpoint peer) {
     PeerLink link = links.get(computeLinkKey(peer.nodeId(), Lane.LIVE));
     return link != null && link.isRefused();
+  }
+
+  @Override
+  public Map<Integer, String> getIncompatibleNodes() {
+    expireIncompatibilities();
+    Map<Integer, String> reasons = new TreeMap<>();
+    incompatibilities.forEach((nodeId, entry) -> reasons.put(nodeId, entry.reason()));
+    return reasons;
   }
 
   @Override
@@ -171,6 +189,34 @@ public final class NetworkMessenger extends EndpointMessenger {
     return false;
   }
 
+  NodeProfile createProfile() {
+    VersionGate gate = getVersionGate();
+    return new NodeProfile(
+        gate.getBuild(),
+        gate.getPreparedVersion().getNumber(),
+        gate.getNewestVersion().getNumber(),
+        getShardLoopCount());
+  }
+
+  void recordIncompatibility(Connection connection, int nodeId, String reason) {
+    countEvent("incompatible_peers");
+    logRefusal(connection, nodeId, reason);
+    expireIncompatibilities();
+    if (incompatibilities.size() < MAX_INCOMPATIBLE_NODE_COUNT) {
+      long expiryNanos = getLoop().getMonotonicNanos() + INCOMPATIBILITY_RETENTION.toNanos();
+      incompatibilities.put(nodeId, new Incompatibility(reason, expiryNanos));
+    }
+  }
+
+  void clearIncompatibility(int nodeId) {
+    incompatibilities.remove(nodeId);
+  }
+
+  private void expireIncompatibilities() {
+    long nowNanos = getLoop().getMonotonicNanos();
+    incompatibilities.values().removeIf(entry -> entry.expiryNanos() <= nowNanos);
+  }
+
   void logRefusal(Connection connection, int nodeId, String reason) {
     if (getLoop().getMonotonicNanos() >= earliestLogNanos) {
       earliestLogNanos = getLoop().getMonotonicNanos() + MIN_LOG_INTERVAL.toNanos();
@@ -180,7 +226,8 @@ public final class NetworkMessenger extends EndpointMessenger {
 
   /** Returns the frame of a message between two nodes' main loops, valid until the next send. */
   ByteBuffer encodeControlFrame(Message message) {
-    Frames.writeFrame(frameWriter.clear(), Endpoint.MAIN_INSTANCE, Endpoint.MAIN_INSTANCE, message);
+    frameWriter.clear().setClusterVersion(getVersionGate().getActiveVersion());
+    Frames.writeFrame(frameWriter, Endpoint.MAIN_INSTANCE, Endpoint.MAIN_INSTANCE, message);
     return frameWriter.getView();
   }
 

@@ -5,6 +5,7 @@ import io.onelog.core.codec.DecodeException;
 import io.onelog.core.codec.RecordCodec;
 import io.onelog.core.net.Connection;
 import io.onelog.core.net.ConnectionHandler;
+import io.onelog.transport.migration.UnversionedHello;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -18,6 +19,9 @@ final class PeerConnection implements ConnectionHandler {
       RecordCodec.of(Frames.Select.class);
   private static final int HELLO_TYPE = RecordCodec.getTypeId(Frames.Hello.class);
   private static final int SELECT_TYPE = RecordCodec.getTypeId(Frames.Select.class);
+  private static final RecordCodec<Frames.Refusal> REFUSAL_CODEC =
+      RecordCodec.of(Frames.Refusal.class);
+  private static final int REFUSAL_TYPE = RecordCodec.getTypeId(Frames.Refusal.class);
   private static final int PING_TYPE = RecordCodec.getTypeId(Frames.Ping.class);
 
   private final NetworkMessenger messenger;
@@ -130,7 +134,15 @@ final class PeerConnection implements ConnectionHandler {
   private @Nullable PeerLink handleControlFrame(ByteBuffer frame) {
     int typeId = Frames.getTypeId(frame);
     if (link == null && typeId == HELLO_TYPE) {
-      acceptHello(HELLO_CODEC.read(Frames.openBody(frame)));
+      UnversionedHello unversioned = UnversionedHello.tryRead(Frames.openBody(frame));
+      if (unversioned == null) {
+        acceptHello(HELLO_CODEC.read(Frames.openBody(frame)));
+      } else {
+        refuseUnversionedPeer(unversioned);
+      }
+    } else if (link != null && typeId == REFUSAL_TYPE) {
+      checkProfile(link.getNodeId(), REFUSAL_CODEC.read(Frames.openBody(frame)).profile());
+      abort();
     } else if (link != null && typeId == SELECT_TYPE) {
       acceptSelection(link, SELECT_CODEC.read(Frames.openBody(frame)));
     } else if (typeId != PING_TYPE) {
@@ -142,23 +154,37 @@ final class PeerConnection implements ConnectionHandler {
     return null;
   }
 
+  private void refuseUnversionedPeer(UnversionedHello hello) {
+    if (!hello.isProbe() && messenger.checkPeerIdentity(connection, hello.sourceNodeId())) {
+      messenger.recordIncompatibility(
+          connection, hello.sourceNodeId(), UnversionedHello.INCOMPATIBILITY);
+    }
+    abort();
+  }
+
+  /** Returns whether this node can work with {@code nodeId}, and records the reason if not. */
+  private boolean checkProfile(int nodeId, NodeProfile profile) {
+    String reason = messenger.createProfile().findIncompatibility(profile);
+    if (reason != null) {
+      messenger.recordIncompatibility(connection, nodeId, reason);
+    }
+    return reason == null;
+  }
+
   private void acceptHello(Frames.Hello hello) {
     if (hello.magic() != Frames.MAGIC
         || hello.targetNodeId() != messenger.getLocalEndpoint().nodeId()) {
-      throw new DecodeException("the handshake is for another version or node: " + hello);
+      throw new DecodeException("the handshake is for another protocol or node: " + hello);
     }
     int nodeId = hello.sourceNodeId();
     if (!messenger.checkPeerIdentity(connection, nodeId)) {
       abort();
       return;
     }
-    if (hello.shardLoopCount() != messenger.getShardLoopCount()) {
-      messenger.logRefusal(
-          connection,
-          nodeId,
-          "its tuning.transport.shard_loop_count is %d, and this node's is %d"
-              .formatted(hello.shardLoopCount(), messenger.getShardLoopCount()));
-      abort();
+    if (!checkProfile(nodeId, hello.profile())) {
+      writeFrames(messenger.encodeControlFrame(new Frames.Refusal(messenger.createProfile())));
+      aborted = true;
+      connection.close();
       return;
     }
     connection.markAuthenticated();
@@ -191,6 +217,7 @@ final class PeerConnection implements ConnectionHandler {
       }
     }
     peerBootId = selection.bootId();
+    messenger.clearIncompatibility(nodeId);
     peerLink.selectConnection(this, selection);
   }
 

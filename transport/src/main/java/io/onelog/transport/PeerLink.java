@@ -204,7 +204,7 @@ final class PeerLink {
                 nodeId,
                 lane,
                 messenger.getAddress(localNodeId),
-                messenger.getShardLoopCount())));
+                messenger.createProfile())));
     offerConnection(dialed);
     return dialed;
   }

@@ -3,20 +3,28 @@ package io.onelog.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.HostPort;
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.TypeId;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.net.ConnectionHandler;
 import io.onelog.testkit.ExpectedFailure;
 import io.onelog.testkit.SimulatedProcess;
 import io.onelog.testkit.Simulator;
+import io.onelog.transport.migration.UnversionedPeerProbe;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NetworkMessengerTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
@@ -38,7 +46,12 @@ class NetworkMessengerTest {
     }
 
     Peer(Simulator simulator, int nodeId, int instance, String hostName) {
+      this(simulator, nodeId, instance, hostName, new VersionGate("new", ClusterVersion.V2));
+    }
+
+    Peer(Simulator simulator, int nodeId, int instance, String hostName, VersionGate gate) {
       process = simulator.getHost(hostName).startProcess();
+      process.getEnvironment().getShared(VersionGate.class, () -> gate);
       messenger =
           new NetworkMessenger(
               process.getEnvironment(),
@@ -74,6 +87,74 @@ class NetworkMessengerTest {
   private final Simulator simulator = new Simulator(1);
   private final Peer first = new Peer(simulator, 0, 0);
   private final Peer second = new Peer(simulator, 1, 0);
+
+  @Test
+  void shouldDeliverToOlderBuildUntilLaterVersionIsPrepared() {
+    Peer older = restartSecondOnOlderBuild();
+
+    first.sendTo(older);
+    older.sendTo(first);
+    simulator.runFor(TIMEOUT);
+
+    assertThat(older.received).containsExactly(0);
+    assertThat(first.received).containsExactly(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldNameVersionsOnBothSidesOfRefusedHandshake(boolean isOlderDialing) {
+    Peer older = restartSecondOnOlderBuild();
+    first.process.getEnvironment().getVersionGate().markPrepared(ClusterVersion.V2);
+
+    (isOlderDialing ? older : first).sendTo(isOlderDialing ? first : older);
+    simulator.runFor(Duration.ofSeconds(1));
+
+    assertThat(first.received).isEmpty();
+    assertThat(older.received).isEmpty();
+    assertThat(first.messenger.getIncompatibleNodes().get(1))
+        .isEqualTo(
+            "its build old supports cluster versions up to 1, and the cluster needs version 2");
+    assertThat(older.messenger.getIncompatibleNodes().get(0))
+        .contains("build new at cluster version 2", "build old supports versions up to 1");
+  }
+
+  @Test
+  void shouldNameBuildWithoutClusterVersions() {
+    // The handshake of node 1 at host1:7000 with node 0.
+    byte[] hello =
+        HexFormat.of().parseHex("00000018000100000000889ce2f4090200000105686f737431b06d08");
+    second
+        .process
+        .getNetwork()
+        .connect(
+            new HostPort("host0", PORT),
+            connection -> {
+              connection.write(ByteBuffer.wrap(hello));
+              return second.messenger.trackConnection(connection, null);
+            },
+            _ -> {});
+    simulator.runFor(Duration.ofSeconds(1));
+
+    assertThat(first.messenger.getIncompatibleNodes().get(1))
+        .contains("without cluster versions", "stop all nodes");
+  }
+
+  @Test
+  void shouldNotTakeCurrentBuildForUnversionedPeer() {
+    List<OptionalInt> results = new ArrayList<>();
+
+    UnversionedPeerProbe.findUnversionedPeer(
+        second.process,
+        second.process.getNetwork(),
+        1,
+        4,
+        Map.of(0, new HostPort("host0", PORT)),
+        results::add);
+    simulator.runFor(Duration.ofMillis(500));
+
+    assertThat(results).containsExactly(OptionalInt.empty());
+    assertThat(first.messenger.getIncompatibleNodes()).isEmpty();
+  }
 
   @Test
   void shouldDeliverBothWaysWhenBothSidesDialAtOnce() {
@@ -246,5 +327,10 @@ class NetworkMessengerTest {
               .count();
       assertThat((long) sender.disconnectCount).isGreaterThanOrEqualTo(gapCount);
     }
+  }
+
+  private Peer restartSecondOnOlderBuild() {
+    second.process.crash();
+    return new Peer(simulator, 1, 0, "host1", new VersionGate("old", ClusterVersion.V1));
   }
 }

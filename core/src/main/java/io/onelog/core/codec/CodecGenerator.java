@@ -4,6 +4,7 @@ import static java.lang.classfile.ClassFile.ACC_FINAL;
 import static java.lang.classfile.ClassFile.ACC_PRIVATE;
 import static java.lang.classfile.ClassFile.ACC_PUBLIC;
 import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_String;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_long;
 import static java.lang.constant.ConstantDescs.CD_void;
@@ -47,6 +48,7 @@ final class CodecGenerator {
   static final ClassDesc WRITER = describeClass(WireWriter.class);
   static final ClassDesc READER = describeClass(WireReader.class);
 
+  private static final ClassDesc VERSION = describeClass(ClusterVersion.class);
   private static final ClassDesc CODEC = describeClass(ValueCodec.class);
   private static final MethodTypeDesc WRITE_TYPE = MethodTypeDesc.of(CD_void, WRITER, CD_Object);
   private static final MethodTypeDesc READ_TYPE = MethodTypeDesc.of(CD_Object, READER);
@@ -64,7 +66,8 @@ final class CodecGenerator {
       @Nullable Scalar scalar,
       int codecIndex,
       boolean isNullable,
-      @Nullable AddedIn addedIn) {}
+      @Nullable AddedIn addedIn,
+      @Nullable Since since) {}
 
   /** The class whose nest the generated class joins, to reach a private record. */
   private final Class<?> host;
@@ -127,7 +130,8 @@ final class CodecGenerator {
         scalar,
         nestedCodecs.size() - 1,
         isNullable,
-        component.getAnnotation(AddedIn.class));
+        component.getAnnotation(AddedIn.class),
+        component.getAnnotation(Since.class));
   }
 
   private void emitComponentWrite(CodeBuilder code, Component component) {
@@ -136,12 +140,24 @@ final class CodecGenerator {
       emitCodecLoad(code, component);
     }
     ClassDesc record = describeClass(host);
-    code.aload(WRITER_SLOT).aload(VALUE_SLOT).checkcast(record);
+    code.aload(WRITER_SLOT);
+    Since since = component.since();
+    if (since != null) {
+      code.getstatic(VERSION, since.value().name(), VERSION);
+      code.invokestatic(CODEC, "selectOutput", MethodTypeDesc.of(WRITER, WRITER, VERSION));
+    }
+    code.aload(VALUE_SLOT).checkcast(record);
     code.invokevirtual(record, component.name(), MethodTypeDesc.of(component.type()));
     if (scalar == null) {
       code.invokevirtual(CODEC, component.isNullable() ? "writeNullable" : "write", WRITE_TYPE);
     } else {
       scalar.emitWrite(code);
+    }
+    if (since != null) {
+      code.aload(WRITER_SLOT).getstatic(VERSION, since.value().name(), VERSION);
+      code.loadConstant(host.getSimpleName() + "." + component.name());
+      code.invokestatic(
+          CODEC, "checkOmission", MethodTypeDesc.of(CD_void, WRITER, VERSION, CD_String));
     }
   }
 
@@ -162,6 +178,11 @@ final class CodecGenerator {
       emitCodecLoad(code, component);
     }
     code.aload(READER_SLOT);
+    Since since = component.since();
+    if (since != null) {
+      code.getstatic(VERSION, since.value().name(), VERSION);
+      code.invokestatic(CODEC, "selectInput", MethodTypeDesc.of(READER, READER, VERSION));
+    }
     AddedIn addedIn = component.addedIn();
     if (addedIn != null) {
       code.loadConstant(addedIn.formatVersion()).loadConstant(addedIn.defaultValue());

@@ -58,6 +58,14 @@ public final class RecordCodec<T> {
     }
   }
 
+  /** Returns the size of {@code value} in {@code version}. */
+  public int measureBytes(T value, ClusterVersion version) {
+    WireWriter writer = new WireWriter().setClusterVersion(version);
+    write(writer, value);
+    return writer.getSize();
+  }
+
+  /** Encodes {@code value} in the oldest cluster version, because the result states none. */
   public byte[] encode(T value) {
     WireWriter writer = new WireWriter();
     write(writer, value);

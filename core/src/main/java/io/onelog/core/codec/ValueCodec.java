@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
  * subclasses in the packages of their records; other code uses {@link RecordCodec}.
  */
 public abstract class ValueCodec {
+  /** The encoding of every default value. That of a UUID is the longest. */
+  private static final byte[] ZEROS = new byte[2 * Long.BYTES];
+
   protected ValueCodec() {}
 
   public abstract void write(WireWriter writer, Object value);
@@ -30,5 +33,22 @@ public abstract class ValueCodec {
     return reader.getFormatVersion() >= formatVersion
         ? reader
         : new WireReader(new WireWriter().writeVarint(defaultValue).getView());
+  }
+
+  /** Returns the input of a {@link Since} component: {@code reader}, or the encoded default. */
+  protected static WireReader selectInput(WireReader reader, ClusterVersion since) {
+    return reader.getClusterVersion().isAtLeast(since) ? reader : new WireReader(ZEROS);
+  }
+
+  /** Returns the output of a {@link Since} component. {@link #checkOmission} must follow. */
+  protected static WireWriter selectOutput(WireWriter writer, ClusterVersion since) {
+    return writer.getClusterVersion().isAtLeast(since) ? writer : writer.getOmittedOutput().clear();
+  }
+
+  /** Throws if the component {@code name} was omitted although it is not the default. */
+  protected static void checkOmission(WireWriter writer, ClusterVersion since, String name) {
+    if (!writer.getClusterVersion().isAtLeast(since) && !writer.getOmittedOutput().hasOnlyZeros()) {
+      writer.requireVersion(since, name);
+    }
   }
 }

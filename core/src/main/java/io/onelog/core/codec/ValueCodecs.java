@@ -3,6 +3,7 @@ package io.onelog.core.codec;
 import static java.util.Objects.requireNonNull;
 
 import java.lang.invoke.MethodType;
+import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.util.ArrayList;
@@ -54,32 +55,78 @@ final class ValueCodecs {
     } else if (type.isEnum()) {
       return new EnumCodec(type);
     } else if (type.isRecord()) {
-      return CodecGenerator.generateRecordCodec(type);
+      ValueCodec codec = CodecGenerator.generateRecordCodec(type);
+      return type.isAnnotationPresent(Since.class) ? new GatedRecordCodec(type, codec) : codec;
     } else if (type.isSealed()) {
       return new SealedInterfaceCodec(type);
     }
     throw new IllegalArgumentException("unsupported component type " + type);
   }
 
+  private static ClusterVersion getFirstVersion(AnnotatedElement element) {
+    Since since = element.getAnnotation(Since.class);
+    return since == null ? ClusterVersion.OLDEST : since.value();
+  }
+
+  /** The codec of a record that is marked with {@link Since}. */
+  private static final class GatedRecordCodec extends ValueCodec {
+    private final String name;
+    private final ClusterVersion firstVersion;
+    private final ValueCodec codec;
+
+    GatedRecordCodec(Class<?> type, ValueCodec codec) {
+      this.name = type.getSimpleName();
+      this.firstVersion = getFirstVersion(type);
+      this.codec = codec;
+    }
+
+    @Override
+    public void write(WireWriter writer, Object value) {
+      codec.write(writer.requireVersion(firstVersion, name), value);
+    }
+
+    @Override
+    public Object read(WireReader reader) {
+      if (!reader.getClusterVersion().isAtLeast(firstVersion)) {
+        throw new DecodeException(name + " is unknown in " + reader.getClusterVersion());
+      }
+      return codec.read(reader);
+    }
+  }
+
   private static final class EnumCodec extends ValueCodec {
     private final Class<?> type;
     private final Object[] constants;
+    private final ClusterVersion[] firstVersions;
 
     EnumCodec(Class<?> type) {
       this.type = type;
       constants = type.getEnumConstants();
+      firstVersions = new ClusterVersion[constants.length];
+      for (int index = 0; index < constants.length; index++) {
+        try {
+          firstVersions[index] =
+              getFirstVersion(type.getField(((Enum<?>) constants[index]).name()));
+        } catch (NoSuchFieldException e) {
+          throw new LinkageError("a constant of " + type.getName() + " has no field", e);
+        }
+      }
     }
 
     @Override
     @SuppressWarnings("EnumOrdinal") // The ordinal is the documented encoding.
     public void write(WireWriter writer, Object value) {
-      writer.writeVarint(((Enum<?>) value).ordinal());
+      Enum<?> constant = (Enum<?>) value;
+      writer.requireVersion(firstVersions[constant.ordinal()], constant.name());
+      writer.writeVarint(constant.ordinal());
     }
 
     @Override
     public Object read(WireReader reader) {
       int ordinal = reader.readIntVarint();
-      if (ordinal < 0 || ordinal >= constants.length) {
+      if (ordinal < 0
+          || ordinal >= constants.length
+          || !reader.getClusterVersion().isAtLeast(firstVersions[ordinal])) {
         throw new DecodeException("unknown ordinal=" + ordinal + " of " + type.getName());
       }
       return constants[ordinal];

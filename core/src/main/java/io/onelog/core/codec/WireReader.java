@@ -12,6 +12,7 @@ import java.util.UUID;
 public final class WireReader {
   private final ByteBuffer buffer;
   private int formatVersion = Integer.MAX_VALUE;
+  private ClusterVersion clusterVersion = ClusterVersion.OLDEST;
 
   public WireReader(ByteBuffer buffer) {
     this.buffer = buffer;
@@ -28,6 +29,16 @@ public final class WireReader {
 
   public void setFormatVersion(int formatVersion) {
     this.formatVersion = formatVersion;
+  }
+
+  /** Returns the version that the input has stated; by default the oldest. */
+  public ClusterVersion getClusterVersion() {
+    return clusterVersion;
+  }
+
+  public WireReader setClusterVersion(ClusterVersion version) {
+    clusterVersion = version;
+    return this;
   }
 
   public boolean hasRemaining() {

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A growable, reusable, big-endian output buffer. Varints are base 128, least significant group
@@ -37,6 +38,8 @@ public final class WireWriter {
   private byte[] array;
 
   private int smallUseCount;
+  private ClusterVersion clusterVersion = ClusterVersion.OLDEST;
+  private @Nullable WireWriter omittedOutput;
 
   public WireWriter() {
     this(DEFAULT_CAPACITY);
@@ -58,6 +61,42 @@ public final class WireWriter {
 
   private static long encodeZigZag(long value) {
     return (value << 1) ^ (value >> 63);
+  }
+
+  /** Returns the version whose formats are written; by default the oldest. */
+  public ClusterVersion getClusterVersion() {
+    return clusterVersion;
+  }
+
+  /** The output must state {@code version}, as {@link FormatHeader} does. It outlasts a clear. */
+  public WireWriter setClusterVersion(ClusterVersion version) {
+    clusterVersion = version;
+    return this;
+  }
+
+  /** Throws {@link InactiveVersionException} if {@code feature} cannot be written yet. */
+  public WireWriter requireVersion(ClusterVersion version, String feature) {
+    if (!clusterVersion.isAtLeast(version)) {
+      throw new InactiveVersionException(feature, version, clusterVersion);
+    }
+    return this;
+  }
+
+  /** Returns the buffer for a component that this writer's version lacks. */
+  WireWriter getOmittedOutput() {
+    if (omittedOutput == null) {
+      omittedOutput = new WireWriter(MAX_VARINT_BYTES);
+    }
+    return omittedOutput.setClusterVersion(clusterVersion);
+  }
+
+  boolean hasOnlyZeros() {
+    for (int index = 0; index < getSize(); index++) {
+      if (array[index] != 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public int getSize() {
