@@ -242,7 +242,7 @@ final class SessionConnection implements SessionHandle {
       disconnectRequest = new SessionRequest.Release(connectionId, inFlight.getNextSequence());
       channel.sendRequest(disconnectRequest);
     } else if (listener != null) {
-      disconnect(true, KEEP_EXPIRY);
+      disconnect(false, KEEP_EXPIRY);
     }
   }
 
