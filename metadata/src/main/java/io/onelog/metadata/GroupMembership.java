@@ -8,7 +8,9 @@ import org.jspecify.annotations.Nullable;
  * One generation of a consumer group.
  *
  * @param streamIdLimit in format version 4, the {@link GroupMember#streamIdLimit} of all members
- * @param isRebalancing whether a classic group was saved during a rebalance, which must be resumed
+ * @param isRebalancing whether the members of a classic group must join again
+ * @param awaitsAssignment whether they have joined this generation, whose assignment the leader has
+ *     yet to send
  */
 public record GroupMembership(
     int generation,
@@ -17,7 +19,8 @@ public record GroupMembership(
     @Nullable String leaderMemberId,
     List<GroupMember> members,
     @AddedIn(formatVersion = 4) int streamIdLimit,
-    @AddedIn(formatVersion = 5) boolean isRebalancing) {
+    @AddedIn(formatVersion = 5) boolean isRebalancing,
+    @AddedIn(formatVersion = 6) boolean awaitsAssignment) {
 
   /** The membership of a group that only stores offsets. */
   public static final GroupMembership EMPTY = new GroupMembership(0, "", null, null, List.of());
@@ -32,6 +35,6 @@ public record GroupMembership(
       @Nullable String protocolName,
       @Nullable String leaderMemberId,
       List<GroupMember> members) {
-    this(generation, protocolType, protocolName, leaderMemberId, members, 0, false);
+    this(generation, protocolType, protocolName, leaderMemberId, members, 0, false, false);
   }
 }

@@ -42,12 +42,13 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * any state            -- a member joins, changes, leaves or expires --> PREPARING_REBALANCE
- * PREPARING_REBALANCE  -- all have joined, or the timeout; generation + 1 --> COMPLETING_REBALANCE
+ * PREPARING_REBALANCE  -- all have joined, or the timeout; generation + 1, saved --> COMPLETING_REBALANCE
  * PREPARING_REBALANCE  -- no member remains; generation + 1, saved --> EMPTY
  * COMPLETING_REBALANCE -- the leader's assignment is saved --> STABLE
  * </pre>
  *
- * <p>No member learns an assignment, the replacement of its id or its removal before that is saved.
+ * <p>No member learns a generation, an assignment, the replacement of its id or its removal before
+ * that is saved.
  */
 final class ClassicGroup implements CoordinatedGroup {
   /** A client may need a whole session timeout to give up on a silent coordinator. */
@@ -105,6 +106,8 @@ final class ClassicGroup implements CoordinatedGroup {
     extendSessions();
     if (membership.isRebalancing()) {
       rebalance();
+    } else if (membership.awaitsAssignment()) {
+      startSyncPhase();
     }
   }
 
@@ -124,7 +127,8 @@ final class ClassicGroup implements CoordinatedGroup {
         leaderId,
         saved,
         0,
-        state == PREPARING_REBALANCE || (state == COMPLETING_REBALANCE && !assignmentReceived));
+        state == PREPARING_REBALANCE,
+        state == COMPLETING_REBALANCE && !assignmentReceived);
   }
 
   @Override
@@ -321,10 +325,14 @@ final class ClassicGroup implements CoordinatedGroup {
     if (error != Errors.NONE) {
       return error;
     }
+    Member member = requireNonNull(members.findMember(memberId));
     if (memberGeneration != generation) {
-      return Errors.ILLEGAL_GENERATION;
+      // A member that has joined learns the new generation only after its save.
+      return memberGeneration < generation && member.isAwaitingJoin()
+          ? Errors.REBALANCE_IN_PROGRESS
+          : Errors.ILLEGAL_GENERATION;
     }
-    requireNonNull(members.findMember(memberId)).renewSession(getNowNanos(), 1);
+    member.renewSession(getNowNanos(), 1);
     return Errors.NONE;
   }
 
@@ -391,7 +399,13 @@ final class ClassicGroup implements CoordinatedGroup {
       // The former coordinator may have failed between the two saves of saveGeneration.
       saveAndSendGeneration(member, describeGeneration(member));
     } else {
-      sendGeneration(member, describeGeneration(member));
+      JoinGroupResponseData response = describeGeneration(member);
+      writer.awaitSaves(
+          error -> {
+            if (error == Errors.NONE) {
+              sendGeneration(member, response);
+            }
+          });
     }
   }
 
@@ -421,12 +435,7 @@ final class ClassicGroup implements CoordinatedGroup {
   }
 
   private void saveAndSendGeneration(Member member, JoinGroupResponseData response) {
-    saveMembership(
-        () -> {
-          if (state == STABLE && generation == response.generationId()) {
-            sendGeneration(member, response);
-          }
-        });
+    saveMembership(() -> sendGeneration(member, response));
   }
 
   /** Starts the join phase unless it is running, and completes it if possible. */
@@ -495,7 +504,7 @@ final class ClassicGroup implements CoordinatedGroup {
   }
 
   private void startGeneration(List<Member> joined) {
-    state = COMPLETING_REBALANCE;
+    startSyncPhase();
     generation++;
     protocolName = members.selectProtocol();
     joined.forEach(this::renewPositions);
@@ -503,10 +512,25 @@ final class ClassicGroup implements CoordinatedGroup {
     if (!joined.contains(members.findMember(leaderId))) {
       leaderId = joined.getFirst().getId();
     }
-    assignmentReceived = false;
     initialDelayEndNanos = 0;
+    int startedGeneration = generation;
+    saveMembership(
+        () -> {
+          if (isGenerationCurrent(startedGeneration)) {
+            joined.forEach(member -> sendGeneration(member, describeGeneration(member)));
+          }
+        });
+  }
+
+  private void startSyncPhase() {
+    state = COMPLETING_REBALANCE;
+    assignmentReceived = false;
     phaseDeadlineNanos = getNowNanos() + members.getMaxRebalanceTimeout().toNanos();
-    joined.forEach(member -> sendGeneration(member, describeGeneration(member)));
+  }
+
+  /** Returns false if a rebalance has started during the save of {@code savedGeneration}. */
+  private boolean isGenerationCurrent(int savedGeneration) {
+    return generation == savedGeneration && state != PREPARING_REBALANCE;
   }
 
   private Remedy findRemedy(Member member) {
@@ -546,6 +570,9 @@ final class ClassicGroup implements CoordinatedGroup {
   }
 
   private void sendGeneration(Member member, JoinGroupResponseData response) {
+    if (!isGenerationCurrent(response.generationId())) {
+      return;
+    }
     member.renewSession(getNowNanos(), 1);
     member.confirmId();
     member.completeJoin(response);

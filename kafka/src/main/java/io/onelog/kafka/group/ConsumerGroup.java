@@ -414,7 +414,8 @@ final class ConsumerGroup implements CoordinatedGroup {
     boolean isNewUser = !Objects.equals(member.userName, heartbeat.userName());
     member.userName = heartbeat.userName();
     boolean hasChanged =
-        updateTargets(member.applyHeartbeat(heartbeat.body()) || isNew || isNewUser);
+        updateTargets(member.applySubscription(heartbeat.body()) || isNew || isNewUser);
+    hasChanged |= member.applySettings(heartbeat.body());
     hasChanged |= reconcile(member, heartbeat.owned());
     // A member repeats its subscription after any failed request, which may have had a lost reply.
     boolean needsAssignment =

@@ -1,10 +1,12 @@
 package io.onelog.kafka.group;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.AddedIn;
 import io.onelog.metadata.GroupMember;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.state.VersionedCodec;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -23,7 +25,7 @@ final class ConsumerMember {
   /** The epoch of a static member that has left and keeps its partitions for its successor. */
   static final int DEPARTED_EPOCH = -2;
 
-  private static final VersionedCodec<Saved> CODEC = new VersionedCodec<>(Saved.class, 1);
+  private static final VersionedCodec<Saved> CODEC = new VersionedCodec<>(Saved.class, 1, 2);
 
   final String id;
   final @Nullable String instanceId;
@@ -39,7 +41,7 @@ final class ConsumerMember {
   /** The partitions that it should have in the group's epoch. */
   final NavigableSet<ShardId> target = new TreeSet<>();
 
-  /** Its epoch when it got each partition, or when it was loaded. It is not saved. */
+  /** Its epoch when it got each partition. */
   private final Map<ShardId, Integer> assignmentEpochs = new TreeMap<>();
 
   int epoch;
@@ -74,7 +76,12 @@ final class ConsumerMember {
   /** False while the member may have missed {@link #assigned}. It is not saved. */
   boolean isAssignmentSent;
 
-  /** What {@link GroupMember#subscription} holds for such a member. */
+  /**
+   * What {@link GroupMember#subscription} holds for such a member.
+   *
+   * @param assignmentEpochs of {@code assigned}, then of {@code revoking}. A missing one is {@code
+   *     epoch}.
+   */
   record Saved(
       int epoch,
       int previousEpoch,
@@ -83,7 +90,8 @@ final class ConsumerMember {
       @Nullable String rackId,
       List<ShardId> assigned,
       List<ShardId> revoking,
-      List<ShardId> target) {}
+      List<ShardId> target,
+      @AddedIn(formatVersion = 2) List<Integer> assignmentEpochs) {}
 
   ConsumerMember(String id, @Nullable String instanceId, String clientId, String clientHost) {
     this.id = id;
@@ -110,8 +118,13 @@ final class ConsumerMember {
     // A client need not repeat its acknowledgment at a new coordinator.
     member.recordAcknowledgments(member.assigned);
     member.recordAcknowledgments(member.revoking);
-    Stream.concat(member.assigned.stream(), member.revoking.stream())
-        .forEach(shardId -> member.assignmentEpochs.put(shardId, member.epoch));
+    Iterator<Integer> epochs = state.assignmentEpochs().iterator();
+    member
+        .streamOwnedPartitions()
+        .forEachOrdered(
+            shardId ->
+                member.assignmentEpochs.put(
+                    shardId, epochs.hasNext() ? epochs.next() : member.epoch));
     return member;
   }
 
@@ -125,7 +138,8 @@ final class ConsumerMember {
             rackId,
             List.copyOf(assigned),
             List.copyOf(revoking),
-            List.copyOf(target));
+            List.copyOf(target),
+            streamOwnedPartitions().map(this::getAssignmentEpoch).toList());
     return new GroupMember(
         id,
         instanceId,
@@ -140,18 +154,23 @@ final class ConsumerMember {
         userName);
   }
 
-  /**
-   * Adopts the fields that {@code heartbeat} sets. Returns whether the assignor's input changed.
-   */
-  boolean applyHeartbeat(ConsumerGroupHeartbeatRequestData heartbeat) {
+  /** Adopts the assignor's input from {@code heartbeat}, and returns whether it changed. */
+  boolean applySubscription(ConsumerGroupHeartbeatRequestData heartbeat) {
     TopicSubscription oldSubscription = subscription;
     String oldAssignorName = assignorName;
     subscription = subscription.applyHeartbeat(heartbeat);
     assignorName = heartbeat.serverAssignor() == null ? assignorName : heartbeat.serverAssignor();
+    return !subscription.equals(oldSubscription) || !Objects.equals(assignorName, oldAssignorName);
+  }
+
+  /** Adopts the other saved fields that {@code heartbeat} sets, and returns whether one changed. */
+  boolean applySettings(ConsumerGroupHeartbeatRequestData heartbeat) {
+    String oldRackId = rackId;
+    int oldTimeoutMs = rebalanceTimeoutMs;
     rackId = heartbeat.rackId() == null ? rackId : heartbeat.rackId();
     rebalanceTimeoutMs =
         heartbeat.rebalanceTimeoutMs() < 0 ? rebalanceTimeoutMs : heartbeat.rebalanceTimeoutMs();
-    return !subscription.equals(oldSubscription) || !Objects.equals(assignorName, oldAssignorName);
+    return !Objects.equals(rackId, oldRackId) || rebalanceTimeoutMs != oldTimeoutMs;
   }
 
   /** The previous epoch is accepted from a member that may have missed the last response. */
@@ -176,7 +195,15 @@ final class ConsumerMember {
 
   /** Returns whether it got {@code shardId} in {@code sentEpoch} or earlier, and has kept it. */
   boolean ownsPartitionSince(ShardId shardId, int sentEpoch) {
-    return ownsPartition(shardId) && assignmentEpochs.getOrDefault(shardId, epoch) <= sentEpoch;
+    return ownsPartition(shardId) && getAssignmentEpoch(shardId) <= sentEpoch;
+  }
+
+  private int getAssignmentEpoch(ShardId shardId) {
+    return assignmentEpochs.getOrDefault(shardId, epoch);
+  }
+
+  private Stream<ShardId> streamOwnedPartitions() {
+    return Stream.concat(assigned.stream(), revoking.stream());
   }
 
   boolean isReconciled(int groupEpoch) {

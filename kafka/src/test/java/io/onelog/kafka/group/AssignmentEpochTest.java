@@ -1,7 +1,6 @@
 package io.onelog.kafka.group;
 
 import static io.onelog.kafka.testing.Requests.assertError;
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.kafka.testing.GroupClient;
@@ -87,7 +86,7 @@ class AssignmentEpochTest {
     Errors error = commitOffsets(1, 0);
 
     assertThat(commitOffsets(2, 0)).isEqualTo(Errors.NONE);
-    expectFailure("owned-partition-commit-refused", () -> assertThat(error).isEqualTo(Errors.NONE));
+    assertThat(error).isEqualTo(Errors.NONE);
   }
 
   @Test

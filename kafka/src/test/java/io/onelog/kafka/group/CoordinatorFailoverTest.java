@@ -72,10 +72,7 @@ class CoordinatorFailoverTest {
     first.connectVia(otherId);
     Errors error = first.heartbeat();
 
-    assertThat(error).isIn(Errors.NONE, Errors.REBALANCE_IN_PROGRESS, Errors.ILLEGAL_GENERATION);
-    expectFailure(
-        "failover-forgets-joined-generation",
-        () -> assertThat(error).isNotEqualTo(Errors.ILLEGAL_GENERATION));
+    assertThat(error).isEqualTo(Errors.NONE);
   }
 
   @Test
@@ -217,7 +214,7 @@ class CoordinatorFailoverTest {
     first.connectVia(otherId);
     second.connectVia(otherId);
 
-    assertThat(first.heartbeat()).isEqualTo(Errors.ILLEGAL_GENERATION);
+    assertThat(first.heartbeat()).isEqualTo(Errors.NONE);
     formGroup(first, second);
     assertThat(second.commitOffset(43)).isEqualTo(Errors.NONE);
   }
@@ -312,20 +309,19 @@ class CoordinatorFailoverTest {
     assertThat(worker.heartbeat()).isEqualTo(Errors.NONE);
   }
 
-  /** JoinGroup names a generation before it is saved, so the next coordinator uses it again. */
   @Test
-  void shouldGrantNothingInGenerationThatWasNotSaved() {
+  void shouldCompleteJoinedGenerationAtNextCoordinator() {
     first.startJoin();
-    int unsavedGeneration = second.join().generationId();
+    int joinedGeneration = second.join().generationId();
     first.awaitJoin();
 
     replaceCoordinator(first, second);
 
-    SyncGroupResponseData sync = first.getConnection().call(first.createSync(first, second), 5);
-    assertError(sync.errorCode(), Errors.ILLEGAL_GENERATION);
-    assertThat(second.commitOffset(43)).isEqualTo(Errors.ILLEGAL_GENERATION);
+    assertThat(second.commitOffset(43)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+    assertThat(first.sync(first, second)).isEqualTo(first.getMemberId());
+    assertGroupContinues(42);
     formGroup(first, second);
-    assertThat(first.getGeneration()).isEqualTo(unsavedGeneration);
+    assertThat(first.getGeneration()).isEqualTo(joinedGeneration + 1);
   }
 
   private void cutOffCoordinator() {

@@ -16,7 +16,6 @@ import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
-import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
@@ -31,8 +30,14 @@ class CoordinatorLimitsTest {
   @Test
   void shouldRefuseUnsavedMembersOfNewGroupsUntilOthersExpire() {
     assertThat(member.commitOffset(1)).isEqualTo(Errors.NONE);
-    member.setSubscription(new byte[SUBSCRIPTION_BYTES]);
     JoinGroupRequestData join = createLongJoin().setGroupInstanceId("instance");
+    // Only the metadata of the selected protocol is saved.
+    join.protocols()
+        .add(
+            new JoinGroupRequestData.JoinGroupRequestProtocol()
+                .setName("unselected")
+                .setMetadata(new byte[SUBSCRIPTION_BYTES]));
+    member.setSubscription(new byte[SUBSCRIPTION_BYTES]);
 
     assertThat(joinNewGroups(join, 80))
         .startsWith(Errors.NONE)
@@ -64,27 +69,23 @@ class CoordinatorLimitsTest {
       calls.add(cluster.connect(coordinatorId).send(member.createJoin(), 3));
     }
 
+    cluster.runFor(GroupConfig.DEFAULT.initialRebalanceDelay().dividedBy(2));
+
     assertThat(calls)
-        .filteredOn(
-            call -> call.awaitResponse().errorCode() == Errors.GROUP_MAX_SIZE_REACHED.code())
-        .hasSize(4);
+        .filteredOn(WireClient.Call::isDone)
+        .hasSize(4)
+        .allMatch(call -> call.awaitResponse().errorCode() == Errors.GROUP_MAX_SIZE_REACHED.code());
   }
 
   @Test
   void shouldRefuseOnlyNewMembersIfGroupIsTooLargeToSave() {
     GroupClient.formGroup(member);
     List<GroupClient> newcomers = startLargeJoins(9);
-    member.join();
-    newcomers.forEach(GroupClient::awaitJoin);
-    GroupClient newcomer = newcomers.getFirst();
-    var newcomerSync =
-        newcomer.getConnection().<SyncGroupResponseData>send(newcomer.createSync(), 5);
-    cluster.runFor(Duration.ofMillis(20));
 
-    SyncGroupResponseData sync = connection.call(member.createSync(member), 5);
+    JoinGroupResponseData join = member.join();
 
-    assertError(newcomerSync.awaitResponse().errorCode(), Errors.GROUP_MAX_SIZE_REACHED);
-    assertError(sync.errorCode(), Errors.COORDINATOR_NOT_AVAILABLE);
+    assertError(newcomers.getFirst().awaitJoin().errorCode(), Errors.GROUP_MAX_SIZE_REACHED);
+    assertError(join.errorCode(), Errors.COORDINATOR_NOT_AVAILABLE);
     GroupClient.formGroup(member);
   }
 

@@ -36,7 +36,7 @@ final class SavedImage {
   /** Written after {@link #PATH}, so it is never the newer one. */
   private static final String COPY_PATH = PATH + "-copy";
 
-  private static final VersionedCodec<Contents> CODEC = new VersionedCodec<>(Contents.class, 4, 5);
+  private static final VersionedCodec<Contents> CODEC = new VersionedCodec<>(Contents.class, 4, 6);
 
   /**
    * The file's payload.

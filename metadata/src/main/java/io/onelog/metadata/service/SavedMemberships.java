@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 final class SavedMemberships {
   private static final Logger LOG = LoggerFactory.getLogger(SavedMemberships.class);
   private static final String PATH = "group-members";
-  private static final VersionedCodec<Contents> CODEC = new VersionedCodec<>(Contents.class, 5);
+  private static final VersionedCodec<Contents> CODEC = new VersionedCodec<>(Contents.class, 5, 6);
 
   /** The file's payload, in the format version of the controller's snapshot. */
   record Contents(Map<String, GroupMembership> membershipsByGroupId) {}

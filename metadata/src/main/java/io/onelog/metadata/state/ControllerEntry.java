@@ -22,8 +22,8 @@ public record ControllerEntry(
     @AddedIn(formatVersion = 4) long groupProtectionAgeMs,
     @AddedIn(formatVersion = 4) long activityTimeMs,
     @AddedIn(formatVersion = 5, defaultValue = 4) int rulesVersion) {
-  private static final int FORMAT_VERSION = 5;
-  private static final int RULES_VERSION = 6;
+  private static final int FORMAT_VERSION = 6;
+  private static final int RULES_VERSION = 7;
   public static final VersionedCodec<ControllerEntry> CODEC =
       new VersionedCodec<>(ControllerEntry.class, 3, FORMAT_VERSION);
 

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** The controller's tables. It builds an immutable image of them at most once per change. */
 final class ControllerState {
   private static final VersionedCodec<Snapshot> SNAPSHOT_CODEC =
-      new VersionedCodec<>(Snapshot.class, 3, 5);
+      new VersionedCodec<>(Snapshot.class, 3, 6);
 
   private static final int MAX_RECENT_DELETIONS = 256;
 

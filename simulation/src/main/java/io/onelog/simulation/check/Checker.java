@@ -30,6 +30,7 @@ public abstract class Checker {
         new ExactlyOnceChecker(history),
         new SubscriptionStartChecker(),
         new ResumptionChecker(history),
+        new SavedGroupChecker(),
         new QuorumChecker(history, coverage),
         new CredentialChecker(coverage),
         new NodeLossChecker(history),

@@ -52,6 +52,15 @@ public sealed interface Event {
   record OffsetFetched(String group, TopicPartition partition, long offset, long sentNanos)
       implements Event {}
 
+  /** JoinGroup has told {@code memberId} its generation. */
+  record GenerationJoined(String memberId, int generation) implements Event {}
+
+  /** A request of {@code memberId} in {@code generation} got ILLEGAL_GENERATION. */
+  record GenerationRefused(String memberId, int generation) implements Event {}
+
+  /** A commit in the epoch in which {@code memberId} got its partitions got STALE_MEMBER_EPOCH. */
+  record AssignmentEpochRefused(String memberId, int assignmentEpoch) implements Event {}
+
   /** A group member has been told to join again. */
   record RebalanceStarted(String member, Errors cause) implements Event {}
 

@@ -61,6 +61,10 @@ public final class GroupMember implements Client {
   private int coordinatorId = ShardInfo.NO_NODE;
   private String memberId = "";
   private int generation;
+
+  /** The generation or epoch in which it got {@link #assignment}. Its commits name this one. */
+  private int assignmentEpoch;
+
   private List<TopicPartition> assignment = List.of();
   private boolean isRestartRequested;
   private long confirmedNanos;
@@ -228,6 +232,7 @@ public final class GroupMember implements Client {
     } else if (checkSuccess(response.errorCode())) {
       memberId = response.memberId();
       generation = response.generationId();
+      context.recordEvent(new Event.GenerationJoined(memberId, generation));
       sendRequest(
           requests.createSync(response, context.shape().getPartitions()),
           SYNC_VERSION,
@@ -244,6 +249,7 @@ public final class GroupMember implements Client {
 
   private void adoptAssignment(List<TopicPartition> assigned) {
     assignment = assigned;
+    assignmentEpoch = generation;
     state = assignment.isEmpty() ? State.CONSUMING : State.FETCHING_OFFSETS;
     sendNextRequest();
   }
@@ -290,7 +296,7 @@ public final class GroupMember implements Client {
       Event reset = suspectedReset;
       context.recordEvent(new Event.CommitSent(getGroupId(), positions));
       sendRequest(
-          requests.createCommit(memberId, generation, positions),
+          requests.createCommit(memberId, assignmentEpoch, positions),
           OFFSET_COMMIT_VERSION,
           OffsetCommitResponseData.class,
           result -> onCommitted(result, positions, sentNanos, reset));
@@ -323,6 +329,11 @@ public final class GroupMember implements Client {
   /** Returns whether {@code errorCode} means success, and otherwise schedules the recovery. */
   private boolean checkSuccess(short errorCode) {
     Errors error = Errors.forCode(errorCode);
+    if (error == Errors.ILLEGAL_GENERATION) {
+      context.recordEvent(new Event.GenerationRefused(memberId, generation));
+    } else if (error == Errors.STALE_MEMBER_EPOCH) {
+      context.recordEvent(new Event.AssignmentEpochRefused(memberId, assignmentEpoch));
+    }
     switch (error) {
       case NONE -> {
         return true;
