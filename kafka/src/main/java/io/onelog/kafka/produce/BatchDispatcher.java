@@ -30,17 +30,9 @@ final class BatchDispatcher {
   /** The memory that a waiting batch takes besides its bytes, rounded up. */
   private static final int HELD_BATCH_OVERHEAD_BYTES = 256;
 
-  /** Decides whether a batch would overtake a refused one of its connection. */
-  interface OrderCheck {
-    /** Starts the reads that {@link #checkOrder} needs, and returns whether they have ended. */
-    boolean prepareCheck(EventLoop loop, Replica replica);
-
-    /** Returns whether the batch overtakes no refused one. */
-    boolean checkOrder(long nowNanos);
-  }
 
   private record HeldBatch(
-      ProducedBatch batch, OrderCheck orderCheck, ProduceCallback callback, long deadlineNanos) {}
+      ProducedBatch batch, ProduceCallback callback, long deadlineNanos) {}
 
   private final EventLoop loop;
   private final ProduceConfig config;
@@ -66,14 +58,13 @@ final class BatchDispatcher {
   }
 
   /**
-   * As {@link BatchProducer#appendValidated}. A writable shard gets the batch only if {@code
-   * orderCheck} passes.
+   * As {@link BatchProducer#appendValidated}. 
    */
-  void dispatchBatch(ProducedBatch batch, OrderCheck orderCheck, ProduceCallback callback) {
+  void dispatchBatch(ProducedBatch batch, ProduceCallback callback) {
     ShardId shardId = batch.shardId();
     ShardAccess access = resolveShard(shardId);
-    if (!heldBatchesByShard.containsKey(shardId) && !shouldWait(access, orderCheck)) {
-      appendOrRefuse(access, batch, orderCheck, callback);
+    if (!heldBatchesByShard.containsKey(shardId) && !shouldWait(access)) {
+      appendOrRefuse(access, batch, callback);
     } else if (heldBytes.get() + getHeldSize(batch) > config.maxHeldBytes()) {
       callback.onComplete(
           ProduceResult.createFailure(
@@ -85,7 +76,7 @@ final class BatchDispatcher {
       long deadlineNanos = loop.getMonotonicNanos() + config.maxHoldTime().toNanos();
       heldBatchesByShard
           .computeIfAbsent(shardId, _ -> new ArrayDeque<>())
-          .addLast(new HeldBatch(batch, orderCheck, callback, deadlineNanos));
+          .addLast(new HeldBatch(batch, callback, deadlineNanos));
       heldBytes.addAndGet(getHeldSize(batch));
       heldBatchCounter.increment();
       retryTimer.request();
@@ -116,12 +107,12 @@ final class BatchDispatcher {
     while (!queue.isEmpty() && !loop.getWorkBudget().isExhausted()) {
       ShardAccess access = resolveShard(shardId);
       if (nowNanos < queue.getFirst().deadlineNanos()
-          && shouldWait(access, queue.getFirst().orderCheck())) {
+          && shouldWait(access)) {
         return;
       }
       HeldBatch held = queue.removeFirst();
       heldBytes.addAndGet(-getHeldSize(held.batch()));
-      appendOrRefuse(access, held.batch(), held.orderCheck(), held.callback());
+      appendOrRefuse(access, held.batch(), held.callback());
     }
   }
 
@@ -129,18 +120,17 @@ final class BatchDispatcher {
     return shards.resolveShard(shardId, ShardResolver.NO_EPOCH);
   }
 
-  private boolean shouldWait(ShardAccess access, OrderCheck orderCheck) {
+  private boolean shouldWait(ShardAccess access) {
     return switch (access) {
       case ShardAccess.Granted granted ->
           !granted.isFallbackLeader()
-              && (!granted.replica().isWritable()
-                  || !orderCheck.prepareCheck(loop, granted.replica()));
+              && !granted.replica().isWritable();
       case ShardAccess.Denied denied -> denied.isElectionPending();
     };
   }
 
   private void appendOrRefuse(
-      ShardAccess access, ProducedBatch batch, OrderCheck orderCheck, ProduceCallback callback) {
+      ShardAccess access, ProducedBatch batch, ProduceCallback callback) {
     if (access instanceof ShardAccess.Granted granted && !granted.isFallbackLeader()) {
       if (batch.error() != null && shards.getCluster().mayLackStream()) {
         callback.onComplete(
@@ -148,11 +138,6 @@ final class BatchDispatcher {
                 ProduceError.NOT_ENOUGH_REPLICAS,
                 "the batch is invalid by topic settings that may be outdated: "
                     + batch.error().getMessage()));
-      } else if (granted.replica().isWritable() && !orderCheck.checkOrder(loop.getCycleNanos())) {
-        callback.onComplete(
-            ProduceResult.createFailure(
-                ProduceError.NOT_ENOUGH_REPLICAS,
-                "an earlier batch of this connection was refused; resend from the oldest open batch"));
       } else {
         producer.appendValidated(batch, callback);
       }

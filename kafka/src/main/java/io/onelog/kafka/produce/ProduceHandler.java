@@ -79,8 +79,6 @@ final class ProduceHandler {
     }
 
     void start(ProduceRequestData body) {
-      RefusedBatches refusedBatches =
-          request.getClientState().getAttachment(RefusedBatches.class, RefusedBatches::new);
       for (TopicProduceData topic : body.topicData()) {
         TopicProduceResponse topicResult = new TopicProduceResponse().setName(topic.name());
         response.responses().add(topicResult);
@@ -102,7 +100,7 @@ final class ProduceHandler {
             result.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
           } else if (partition.records() instanceof MemoryRecords records) {
             receivedBytes.increment(records.sizeInBytes());
-            writes.add(new PartitionWrite(shardId, records.buffer(), result, refusedBatches));
+            writes.add(new PartitionWrite(shardId, records.buffer(), result));
           } else {
             result.setErrorCode(Errors.INVALID_RECORD.code()).setErrorMessage("records is null");
           }
@@ -217,17 +215,6 @@ final class ProduceHandler {
     private void finish() {
       if (timer != null) {
         timer.cancel();
-      }
-      for (PartitionWrite write : writes) {
-        // The timeout has skipped a batch that still has its bytes.
-        if (write.findBytes() != null) {
-          write.recordRefusal(loop.getCycleNanos());
-        }
-        // The retry may never come, or hold other records. A new connection awaits none.
-        if (write.isOutOfOrder()) {
-          request.closeAfterResponses(
-              KafkaCloseReason.REORDERED_PRODUCE, "shard=" + write.getShardId());
-        }
       }
       // A completed request is no longer charged for its queued batches.
       writes.forEach(PartitionWrite::releaseBytes);

@@ -8,8 +8,6 @@ public enum KafkaCloseReason {
   UNENCODABLE_RESPONSE,
   FAILED_UNACKNOWLEDGED_PRODUCE,
   EMPTY_PRODUCE,
-  /** A batch without idempotence would have overtaken a refused one. */
-  REORDERED_PRODUCE,
   SUPERSEDED_COMMIT,
   ABANDONED_REQUEST,
   /** A request other than ApiVersions and SASL came before authentication. */

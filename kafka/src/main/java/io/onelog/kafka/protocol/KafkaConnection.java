@@ -42,8 +42,6 @@ final class KafkaConnection implements ConnectionHandler {
   /** A smaller request has too few fields to be expensive, unless it holds batches. */
   private static final int MIN_EXPENSIVE_REQUEST_BYTES = 8 << 10;
 
-  /** A close with unread requests is a reset, which can discard the responses in transit. */
-  private static final Duration CLOSE_DELAY = Duration.ofMillis(250);
 
   private final ConnectionAcceptor acceptor;
   private final Connection socket;
@@ -70,8 +68,6 @@ final class KafkaConnection implements ConnectionHandler {
   /** Set while the connection waits in the {@link #scheduler}. */
   private @Nullable Runnable queuedTurn;
 
-  /** Set once no further request may start. It runs after the last response. */
-  private @Nullable Runnable deferredClose;
 
   private boolean hasExpensiveTurn;
   private boolean wasLastRequestExpensive;
@@ -303,18 +299,11 @@ final class KafkaConnection implements ConnectionHandler {
         close(KafkaCloseReason.UNENCODABLE_RESPONSE, e.toString());
       }
       lastActivityNanos = acceptor.getMonotonicNanos();
-      if (deferredClose != null && startedRequests.isEmpty()) {
-        getLoop().schedule(CLOSE_DELAY, deferredClose);
-      }
     }
     resumeIfPossible();
     updateMemory();
   }
 
-  /** Requires a started request that is not completed. */
-  void closeAfterResponses(KafkaCloseReason reason, String detail) {
-    deferredClose = () -> close(reason, detail);
-  }
 
   boolean isAbandoned() {
     return closed || socket.pollInputState() == InputState.CLOSED;
@@ -367,7 +356,7 @@ final class KafkaConnection implements ConnectionHandler {
 
   private boolean canStartNextRequest() {
     if (rateLimiter.checkThrottled()
-        || deferredClose != null
+        
         || suspensionCount > 0
         || queuedTurn != null
         || authentication.isRawFramePending()

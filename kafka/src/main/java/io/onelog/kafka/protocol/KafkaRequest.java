@@ -195,13 +195,6 @@ public final class KafkaRequest {
         });
   }
 
-  /**
-   * Starts no further request, and closes the connection once the started ones are answered. Call
-   * it on the connection's loop, before this request is completed.
-   */
-  public void closeAfterResponses(KafkaCloseReason reason, String detail) {
-    connection.closeAfterResponses(reason, detail);
-  }
 
   /** Closes the connection, and so discards the requests that follow this one. */
   public void closeConnection(KafkaCloseReason reason, String detail) {

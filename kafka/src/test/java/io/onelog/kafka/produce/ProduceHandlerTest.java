@@ -174,8 +174,7 @@ class ProduceHandlerTest {
         call.awaitResponse().responses().iterator().next().partitionResponses();
     assertError(results.getFirst().errorCode(), Errors.NONE);
     assertError(results.getLast().errorCode(), Errors.REQUEST_TIMED_OUT);
-    assertError(produce(leader, 0, createBatch("next")).errorCode(), Errors.NOT_ENOUGH_REPLICAS);
-    assertThat(produce(cluster.connect(leaderId), 0, createBatch("next")).baseOffset())
+    assertThat(produce(leader, 0, createBatch("next")).baseOffset())
         .isBetween(100L, 1_000L);
   }
 
@@ -193,19 +192,17 @@ class ProduceHandlerTest {
     assertError(getResult(call.awaitResponse()).errorCode(), Errors.REQUEST_TIMED_OUT);
   }
 
+
+  /** Kafka documents this reordering under {@code max.in.flight.requests.per.connection}. */
   @Test
-  void shouldNotAppendBatchThatIsPipelinedBehindRefusedOne() {
+  void shouldJudgeEachBatchWithoutIdempotenceAlone() {
     produceWithoutFollowers("first");
 
-    // The client has read no response yet, so it cannot have resent the first batch.
-    leader.send(createProduce(0, createBatch("second")), PRODUCE_VERSION);
+    assertError(produce(leader, 0, createBatch("second")).errorCode(), Errors.NONE);
+    assertError(produce(leader, 0, createBatch("first")).errorCode(), Errors.NONE);
     cluster.runFor(Duration.ofSeconds(1));
 
-    List<String> values = getValues(fetch(cluster.connectToLeader(0), 0));
-    assertThat(values).isEmpty();
-    assertThat(leader.isClosed()).isTrue();
-    assertError(
-        produce(cluster.connectToLeader(0), 0, createBatch("first")).errorCode(), Errors.NONE);
+    assertThat(getValues(fetch(leader, 0))).containsExactly("second", "first");
   }
 
   @Test
@@ -217,82 +214,24 @@ class ProduceHandlerTest {
     }
   }
 
-  @Test
-  void shouldNotAppendRetryThatIsPipelinedBehindRetryThatIsRefusedAgain() {
-    produceWithoutFollowers("first", "second");
-    // A writable shard refuses batches while its clock is ambiguous.
-    ClusterClock clock = cluster.getProcess(leaderId).getClock();
-    long offsetMillis = clock.getTimeMillis() - clock.getMonotonicMillis();
-    clock.setCalibration(
-        new Calibration(offsetMillis, 0, 3_600_000, 0, 0, 0, true, false, 0, TimeGaps.NONE, true));
-    assertError(produce(leader, 0, createBatch("first")).errorCode(), Errors.NOT_ENOUGH_REPLICAS);
-    clock.setCalibration(new Calibration(offsetMillis, 0, 0, 0, 1, 0, true, false));
 
-    assertError(produce(leader, 0, createBatch("second")).errorCode(), Errors.NOT_ENOUGH_REPLICAS);
-  }
-
-  @Test
-  void shouldChargeRefusedBatchesToTheMemoryBudgetUntilTheConnectionCloses() {
-    var memory =
-        cluster
-            .getProcess(leaderId)
-            .getEnvironment()
-            .metrics()
-            .get("onelog.kafka.connections.memory.bytes")
-            .gauge();
-    produceWithoutFollowers("first", "second");
-    assertThat(memory.value()).isGreaterThan(200);
-
-    leader.close();
-    cluster.runFor(Duration.ofMillis(100));
-
-    assertThat(memory.value()).isZero();
-  }
 
   @Test
   void shouldAppendNextBatchAfterRedirectedOneWasStoredByOtherLeader() {
-    assertError(produceAfterRedirects(List.of("first"), 1, Duration.ZERO), Errors.NONE);
+    assertError(produceAfterRedirects(List.of("first"), 1), Errors.NONE);
   }
 
-  @Test
-  void shouldFindRedirectedBatchesBeyondFirstRead() {
-    List<String> values = List.of("a".repeat(80_000), "b".repeat(80_000), "c");
 
-    assertError(produceAfterRedirects(values, 3, Duration.ZERO), Errors.NONE);
-  }
-
-  @Test
-  void shouldAwaitRedirectedBatchThatOtherLeaderHasNotStored() {
-    assertError(
-        produceAfterRedirects(List.of("first", "second", "next"), 1, Duration.ZERO),
-        Errors.NOT_ENOUGH_REPLICAS);
-  }
 
   @Test
   void shouldAppendNextBatchAfterRedirectedOneWasAbandoned() {
-    short errorCode = produceAfterRedirects(List.of("first"), 0, Duration.ZERO);
-
-    expectFailure(
-        "followed-redirect-refuses-next-batch", () -> assertError(errorCode, Errors.NONE));
+    assertError(produceAfterRedirects(List.of("first"), 0), Errors.NONE);
   }
 
-  /** The batch at the leader comes from another connection, so it may be another producer's. */
-  @Test
-  void shouldAwaitRedirectedBatchThatEqualsBatchOfOtherProducer() {
-    short errorCode = produceAfterRedirects(List.of("first"), 1, Duration.ZERO);
 
-    expectFailure(
-        "identical-batch-passes-as-retry",
-        () -> assertError(errorCode, Errors.NOT_ENOUGH_REPLICAS));
-  }
-
-  @Test
-  void shouldForgetRedirectBeforeLeadershipCanReturnToPreferredReplica() {
-    assertError(produceAfterRedirects(List.of("first"), 0, Duration.ofSeconds(4)), Errors.NONE);
-  }
 
   /** Sends {@code values} to both followers, and the first {@code retryCount} to the leader. */
-  private short produceAfterRedirects(List<String> values, int retryCount, Duration failoverDelay) {
+  private short produceAfterRedirects(List<String> values, int retryCount) {
     List<WireClient> clients =
         IntStream.range(0, KafkaCluster.NODE_COUNT).mapToObj(cluster::connect).toList();
     IntStream.range(0, KafkaCluster.NODE_COUNT)
@@ -301,19 +240,12 @@ class ProduceHandlerTest {
     for (String value : values.subList(0, retryCount)) {
       assertError(produce(leader, 0, createBatch(value)).errorCode(), Errors.NONE);
     }
-    cluster.runFor(failoverDelay);
+    
     cluster.crashNode(leaderId);
     cluster.waitUntilWritable();
     return produce(clients.get(cluster.getShard(0).leaderId()), 0, createBatch("next")).errorCode();
   }
 
-  @Test
-  void shouldNotAwaitRetryBeyondRequestTimeout() {
-    produceWithoutFollowers("first");
-    cluster.runFor(Duration.ofMinutes(1));
-
-    assertError(produce(leader, 0, createBatch("second")).errorCode(), Errors.NONE);
-  }
 
   @Test
   void shouldSendNoResponseForAcksZero() {

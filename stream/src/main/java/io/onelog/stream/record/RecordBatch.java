@@ -127,16 +127,6 @@ public final class RecordBatch {
     buffer.putInt(start + CHECKSUM_OFFSET, computeChecksum());
   }
 
-  /**
-   * Returns the checksum field if the unvalidated {@code bytes} start with a header that has no
-   * producer id.
-   */
-  public static OptionalInt findNonIdempotentChecksum(ByteBuffer bytes) {
-    return bytes.remaining() >= HEADER_BYTES
-            && bytes.getLong(bytes.position() + PRODUCER_ID_OFFSET) == NO_PRODUCER_ID
-        ? OptionalInt.of(bytes.getInt(bytes.position() + CHECKSUM_OFFSET))
-        : OptionalInt.empty();
-  }
 
   public int getSizeBytes() {
     return LEADER_EPOCH_OFFSET + buffer.getInt(start + LENGTH_OFFSET);
