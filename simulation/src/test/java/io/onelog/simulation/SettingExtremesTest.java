@@ -52,7 +52,6 @@ class SettingExtremesTest {
           Map.entry("storage.min_free_bytes=999999999999999999", "1GiB"),
           Map.entry("session.timeouts.max_session_expiry=0s", "1m"),
           Map.entry("metadata.cluster_settings.replication_factor=2", "3"),
-          Map.entry("stream.shards.max_producer_count=1", "4"),
           Map.entry("kafka.connections.max_connections=1", "32"),
           Map.entry("kafka.groups.min_session_timeout=1h", "6s"),
           Map.entry("kafka.groups.max_session_timeout=1s", "45s"));

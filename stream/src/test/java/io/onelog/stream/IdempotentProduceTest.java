@@ -2,11 +2,11 @@ package io.onelog.stream;
 
 import static io.onelog.stream.KafkaBatches.createIdempotentBatch;
 import static io.onelog.stream.StreamCluster.STORAGE_NODE_COUNT;
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.metadata.Command;
 import io.onelog.metadata.StreamConfig;
+import io.onelog.metadata.capacity.HeapShare;
 import io.onelog.replication.Replica;
 import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.server.shard.ShardConfig;
@@ -131,7 +131,7 @@ class IdempotentProduceTest {
   }
 
   @Test
-  void shouldReturnOriginalOffsetToForgottenProducer() {
+  void shouldReturnOriginalOffsetToIdleProducer() {
     ByteBuffer batch = createIdempotentBatch(PRODUCER_ID, 0, 0, "a");
     produceBeforeNewerProducers(batch, 1100);
 
@@ -139,7 +139,7 @@ class IdempotentProduceTest {
   }
 
   @Test
-  void shouldAppendNewBatchWithEarlierTimestampOfForgottenProducer() {
+  void shouldAppendNewBatchWithEarlierTimestampOfIdleProducer() {
     produceBeforeNewerProducers(createIdempotentBatch(PRODUCER_ID, 0, 0, 2, "a"), 1100);
 
     Result result = produceWithRetries(createIdempotentBatch(PRODUCER_ID, 0, 1, 1, "new"));
@@ -148,7 +148,7 @@ class IdempotentProduceTest {
   }
 
   @Test
-  void shouldNotAppendRetryWithNewTimestampOfForgottenProducer() {
+  void shouldNotAppendRetryWithNewTimestampOfIdleProducer() {
     produceBeforeNewerProducers(createIdempotentBatch(PRODUCER_ID, 0, 0, 1, "a"), 1100);
 
     produce(createIdempotentBatch(PRODUCER_ID, 0, 0, 2, "a"));
@@ -158,11 +158,11 @@ class IdempotentProduceTest {
   }
 
   @Test
-  void shouldRestoreEveryForgottenProducerAfterPowerLoss() {
+  void shouldRecognizeEveryIdleProducerAfterPowerLoss() {
     produceBeforeNewerProducers(createIdempotentBatch(PRODUCER_ID, 0, 0, "a"), 1600);
     cluster.simulator.runFor(Duration.ofSeconds(20));
     for (int sequence = 0; sequence < 10; sequence++) {
-      produce(createIdempotentBatch(5000, 0, sequence, "expires 64 producers"));
+      produce(createIdempotentBatch(5000, 0, sequence, "later"));
     }
     cluster.restartAllAfterPowerLoss();
 
@@ -173,7 +173,7 @@ class IdempotentProduceTest {
   }
 
   @Test
-  void shouldAnswerRetryOfArchivedProducerWhileProducerTableIsFull() {
+  void shouldAnswerRetryOfIdleProducerWhileProducerTableIsFull() {
     Duration expiry = Duration.ofSeconds(10);
     int maxProducerCount = 4;
     cluster =
@@ -190,11 +190,11 @@ class IdempotentProduceTest {
 
     assertThat(produce(batch)).isEqualTo(Result.createSuccess(0));
     assertThat(produce(createIdempotentBatch(PRODUCER_ID, 0, 1, "c")).error())
-        .isEqualTo(ProduceError.REQUEST_TIMED_OUT);
+        .isEqualTo(ProduceError.NONE);
   }
 
   @Test
-  void shouldKeepOrderOfBatchesThatWaitForLookup() {
+  void shouldAppendPipelinedBatchesBehindRetryOfIdleProducer() {
     produceBeforeNewerProducers(createIdempotentBatch(PRODUCER_ID, 0, 0, "0"), 1100);
     List<Result> results = new ArrayList<>();
     int leaderId = cluster.waitForLeader();
@@ -207,16 +207,17 @@ class IdempotentProduceTest {
     }
     cluster.waitUntil(() -> results.size() == 3);
 
-    assertThat(results).extracting(Result::baseOffset).containsExactly(0L, 1101L, 1102L);
+    assertThat(results).extracting(Result::baseOffset).containsExactlyInAnyOrder(0L, 1101L, 1102L);
+    assertThat(cluster.readValues()).endsWith("b", "1", "2");
   }
 
   @Test
-  void shouldAppendEarlierTimestampAfterRetentionHasDeletedArchivedProducer() {
+  void shouldAppendEarlierTimestampAfterRetentionHasDeletedBatchOfIdleProducer() {
     ByteBuffer batch = createIdempotentBatch(PRODUCER_ID, 0, 0, 2, "a");
     produceBeforeNewerProducers(batch, 1100);
     deleteRecords();
-    assertThat(produce(batch).error()).isEqualTo(ProduceError.POLICY_VIOLATION);
-    // The leader that has refused a retry awaits the next epoch of its producer.
+    assertThat(produce(batch).error()).isEqualTo(ProduceError.DUPLICATE_SEQUENCE_NUMBER);
+
     cluster.restartAllAfterPowerLoss();
 
     Result result = produceWithRetries(createIdempotentBatch(PRODUCER_ID, 0, 1, 1, "new"));
@@ -225,21 +226,19 @@ class IdempotentProduceTest {
   }
 
   @Test
-  void shouldAppendNextSequenceOnLeaderThatRefusedRetryOfForgottenProducer() {
+  void shouldAppendNextSequenceOnLeaderThatAnsweredRetryOfIdleProducer() {
     ByteBuffer batch = createIdempotentBatch(PRODUCER_ID, 0, 0, 2, "a");
     produceBeforeNewerProducers(batch, 1100);
     deleteRecords();
-    assertThat(produce(batch).error()).isEqualTo(ProduceError.POLICY_VIOLATION);
+    assertThat(produce(batch).error()).isEqualTo(ProduceError.DUPLICATE_SEQUENCE_NUMBER);
 
     Result result = produceWithRetries(createIdempotentBatch(PRODUCER_ID, 0, 1, 1, "new"));
 
-    expectFailure(
-        "producer-history-ends-with-retention",
-        () -> assertThat(result.error()).isEqualTo(ProduceError.NONE));
+    assertThat(result.error()).isEqualTo(ProduceError.NONE);
   }
 
   @Test
-  void shouldRefuseRetryFromEarlierEpochOfForgottenProducer() {
+  void shouldRefuseRetryFromEarlierEpochOfIdleProducer() {
     ByteBuffer batch = createIdempotentBatch(PRODUCER_ID, 0, 1, 1, "b");
     produceBeforeNewerProducers(
         List.of(
@@ -249,11 +248,11 @@ class IdempotentProduceTest {
         1100);
     deleteRecords();
 
-    assertThat(produceWithRetries(batch).error()).isEqualTo(ProduceError.POLICY_VIOLATION);
+    assertThat(produceWithRetries(batch).error()).isEqualTo(ProduceError.INVALID_PRODUCER_EPOCH);
   }
 
   @Test
-  void shouldNotAppendRetryWithNewTimestampAfterRetentionHasDeletedArchivedProducer() {
+  void shouldNotAppendRetryWithNewTimestampAfterRetentionHasDeletedBatchOfIdleProducer() {
     produceBeforeNewerProducers(createIdempotentBatch(PRODUCER_ID, 0, 0, 1, "a"), 1100);
     deleteRecords();
 
@@ -261,8 +260,7 @@ class IdempotentProduceTest {
     produce(createIdempotentBatch(PRODUCER_ID, 0, 0, nowMillis, "a"));
 
     long endOffset = cluster.getReplica(cluster.waitForLeader()).getEndOffset();
-    expectFailure(
-        "producer-history-ends-with-retention", () -> assertThat(endOffset).isEqualTo(1101));
+    assertThat(endOffset).isEqualTo(1101);
   }
 
   @Test
@@ -336,7 +334,9 @@ class IdempotentProduceTest {
 
   /** Returns eight batches, which continue a producer whose state the shard has deleted. */
   private List<ByteBuffer> produceAsAdoptedProducer(int firstSequence) {
-    produceBeforeNewerProducers(createIdempotentBatch(PRODUCER_ID, 0, 0, 1, "a"), 1100);
+    produceBeforeNewerProducers(createIdempotentBatch(PRODUCER_ID, 0, 0, 1, "a"), 1099);
+    cluster.shrinkFollower(HeapShare.PRODUCERS.computeRequiredHeapBytes(1800));
+    produce(createIdempotentBatch(PRODUCER_ID + 1100, 0, 0, "needs memory"));
     deleteRecords();
     List<ByteBuffer> batches = new ArrayList<>();
     for (int index = 0; index < 8; index++) {
@@ -349,14 +349,16 @@ class IdempotentProduceTest {
 
   @ParameterizedTest
   @CsvSource({"1, true", "1023, true", "1100, false"})
-  void shouldExpireProducerOnlyAmongManyNewerOnes(int newerProducerCount, boolean isRemembered) {
+  void shouldShrinkProducerOnlyAmongManyNewerOnes(int newerProducerCount, boolean isActive) {
     ByteBuffer batch = createIdempotentBatch(PRODUCER_ID, 0, 0, "a");
     produceBeforeNewerProducers(batch, newerProducerCount);
     deleteRecords();
 
     assertThat(produce(batch))
         .isEqualTo(
-            isRemembered ? Result.createSuccess(0) : new Result(ProduceError.POLICY_VIOLATION, -1));
+            isActive
+                ? Result.createSuccess(0)
+                : new Result(ProduceError.DUPLICATE_SEQUENCE_NUMBER, -1));
     assertThat(cluster.getReplica(cluster.waitForLeader()).getEndOffset())
         .isEqualTo(1 + newerProducerCount);
   }
@@ -492,20 +494,16 @@ class IdempotentProduceTest {
    * reuses the sequence, and the retry takes the next one.
    */
   @Test
-  void shouldNotAppendRetryWhoseSequenceWasReused() {
+  void shouldAppendRetryThatClientHasGivenNextSequence() {
     produce(createIdempotentBatch(PRODUCER_ID, 0, 0, "retried"));
     produce(createIdempotentBatch(PRODUCER_ID, 0, 0, "concurrent"));
 
     produce(createIdempotentBatch(PRODUCER_ID, 0, 1, "retried"));
 
-    var values = cluster.readValues();
-    assertThat(values).startsWith("retried", "concurrent");
-    expectFailure("kafkajs-idempotent-retry-duplicated", () -> assertThat(values).hasSize(2));
+    assertThat(cluster.readValues()).containsExactly("retried", "concurrent", "retried");
   }
 
-  /**
-   * Produces {@code batch}, and after its producer's expiry time one batch of each newer producer.
-   */
+  /** Produces {@code batch}, and over five minutes later one batch of each newer producer. */
   private void produceBeforeNewerProducers(ByteBuffer batch, int newerProducerCount) {
     produceBeforeNewerProducers(List.of(batch), newerProducerCount);
   }
@@ -518,7 +516,7 @@ class IdempotentProduceTest {
             StreamCluster.PUBLISH_CONFIG,
             new ShardConfig(300, 1 << 20, Duration.ofHours(1), expiry, 100_000, 1000));
     batches.forEach(batch -> assertThat(produce(batch).error()).isEqualTo(ProduceError.NONE));
-    cluster.simulator.runFor(expiry.multipliedBy(2));
+    cluster.simulator.runFor(Duration.ofSeconds(301));
     for (int index = 1; index <= newerProducerCount; index++) {
       produce(createIdempotentBatch(PRODUCER_ID + index, 0, 0, "b"));
     }

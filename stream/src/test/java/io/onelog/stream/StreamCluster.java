@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.onelog.core.ShardId;
 import io.onelog.metadata.ClusterSettings;
 import io.onelog.metadata.Command;
+import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.testing.ClusterMetadataBuilder;
 import io.onelog.metadata.testing.SimulatedMetadataCluster;
 import io.onelog.metadata.testing.SimulatedMetadataCluster.Node;
 import io.onelog.replication.ReadListener;
@@ -383,5 +385,14 @@ final class StreamCluster {
                   }));
     }
     return values;
+  }
+
+  void shrinkFollower(long heapBytes) {
+    int nodeId = (waitForLeader() + 1) % StreamCluster.STORAGE_NODE_COUNT;
+    getProcess(nodeId).crash();
+    metadata.startNode(
+        ClusterMetadataBuilder.createDescriptor(nodeId, NodeRole.values())
+            .withHeapBytes(heapBytes));
+    simulator.runFor(Duration.ofSeconds(10));
   }
 }

@@ -5,9 +5,8 @@ import static io.onelog.stream.KafkaBatches.createIdempotentBatch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.onelog.metadata.NodeRole;
+import io.onelog.core.net.Connection;
 import io.onelog.metadata.capacity.HeapShare;
-import io.onelog.metadata.testing.ClusterMetadataBuilder;
 import io.onelog.stream.client.PublishClient;
 import io.onelog.stream.client.PublishOutcome;
 import io.onelog.stream.mapping.MessageProperties;
@@ -19,6 +18,7 @@ import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.server.StreamService;
 import io.onelog.stream.server.retained.RetainedSource;
 import io.onelog.stream.server.shard.ProduceResult;
+import io.onelog.stream.server.shard.ShardConfig;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -32,58 +32,73 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** One replica has a small heap, and the others have no limit. */
 class StreamMemoryTest {
-  private final StreamCluster cluster = new StreamCluster(1);
+  private StreamCluster cluster = new StreamCluster(1);
 
   @Test
-  void shouldRefuseANewProducerAndNotForgetOneThatMayRetry() {
-    shrinkFollower(HeapShare.PRODUCERS.computeRequiredHeapBytes(1800));
-    produce(createIdempotentBatch(1, 0, 0, "a"));
-    produce(createIdempotentBatch(2, 0, 0, "b"));
-
-    assertThat(produce(createIdempotentBatch(3, 0, 0, "c")))
-        .isEqualTo(ProduceError.POLICY_VIOLATION);
-    assertThat(produce(createIdempotentBatch(1, 0, 0, "a"))).isEqualTo(ProduceError.NONE);
-    assertThat(produce(createIdempotentBatch(2, 0, 1, "d"))).isEqualTo(ProduceError.NONE);
-    assertThat(cluster.readValues()).containsExactly("a", "b", "d");
-
+  void shouldRefuseANewProducerRetriablyAndForgetNoneBeforeItsExpiry() {
+    int producerCount = fillProducerMemory();
     cluster.simulator.runFor(Duration.ofMinutes(6));
-    assertThat(produce(createIdempotentBatch(3, 0, 0, "e"))).isEqualTo(ProduceError.NONE);
-    assertThat(produce(createIdempotentBatch(2, 0, 1, "d"))).isEqualTo(ProduceError.NONE);
-    assertThat(cluster.getReplica(cluster.waitForLeader()).getEndOffset()).isEqualTo(4);
-  }
-
-  @Test
-  void shouldRefuseRetryOfExpiredProducerAndAcceptItsNewerBatch() {
-    shrinkFollower(HeapShare.PRODUCERS.computeRequiredHeapBytes(1800));
-    produce(createTimestampedBatch(0, 0, 200));
-    produce(createTimestampedBatch(0, 1, 100));
-    produce(createIdempotentBatch(2, 0, 0, "a"));
-    cluster.simulator.runFor(Duration.ofMinutes(6));
-    produce(createIdempotentBatch(3, 0, 0, "b"));
-    // This deletes the archived state of producer 1.
-    cluster.getReplica(cluster.waitForLeader()).advanceLogStart(4, _ -> {});
-    cluster.simulator.runFor(Duration.ofMinutes(1));
     cluster.restartAllAfterPowerLoss();
+    limitProducerMemory();
 
-    assertThat(produce(createTimestampedBatch(0, 0, 200))).isEqualTo(ProduceError.POLICY_VIOLATION);
-    // A newer batch cannot overtake the retries, which the client renumbers in its next epoch.
-    for (int attempt = 0; attempt < 2; attempt++) {
-      assertThat(produce(createTimestampedBatch(0, 2, 201)))
-          .isEqualTo(ProduceError.NOT_ENOUGH_REPLICAS);
+    assertThat(ShardConfig.DEFAULT.producerExpiry()).isEqualTo(Duration.ofDays(7));
+    assertThat(produce(createIdempotentBatch(1000, 0, 0, "new")))
+        .isEqualTo(ProduceError.NOT_ENOUGH_REPLICAS);
+    for (int producerId = 1; producerId <= producerCount; producerId++) {
+      assertThat(produce(createIdempotentBatch(producerId, 0, 0, "a")))
+          .isEqualTo(ProduceError.NONE);
+      assertThat(produce(createIdempotentBatch(producerId, 0, 1, "b")))
+          .isEqualTo(ProduceError.NONE);
     }
-    assertThat(produce(createTimestampedBatch(1, 0, 100))).isEqualTo(ProduceError.POLICY_VIOLATION);
-    assertThat(produce(createTimestampedBatch(2, 0, 201))).isEqualTo(ProduceError.NONE);
-    assertThat(cluster.getReplica(cluster.waitForLeader()).getEndOffset()).isEqualTo(5);
+    assertThat(cluster.getReplica(cluster.waitForLeader()).getEndOffset())
+        .isEqualTo(2L * producerCount);
   }
 
-  /** Returns a batch of producer 1 whose value is its timestamp. */
-  private static ByteBuffer createTimestampedBatch(int epoch, int sequence, long timestamp) {
-    return createIdempotentBatch(1, epoch, sequence, timestamp, Long.toString(timestamp));
+  @Test
+  void shouldForgetOldestProducerAfterItsExpiryAlthoughNoLeaderLastsThatLong() {
+    Duration expiry = Duration.ofMinutes(5);
+    cluster =
+        new StreamCluster(
+            1,
+            StreamCluster.PUBLISH_CONFIG,
+            new ShardConfig(300, 1 << 20, Duration.ofHours(1), expiry, 100_000, 1000));
+    int producerCount = fillProducerMemory();
+
+    ProduceError error = ProduceError.NOT_ENOUGH_REPLICAS;
+    int minute = 0;
+    for (; minute < expiry.toMinutes() && error != ProduceError.NONE; minute++) {
+      cluster.restartAllAfterPowerLoss();
+      limitProducerMemory();
+      cluster.simulator.runFor(Duration.ofMinutes(1));
+      error = produce(createIdempotentBatch(1000, 0, 0, "new"));
+    }
+
+    assertThat(error).isEqualTo(ProduceError.NONE);
+    assertThat(minute).isGreaterThan(2);
+    assertThat(produce(createIdempotentBatch(producerCount, 0, 0, "a")))
+        .isEqualTo(ProduceError.NONE);
+    assertThat(cluster.getReplica(cluster.waitForLeader()).getEndOffset())
+        .isEqualTo(producerCount + 1L);
+  }
+
+  private void limitProducerMemory() {
+    cluster.shrinkFollower(HeapShare.PRODUCERS.computeRequiredHeapBytes(1800));
+  }
+
+  /** Adds producers with ids from 1 until one is refused, and returns the number of the others. */
+  private int fillProducerMemory() {
+    limitProducerMemory();
+    int producerCount = 0;
+    while (produce(createIdempotentBatch(producerCount + 1L, 0, 0, "a")) == ProduceError.NONE) {
+      assertThat(++producerCount).isLessThan(100);
+    }
+    assertThat(producerCount).isGreaterThan(10);
+    return producerCount;
   }
 
   @Test
   void shouldSlowALoopOfShortLivedProducersAndRefuseNone() {
-    shrinkFollower(HeapShare.PRODUCERS.computeRequiredHeapBytes(2 * 300 * 400));
+    cluster.shrinkFollower(HeapShare.PRODUCERS.computeRequiredHeapBytes(2 * 300 * 400));
 
     for (int producerId = 1; producerId <= 400; producerId++) {
       assertThat(produce(createIdempotentBatch(producerId, 0, 0, "a")))
@@ -95,7 +110,7 @@ class StreamMemoryTest {
   void shouldRefuseOnlyTheRetainedMessagesThatNeedMoreMemory() {
     assertThat(produce(createRetainedBatch("a", 10))).isEqualTo(ProduceError.NONE);
     assertThat(produce(createRetainedBatch("b", 10))).isEqualTo(ProduceError.NONE);
-    shrinkFollower(HeapShare.RETAINED_MESSAGES.computeRequiredHeapBytes(400));
+    cluster.shrinkFollower(HeapShare.RETAINED_MESSAGES.computeRequiredHeapBytes(400));
 
     assertThat(produce(createRetainedBatch("c", 10))).isEqualTo(ProduceError.POLICY_VIOLATION);
     assertThat(produce(createRetainedBatch("a", 10))).isEqualTo(ProduceError.NONE);
@@ -109,14 +124,14 @@ class StreamMemoryTest {
     ByteBuffer batch = createBatch(Compression.GZIP, new SimpleRecord(0, null, new byte[3 << 20]));
     assertThat(produce(batch)).isEqualTo(ProduceError.NONE);
 
-    shrinkFollower(160 << 20);
+    cluster.shrinkFollower(160 << 20);
 
     assertThat(produce(batch)).isEqualTo(ProduceError.MESSAGE_TOO_LARGE);
   }
 
   @Test
   void shouldEndAConnectionThatHoldsMorePacketIdsThanFit() {
-    shrinkFollower(HeapShare.PACKET_IDS.computeRequiredHeapBytes(1));
+    cluster.shrinkFollower(HeapShare.PACKET_IDS.computeRequiredHeapBytes(1));
     cluster.openSession(7, 1, 1);
     var first = cluster.new Connection(StreamCluster.FIRST_GATEWAY, 7, 1);
     assertThat(first.publish("a", 1)).isEqualTo(PublishOutcome.COMMITTED);
@@ -132,7 +147,7 @@ class StreamMemoryTest {
 
   @Test
   void shouldReleasePacketIdBehindPublishForWhichNoneFits() {
-    shrinkFollower(HeapShare.PACKET_IDS.computeRequiredHeapBytes(1));
+    cluster.shrinkFollower(HeapShare.PACKET_IDS.computeRequiredHeapBytes(1));
     cluster.openSession(7, 1, 1);
     var first = cluster.new Connection(StreamCluster.FIRST_GATEWAY, 7, 1).setClientKey(9);
     assertThat(first.publish("a", 1)).isEqualTo(PublishOutcome.COMMITTED);
@@ -150,7 +165,7 @@ class StreamMemoryTest {
 
   @Test
   void shouldPublishButNotRetainAWillThatDoesNotFit() {
-    shrinkFollower(HeapShare.RETAINED_MESSAGES.computeRequiredHeapBytes(400));
+    cluster.shrinkFollower(HeapShare.RETAINED_MESSAGES.computeRequiredHeapBytes(400));
     PublishClient wills =
         cluster.getService(cluster.waitForLeader()).createFenceClient(0, 1).getPublishClient();
     for (String key : List.of("a", "b")) {
@@ -180,7 +195,7 @@ class StreamMemoryTest {
   void shouldKeepRecentFencesWhileNewClientIdsExceedTheBudget() {
     int maxFenceCount = 2000;
     int laggingConnectCount = maxFenceCount / 3;
-    shrinkFollower(HeapShare.CLIENT_FENCES.computeRequiredHeapBytes(maxFenceCount * 48L));
+    cluster.shrinkFollower(HeapShare.CLIENT_FENCES.computeRequiredHeapBytes(maxFenceCount * 48L));
     List<StreamCluster.Connection> connections = createConnections(2 * maxFenceCount + 1);
 
     for (int index = 0; index < connections.size(); index++) {
@@ -198,7 +213,7 @@ class StreamMemoryTest {
   @ParameterizedTest
   @CsvSource({"1, 3000", "2, 3900"})
   void shouldKeepFencesOfABurstUpToTwiceTheBudget(int intervalMillis, int admittedCount) {
-    shrinkFollower(HeapShare.CLIENT_FENCES.computeRequiredHeapBytes(1000 * 48L));
+    cluster.shrinkFollower(HeapShare.CLIENT_FENCES.computeRequiredHeapBytes(1000 * 48L));
     List<StreamCluster.Connection> admitted = new ArrayList<>();
 
     for (StreamCluster.Connection connection : createConnections(3900)) {
@@ -224,7 +239,7 @@ class StreamMemoryTest {
 
   @Test
   void shouldKeepHealthyConnectionDuringFloodOfClientIds() {
-    shrinkFollower(HeapShare.CLIENT_FENCES.computeRequiredHeapBytes(1000 * 48L));
+    cluster.shrinkFollower(HeapShare.CLIENT_FENCES.computeRequiredHeapBytes(1000 * 48L));
     int connectsPerSecond = 5000;
     List<StreamCluster.Connection> connections = createConnections(6 * connectsPerSecond);
     StreamCluster.Connection healthy = connections.getFirst();
@@ -261,15 +276,6 @@ class StreamMemoryTest {
               .setClientKey(clientKey));
     }
     return connections;
-  }
-
-  private void shrinkFollower(long heapBytes) {
-    int nodeId = (cluster.waitForLeader() + 1) % StreamCluster.STORAGE_NODE_COUNT;
-    cluster.getProcess(nodeId).crash();
-    cluster.metadata.startNode(
-        ClusterMetadataBuilder.createDescriptor(nodeId, NodeRole.values())
-            .withHeapBytes(heapBytes));
-    cluster.simulator.runFor(Duration.ofSeconds(10));
   }
 
   private static ByteBuffer createRetainedBatch(String key, int payloadBytes) {

@@ -7,7 +7,6 @@ import io.onelog.core.loop.CoalescingTimer;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.kafka.cluster.ShardAccess;
 import io.onelog.kafka.cluster.ShardResolver;
-import io.onelog.replication.Replica;
 import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.server.BatchProducer;
 import io.onelog.stream.server.shard.ProduceCallback;
@@ -30,9 +29,7 @@ final class BatchDispatcher {
   /** The memory that a waiting batch takes besides its bytes, rounded up. */
   private static final int HELD_BATCH_OVERHEAD_BYTES = 256;
 
-
-  private record HeldBatch(
-      ProducedBatch batch, ProduceCallback callback, long deadlineNanos) {}
+  private record HeldBatch(ProducedBatch batch, ProduceCallback callback, long deadlineNanos) {}
 
   private final EventLoop loop;
   private final ProduceConfig config;
@@ -57,9 +54,7 @@ final class BatchDispatcher {
     this.retryTimer = new CoalescingTimer(loop, config.holdRetryInterval(), this::retryHeldBatches);
   }
 
-  /**
-   * As {@link BatchProducer#appendValidated}. 
-   */
+  /** As {@link BatchProducer#appendValidated}. */
   void dispatchBatch(ProducedBatch batch, ProduceCallback callback) {
     ShardId shardId = batch.shardId();
     ShardAccess access = resolveShard(shardId);
@@ -106,8 +101,7 @@ final class BatchDispatcher {
   private void retryShard(ShardId shardId, Deque<HeldBatch> queue, long nowNanos) {
     while (!queue.isEmpty() && !loop.getWorkBudget().isExhausted()) {
       ShardAccess access = resolveShard(shardId);
-      if (nowNanos < queue.getFirst().deadlineNanos()
-          && shouldWait(access)) {
+      if (nowNanos < queue.getFirst().deadlineNanos() && shouldWait(access)) {
         return;
       }
       HeldBatch held = queue.removeFirst();
@@ -123,14 +117,12 @@ final class BatchDispatcher {
   private boolean shouldWait(ShardAccess access) {
     return switch (access) {
       case ShardAccess.Granted granted ->
-          !granted.isFallbackLeader()
-              && !granted.replica().isWritable();
+          !granted.isFallbackLeader() && !granted.replica().isWritable();
       case ShardAccess.Denied denied -> denied.isElectionPending();
     };
   }
 
-  private void appendOrRefuse(
-      ShardAccess access, ProducedBatch batch, ProduceCallback callback) {
+  private void appendOrRefuse(ShardAccess access, ProducedBatch batch, ProduceCallback callback) {
     if (access instanceof ShardAccess.Granted granted && !granted.isFallbackLeader()) {
       if (batch.error() != null && shards.getCluster().mayLackStream()) {
         callback.onComplete(

@@ -3,41 +3,30 @@ package io.onelog.kafka.produce;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.ShardId;
-import io.onelog.core.loop.EventLoop;
 import io.onelog.kafka.cluster.ShardAccess;
 import io.onelog.kafka.cluster.ShardResolver;
 import io.onelog.kafka.protocol.KafkaConnectionState;
 import io.onelog.metadata.ShardInfo;
-import io.onelog.replication.Replica;
 import io.onelog.stream.record.ProduceError;
-import io.onelog.stream.record.RecordBatch;
 import io.onelog.stream.server.shard.ProduceResult;
 import io.onelog.stream.server.shard.ProducedBatch;
 import java.nio.ByteBuffer;
-import java.util.OptionalInt;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.jspecify.annotations.Nullable;
 
 /** One batch of a Produce request. Its shard loop sets the outcome, which the I/O loop reads. */
-final class PartitionWrite  {
+final class PartitionWrite {
   /** {@code leaderHint} is where the client should retry, if the shard loop knows that. */
   record Outcome(ProduceResult result, ShardAccess.@Nullable LeaderHint leaderHint) {}
 
   private final ShardId shardId;
   private final PartitionProduceResponse response;
 
-
-
   private volatile @Nullable ByteBuffer bytes;
   private volatile @Nullable Outcome outcome;
 
-
-
   /** Copies {@code borrowedBytes}. */
-  PartitionWrite(
-      ShardId shardId,
-      ByteBuffer borrowedBytes,
-      PartitionProduceResponse response) {
+  PartitionWrite(ShardId shardId, ByteBuffer borrowedBytes, PartitionProduceResponse response) {
     this.shardId = shardId;
     this.response = response;
     this.bytes = ByteBuffer.allocate(borrowedBytes.remaining()).put(borrowedBytes).flip();
@@ -69,17 +58,13 @@ final class PartitionWrite  {
     return outcome;
   }
 
-
-
-
-
   /** Runs on the shard loop. */
   void appendBatch(
       BatchDispatcher dispatcher,
       ProducedBatch batch,
       KafkaConnectionState client,
       Runnable onDone) {
-    
+
     dispatcher.dispatchBatch(
         batch,
         result -> {
@@ -90,8 +75,6 @@ final class PartitionWrite  {
           onDone.run();
         });
   }
-
-
 
   private ShardAccess.@Nullable LeaderHint redirectClient(
       ShardResolver shards, KafkaConnectionState client) {

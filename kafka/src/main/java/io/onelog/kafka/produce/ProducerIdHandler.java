@@ -22,8 +22,8 @@ import org.apache.kafka.common.protocol.Errors;
  */
 public final class ProducerIdHandler {
   /**
-   * Below the idle time after which a shard may expire a producer. A new id thus exceeds all
-   * expired ones, and no shard takes its batches for their retries.
+   * Below the idle time after which a shard may forget a producer. A new id thus exceeds all
+   * forgotten ones, so every shard requires it to start at sequence 0.
    */
   private static final Duration MAX_BLOCK_AGE = Duration.ofMinutes(1);
 

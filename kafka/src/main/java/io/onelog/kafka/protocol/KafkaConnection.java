@@ -10,7 +10,6 @@ import io.onelog.core.net.InputState;
 import io.onelog.core.net.RateLimiter;
 import io.onelog.security.Permissions;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.apache.kafka.common.message.RequestHeaderData;
@@ -42,7 +41,6 @@ final class KafkaConnection implements ConnectionHandler {
   /** A smaller request has too few fields to be expensive, unless it holds batches. */
   private static final int MIN_EXPENSIVE_REQUEST_BYTES = 8 << 10;
 
-
   private final ConnectionAcceptor acceptor;
   private final Connection socket;
   private final String remoteHost;
@@ -67,7 +65,6 @@ final class KafkaConnection implements ConnectionHandler {
 
   /** Set while the connection waits in the {@link #scheduler}. */
   private @Nullable Runnable queuedTurn;
-
 
   private boolean hasExpensiveTurn;
   private boolean wasLastRequestExpensive;
@@ -304,7 +301,6 @@ final class KafkaConnection implements ConnectionHandler {
     updateMemory();
   }
 
-
   boolean isAbandoned() {
     return closed || socket.pollInputState() == InputState.CLOSED;
   }
@@ -356,7 +352,6 @@ final class KafkaConnection implements ConnectionHandler {
 
   private boolean canStartNextRequest() {
     if (rateLimiter.checkThrottled()
-        
         || suspensionCount > 0
         || queuedTurn != null
         || authentication.isRawFramePending()

@@ -195,7 +195,6 @@ public final class KafkaRequest {
         });
   }
 
-
   /** Closes the connection, and so discards the requests that follow this one. */
   public void closeConnection(KafkaCloseReason reason, String detail) {
     ended = true;

@@ -10,12 +10,8 @@ import static io.onelog.kafka.testing.Requests.fetch;
 import static io.onelog.kafka.testing.Requests.getResult;
 import static io.onelog.kafka.testing.Requests.getValues;
 import static io.onelog.kafka.testing.Requests.produce;
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.onelog.core.time.Calibration;
-import io.onelog.core.time.ClusterClock;
-import io.onelog.core.time.TimeGaps;
 import io.onelog.kafka.testing.KafkaCluster;
 import io.onelog.kafka.testing.WireClient;
 import java.time.Duration;
@@ -174,8 +170,7 @@ class ProduceHandlerTest {
         call.awaitResponse().responses().iterator().next().partitionResponses();
     assertError(results.getFirst().errorCode(), Errors.NONE);
     assertError(results.getLast().errorCode(), Errors.REQUEST_TIMED_OUT);
-    assertThat(produce(leader, 0, createBatch("next")).baseOffset())
-        .isBetween(100L, 1_000L);
+    assertThat(produce(leader, 0, createBatch("next")).baseOffset()).isBetween(100L, 1_000L);
   }
 
   @Test
@@ -191,7 +186,6 @@ class ProduceHandlerTest {
     assertThat(call.isDone()).isTrue();
     assertError(getResult(call.awaitResponse()).errorCode(), Errors.REQUEST_TIMED_OUT);
   }
-
 
   /** Kafka documents this reordering under {@code max.in.flight.requests.per.connection}. */
   @Test
@@ -214,21 +208,15 @@ class ProduceHandlerTest {
     }
   }
 
-
-
   @Test
   void shouldAppendNextBatchAfterRedirectedOneWasStoredByOtherLeader() {
     assertError(produceAfterRedirects(List.of("first"), 1), Errors.NONE);
   }
 
-
-
   @Test
   void shouldAppendNextBatchAfterRedirectedOneWasAbandoned() {
     assertError(produceAfterRedirects(List.of("first"), 0), Errors.NONE);
   }
-
-
 
   /** Sends {@code values} to both followers, and the first {@code retryCount} to the leader. */
   private short produceAfterRedirects(List<String> values, int retryCount) {
@@ -240,12 +228,11 @@ class ProduceHandlerTest {
     for (String value : values.subList(0, retryCount)) {
       assertError(produce(leader, 0, createBatch(value)).errorCode(), Errors.NONE);
     }
-    
+
     cluster.crashNode(leaderId);
     cluster.waitUntilWritable();
     return produce(clients.get(cluster.getShard(0).leaderId()), 0, createBatch("next")).errorCode();
   }
-
 
   @Test
   void shouldSendNoResponseForAcksZero() {

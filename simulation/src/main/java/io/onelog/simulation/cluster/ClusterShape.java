@@ -174,4 +174,11 @@ public record ClusterShape(
             : NodeResources.UNLIMITED;
     return NodeConfigReader.parseConfig(toml.toString(), Map.of(), Path.of("/"), resources);
   }
+
+  /**
+   * Returns whether a shard lists the batches of only one producer, so that the others are idle.
+   */
+  public boolean shrinksProducers() {
+    return "1".equals(tuning.get(Tuning.MAX_PRODUCER_COUNT));
+  }
 }

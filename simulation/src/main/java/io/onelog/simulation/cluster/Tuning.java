@@ -12,6 +12,7 @@ import java.util.random.RandomGenerator;
  */
 final class Tuning {
   static final String RETENTION_BYTES = "metadata.cluster_settings.retention_bytes";
+  static final String MAX_PRODUCER_COUNT = "stream.shards.max_producer_count";
   static final String RETENTION_MS = "metadata.cluster_settings.retention_ms";
 
   /** The values of one setting. The first is that of {@link #createSmallTuning}. */
@@ -50,6 +51,8 @@ final class Tuning {
           new Choice("replication.scrub.read_bytes", "8KiB", "512"),
           new Choice("replication.scrub.pass_delay", "3600s", "1s"),
           new Choice("stream.shards.entry_bytes", "4KiB", "256"),
+          new Choice(MAX_PRODUCER_COUNT, "100000", "100000", "100000", "1"),
+          new Choice("stream.shards.producer_expiry", "1s"),
           new Choice("stream.compaction.chunk_bytes", "1KiB", "128"),
           new Choice("stream.compaction.max_key_bytes", "1MiB", "256"),
           new Choice("publish.frame_bytes", "8KiB", "256"),

@@ -14,7 +14,7 @@ public enum ProduceError {
   NOT_ENOUGH_REPLICAS(19),
   INVALID_TIMESTAMP(32),
   UNSUPPORTED_FOR_MESSAGE_FORMAT(43),
-  /** The batch exceeds a quota, or may be a retry of an expired producer. Nothing was appended. */
+  /** The batch exceeds a quota. Nothing was appended. */
   POLICY_VIOLATION(44),
   OUT_OF_ORDER_SEQUENCE_NUMBER(45),
   /** An earlier copy of the batch is committed, at an offset that is no longer known. */

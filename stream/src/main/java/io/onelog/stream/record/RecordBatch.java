@@ -1,7 +1,6 @@
 package io.onelog.stream.record;
 
 import java.nio.ByteBuffer;
-import java.util.OptionalInt;
 import java.util.zip.CRC32C;
 
 /**
@@ -126,7 +125,6 @@ public final class RecordBatch {
     buffer.putLong(start + MAX_TIMESTAMP_OFFSET, maxTimestamp);
     buffer.putInt(start + CHECKSUM_OFFSET, computeChecksum());
   }
-
 
   public int getSizeBytes() {
     return LEADER_EPOCH_OFFSET + buffer.getInt(start + LENGTH_OFFSET);

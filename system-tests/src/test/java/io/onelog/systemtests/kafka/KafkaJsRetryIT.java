@@ -1,6 +1,5 @@
 package io.onelog.systemtests.kafka;
 
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 

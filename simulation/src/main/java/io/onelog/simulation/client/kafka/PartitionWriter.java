@@ -137,7 +137,10 @@ final class PartitionWriter {
   private void onResponse(Batch batch, ProduceResponseData response) {
     var result = response.responses().iterator().next().partitionResponses().getFirst();
     Errors error = Errors.forCode(result.errorCode());
-    if (error != Errors.NONE) {
+    // An idle producer's offsets are only in the log, which retention may have deleted.
+    boolean isStoredAtUnknownOffset =
+        error == Errors.DUPLICATE_SEQUENCE_NUMBER && context.shape().shrinksProducers();
+    if (error != Errors.NONE && !isStoredAtUnknownOffset) {
       // A gap is expected behind a batch that has failed.
       boolean isGap =
           error == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER || error == Errors.UNKNOWN_PRODUCER_ID;
@@ -149,7 +152,9 @@ final class PartitionWriter {
     }
     long offset = result.baseOffset();
     for (SimulatedMessage message : batch.messages()) {
-      context.recordEvent(new Event.RecordSeen(context.name(), partition, offset++, message));
+      if (!isStoredAtUnknownOffset) {
+        context.recordEvent(new Event.RecordSeen(context.name(), partition, offset++, message));
+      }
       context.recordEvent(new Event.Acknowledged(message));
     }
     while (!window.isEmpty() && window.getFirst().isAcknowledged()) {

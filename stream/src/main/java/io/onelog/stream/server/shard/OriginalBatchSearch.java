@@ -8,11 +8,12 @@ import io.onelog.stream.mapping.MessageFingerprint;
 import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.record.RecordBatch;
 import io.onelog.stream.record.RecordReader;
+import io.onelog.stream.server.producer.ProducerTable;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers a retry that is older than its producer's remembered batches, from the committed log. The
+ * Answers a retry that is older than its producer's listed batches, from the committed log. The
  * original usually just precedes those, so the search goes backward in windows that double in size.
  */
 final class OriginalBatchSearch implements CommitWaiter, ReadListener {

@@ -37,36 +37,22 @@ public record ProducedBatch(
     @Nullable InvalidBatchException duplicateError,
     long workUnits) {
 
-  /** Returns this batch with buffers of its own. */
-  ProducedBatch copyBytes() {
-    return createCopy(copyBuffer(sent), copyBuffer(converted), isOnlyBatch);
-  }
-
   /** Returns this batch as the only one of its request. */
   public ProducedBatch asOnlyBatch() {
-    return createCopy(sent, converted, true);
-  }
-
-  private ProducedBatch createCopy(
-      ByteBuffer newSent, ByteBuffer newConverted, boolean newIsOnlyBatch) {
 
     return new ProducedBatch(
         shardId,
         image,
-        newSent,
-        newConverted,
+        sent,
+        converted,
         minTimestamp,
         maxTimestamp,
         fingerprint,
         hasRetainedRecord,
-        newIsOnlyBatch,
+        true,
         error,
         duplicateError,
         workUnits);
-  }
-
-  private static ByteBuffer copyBuffer(ByteBuffer source) {
-    return ByteBuffer.allocate(source.remaining()).put(source.duplicate()).flip();
   }
 
   /**

@@ -1,77 +1,87 @@
 package io.onelog.stream.server.shard;
 
-import io.onelog.core.codec.WireWriter;
 import io.onelog.metadata.capacity.StateBudget;
-import io.onelog.replication.Replica;
+import io.onelog.stream.record.RecordBatch;
+import io.onelog.stream.server.producer.ProducerPart;
+import io.onelog.stream.server.producer.ProducerTable;
 import java.time.Duration;
 
 /**
- * Bounds the producers that a shard keeps in memory. A producer that may still retry is never
- * expired to make room, because retention may soon delete its archived state. A new producer is
- * slowed down instead, and finally refused.
+ * Bounds the memory of a shard's producers. Shrinking a producer loses no sequence, so it may
+ * happen at any time. A producer is forgotten only for lack of memory, and only after {@link
+ * ShardConfig#producerExpiry}. Until then new producers are slowed down, and finally refused.
  */
 final class ProducerAdmission {
-  /** The default delivery timeout of librdkafka. That of the Java client is 2 minutes. */
-  static final Duration MIN_IDLE_TIME = Duration.ofMinutes(5);
+  /**
+   * While there is room, a producer stays active for at least this long, so that a retry needs no
+   * read. It is the default delivery timeout of librdkafka; that of the Java client is 2 minutes.
+   */
+  private static final long MIN_ACTIVE_MS = Duration.ofMinutes(5).toMillis();
 
   /** Bounds the state changes that one batch adds to its entry. */
-  private static final int MAX_EXPIRIES_PER_BATCH = 64;
+  private static final int MAX_CHANGES_PER_BATCH = 64;
 
-  /** Bounds the producers that stay in every snapshot after their expiry time. */
+  /** This many producers stay active at any age, if the shard's reserved memory holds them. */
   private static final int MAX_SMALL_TABLE_COUNT = 1_024;
 
-  /** The used fraction of the room from which idle producers make room, and new ones are slowed. */
+  /** The used fraction of the room from which new producers are slowed. */
   private static final double CROWDED_RATIO = 0.5;
 
   /** Below the request timeouts of clients, of which the shortest default is 10 s. */
   private static final long MAX_REPLY_DELAY_MS = 8_000;
 
+  /** Bounds the entries that refusals cause. */
+  private static final long MIN_LOGGED_STEP_MS = 1_000;
+
   private final StreamShardContext context;
-  private final Replica replica;
-  private final StreamShardState state;
+  private final ProducerPart part;
+  private final ProducerTable producers;
   private final EntryAppender appender;
   private final StateBudget.Account account;
 
   ProducerAdmission(
       StreamShardContext context,
-      Replica replica,
-      StreamShardState state,
+      ProducerPart part,
       EntryAppender appender,
       StateBudget.Account account) {
     this.context = context;
-    this.replica = replica;
-    this.state = state;
+    this.part = part;
+    this.producers = part.getTable();
     this.appender = appender;
     this.account = account;
   }
 
-  /** Expires the producers that are due, and returns whether {@code producerId} may append. */
+  /**
+   * Frees memory as needed, and returns whether {@code producerId} may append, as a known one
+   * always may.
+   */
   boolean admitProducer(long producerId, long loggedTimeMs) {
-    ProducerTable producers = state.getProducers();
-    boolean needsRoom = !producers.hasProducer(producerId) && isCrowded();
-    long expiryMs = context.config().producerExpiry().toMillis();
-    long idleMs = needsRoom ? Math.min(expiryMs, MIN_IDLE_TIME.toMillis()) : expiryMs;
-    int expiredCount = 0;
-    for (; expiredCount < MAX_EXPIRIES_PER_BATCH; expiredCount++) {
-      long idleId = producers.findProducerIdleSince(loggedTimeMs - idleMs);
-      if (idleId < 0 || idleId == producerId || (needsRoom ? !isCrowded() : isTableSmall())) {
-        break;
-      }
-      expireProducer(idleId);
+    if (producers.isActive(producerId)) {
+      return true;
     }
-    if (needsRoom && expiredCount == 0 && !hasRoom()) {
-      account.countRefusal();
-      return false;
+    int changeCount = 0;
+    while (changeCount < MAX_CHANGES_PER_BATCH && tryFreeMemory(producerId, loggedTimeMs)) {
+      changeCount++;
     }
-    return true;
+    // That many changes have freed more than the producer takes.
+    if (changeCount == MAX_CHANGES_PER_BATCH || hasMemory() || producers.hasProducer(producerId)) {
+      return true;
+    }
+    // Otherwise no producer would age across the leaders of a shard that only refuses batches.
+    if (loggedTimeMs - producers.getLoggedTimeMs() >= MIN_LOGGED_STEP_MS) {
+      part.advanceLoggedTime(loggedTimeMs, appender.getOpenEntry().changes());
+    }
+    account.countRefusal();
+    return false;
   }
 
   /**
    * Returns the time between the commit of a new producer's first batch and its reply. That slows a
-   * loop of short-lived producers to the rate at which they expire, so that others still find room.
+   * loop of short-lived producers, so that others still find room.
    */
   Duration computeFirstReplyDelay(long loggedTimeMs) {
-    if (state.getProducers().findProducerIdleSince(loggedTimeMs - MIN_IDLE_TIME.toMillis()) >= 0) {
+    if (findExpiredProducer(loggedTimeMs) >= 0
+        || producers.findOldestActiveProducer(loggedTimeMs - MIN_ACTIVE_MS) >= 0) {
       return Duration.ZERO;
     }
     double excess = Math.clamp((getUsedRatio() - CROWDED_RATIO) / (1 - CROWDED_RATIO), 0, 1);
@@ -83,59 +93,49 @@ final class ProducerAdmission {
     return getUsedRatio() < CROWDED_RATIO / 2;
   }
 
-  /** Returns false if there is no memory for the producer of {@code node}. */
-  boolean restoreProducer(ProducerArchive.Node node, long loggedTimeMs) {
-    if (!admitProducer(node.producerId(), loggedTimeMs)) {
-      return false;
+  /** Shrinks or forgets one producer other than {@code admittedId}, and returns whether it did. */
+  private boolean tryFreeMemory(long admittedId, long loggedTimeMs) {
+    boolean hasMemory = hasMemory();
+    long shrunkId =
+        isTableSmall()
+            ? RecordBatch.NO_PRODUCER_ID
+            : producers.findOldestActiveProducer(loggedTimeMs - MIN_ACTIVE_MS);
+    if (shrunkId < 0 && !hasMemory) {
+      long expiredId = findExpiredProducer(loggedTimeMs);
+      if (expiredId >= 0 && expiredId != admittedId) {
+        part.forgetProducer(expiredId, appender.getOpenEntry().changes());
+        context.metrics().expiredProducers.increment();
+        return true;
+      }
     }
-    WireWriter changes = appender.getOpenEntry().changes();
-    if (node.firstSequence() != 0) {
-      state.getProducerPart().setFirstSequence(node.producerId(), node.firstSequence(), changes);
+    if (!hasMemory || producers.getActiveCount() >= context.config().maxProducerCount()) {
+      shrunkId = producers.findOldestActiveProducer(Long.MAX_VALUE);
     }
-    for (ProducerTable.Batch batch : node.batches()) {
-      state.getProducerPart().addProducerBatch(batch.withLoggedTime(loggedTimeMs), changes);
+    if (shrunkId >= 0) {
+      part.shrinkProducer(shrunkId, appender.getOpenEntry().changes());
     }
-    return true;
+    return shrunkId >= 0;
   }
 
-  /** Moves the producer to the {@link ProducerArchive}, in an entry of its own. */
-  private void expireProducer(long producerId) {
-    appender.flush();
-    WireWriter changes = new WireWriter();
-
-    state
-        .getProducerPart()
-        .archiveProducer(
-            state.getProducers().createArchiveNode(producerId, replica.getLastIndex() + 1),
-            changes);
-    state
-        .getProducerPart()
-        .boundUnknownTimestamps(producerId, context.loop().getClock().getTimeMillis(), changes);
-    state.getProducerPart().expireProducer(producerId, changes);
-    replica.requestFlush();
-    replica.appendState(changes.getView());
-    context.metrics().expiredProducers.increment();
-  }
-
-  private boolean isCrowded() {
-    return !hasRoom() || getUsedRatio() > CROWDED_RATIO;
+  private long findExpiredProducer(long loggedTimeMs) {
+    return producers.findOldestIdleProducer(
+        loggedTimeMs - context.config().producerExpiry().toMillis());
   }
 
   private double getUsedRatio() {
-    return Math.max(
-        (double) state.getProducers().getCount() / context.config().maxProducerCount(),
-        account.getSharedOrReservedRatio());
+    return account.getSharedOrReservedRatio();
   }
 
-  /** A small table takes no memory from other shards, so an expiry would gain nothing. */
+  /**
+   * A small table takes no memory from other shards and is not crowded, so shrinking gains nothing.
+   */
   private boolean isTableSmall() {
-    return state.getProducers().getCount() <= MAX_SMALL_TABLE_COUNT
-        && state.getProducers().getSizeBytes() <= account.getEqualPartBytes() / 2;
+    return producers.getActiveCount() <= MAX_SMALL_TABLE_COUNT
+        && producers.getSizeBytes() <= account.getEqualPartBytes() * CROWDED_RATIO / 2;
   }
 
-  private boolean hasRoom() {
-    account.setUsedBytes(state.getProducers().getSizeBytes());
-    return state.getProducers().getCount() < context.config().maxProducerCount()
-        && account.hasSharedOrReservedRoom(ProducerTable.PRODUCER_BYTES);
+  private boolean hasMemory() {
+    account.setUsedBytes(producers.getSizeBytes());
+    return account.hasSharedOrReservedRoom(ProducerTable.PRODUCER_BYTES);
   }
 }

@@ -8,6 +8,9 @@ import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.record.InvalidBatchException;
 import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.record.RecordBatch;
+import io.onelog.stream.server.producer.FirstSequenceGate;
+import io.onelog.stream.server.producer.PinnedBatches;
+import io.onelog.stream.server.producer.ProducerTable;
 import io.onelog.stream.server.retained.RetainedQuota;
 import io.onelog.stream.server.shard.EntryBufferPool.EntryBuffer;
 import java.nio.ByteBuffer;
@@ -25,7 +28,6 @@ final class ProducerBatchHandler {
   private final Supplier<StreamConfig> config;
   private final RetainedQuota retainedQuota;
   private final ProducerAdmission producerAdmission;
-  private final ProducerLookups lookups;
   private final FirstSequenceGate firstSequences = new FirstSequenceGate();
   private final ProduceRate rate = new ProduceRate();
   private final long epochStartLoggedTimeMs;
@@ -63,65 +65,15 @@ final class ProducerBatchHandler {
     this.state = state;
     this.appender = appender;
     this.config = config;
-    lookups = new ProducerLookups(context, replica, appender, this::resumeBatch);
     epochStartOffset = replica.getEndOffset();
     epochStartLoggedTimeMs = state.getProducers().getLoggedTimeMs();
     epochStartUptimeMs = context.loop().getClock().getAgreedUptimeMillis();
   }
 
   void produce(ProducedBatch produced, ProduceCallback callback) {
-    ProducerTable producers = state.getProducers();
-    long producerId =
-        produced.duplicateError() == null
-            ? new RecordBatch().wrap(produced.sent(), produced.sent().position()).getProducerId()
-            : RecordBatch.NO_PRODUCER_ID;
-    boolean mayBeExpired =
-        producerId != RecordBatch.NO_PRODUCER_ID
-            && producerId <= producers.getMaxExpiredProducerId()
-            && !producers.hasProducer(producerId);
-    long headIndex =
-        mayBeExpired ? producers.getArchiveHeadIndex(producerId) : ProducerArchive.CHAIN_END;
-    if (headIndex > ProducerArchive.CHAIN_END) {
-      lookups.holdBatch(producerId, headIndex, produced, callback);
-    } else {
-      handleBatch(ProducerLookups.describeChainEnd(headIndex), produced, callback);
-    }
-  }
-
-  void close() {
-    lookups.close();
-  }
-
-  private void resumeBatch(
-      ProducerLookups.Result lookup, ProducedBatch produced, ProduceCallback callback) {
-    if (lookup instanceof ProducerLookups.Found(ProducerArchive.Node node)
-        && !state.getProducers().hasProducer(node.producerId())
-        && !(replica.isWritable() && producerAdmission.restoreProducer(node, getLoggedTimeMs()))) {
-      answerFromArchive(node, produced, callback);
-    } else if (!produced.isValidatedFor(context.view().getMetadata())) {
-      context.refuseBatch(
-          callback,
-          ProduceError.REQUEST_TIMED_OUT,
-          "the metadata changed during the lookup of the producer");
-    } else {
-      handleBatch(lookup, produced, callback);
-    }
-  }
-
-  /** Answers a producer that cannot be restored now. The retry of a stored batch needs no state. */
-  private void answerFromArchive(
-      ProducerArchive.Node node, ProducedBatch produced, ProduceCallback callback) {
-    RecordBatch header = new RecordBatch().wrap(produced.sent(), produced.sent().position());
-    ProducerTable.Batch original =
-        ProducerTable.findOriginal(node.batches(), header, produced.fingerprint());
-    if (original != null) {
-      answerDuplicate(original, callback);
-    } else {
-      context.refuseBatch(
-          callback,
-          ProduceError.REQUEST_TIMED_OUT,
-          "the shard is not writable, or has no memory to restore producerId=" + node.producerId());
-    }
+    deduplicateAndAppend(produced, callback);
+    // Otherwise each idle shard would keep its last request alive.
+    batch = new RecordBatch();
   }
 
   private long getLoggedTimeMs() {
@@ -129,29 +81,21 @@ final class ProducerBatchHandler {
     return epochStartLoggedTimeMs + ledMs;
   }
 
-  private void handleBatch(
-      ProducerLookups.Result lookup, ProducedBatch produced, ProduceCallback callback) {
-    deduplicateAndAppend(lookup, produced, callback);
-    // Otherwise each idle shard would keep its last request alive.
-    batch = new RecordBatch();
-  }
-
-  private void deduplicateAndAppend(
-      ProducerLookups.Result lookup, ProducedBatch produced, ProduceCallback callback) {
+  private void deduplicateAndAppend(ProducedBatch produced, ProduceCallback callback) {
     long nowMillis = context.loop().getClock().getTimeMillis();
     ByteBuffer stored = produced.converted();
     ProducerTable.Batch original;
     boolean isDuplicate;
     try {
       original = findOriginal(produced.sent(), produced.fingerprint());
-      isDuplicate = original != null || state.getProducers().isForgottenDuplicate(batch);
+      isDuplicate = original != null || state.getProducers().isUnlistedDuplicate(batch);
       InvalidBatchException error = isDuplicate ? produced.duplicateError() : produced.error();
       if (error != null) {
         throw error;
       }
       if (!isDuplicate) {
         stored = convertNewBatch(produced, config.get().batches(), nowMillis);
-        checkProducer(lookup, produced);
+        checkProducer(produced);
       }
     } catch (InvalidBatchException e) {
       refuseInvalidBatch(e, produced, callback);
@@ -161,7 +105,7 @@ final class ProducerBatchHandler {
     if (original != null) {
       answerDuplicate(original, callback);
     } else if (isDuplicate) {
-      long endOffset = state.getProducers().getOldestOffset(batch.getProducerId());
+      long endOffset = state.getProducers().getUnlistedEndOffset(batch.getProducerId());
       answerDuplicate(
           endOffset - 1, new OriginalBatchSearch(context, replica, produced, endOffset, callback));
     } else if (context.loop().getClock().isAmbiguous()) {
@@ -201,8 +145,7 @@ final class ProducerBatchHandler {
   }
 
   /** Throws {@link InvalidBatchException} unless {@link #batch} is its producer's next one. */
-  private void checkProducer(ProducerLookups.Result lookup, ProducedBatch produced) {
-    long sentMaxTimestamp = produced.maxTimestamp();
+  private void checkProducer(ProducedBatch produced) {
     long producerId = batch.getProducerId();
     if (producerId == RecordBatch.NO_PRODUCER_ID) {
       return;
@@ -215,24 +158,8 @@ final class ProducerBatchHandler {
       firstSequences.removeProducer(producerId);
       return;
     }
-    // The gate comes first, so that no newer batch overtakes a refused retry.
+
     firstSequences.checkFirstBatch(batch, context.loop().getCycleNanos());
-    // A client renumbers its retries in each later epoch.
-    int minOriginalSequence = batch.getProducerEpoch() == 0 ? batch.getBaseSequence() : 0;
-    if (lookup == ProducerLookups.Missing.CHAIN_TRUNCATED
-        && state
-            .getProducers()
-            .getExpiredProducers()
-            .mayContainBatch(producerId, sentMaxTimestamp, minOriginalSequence)) {
-      // After UNKNOWN_PRODUCER_ID, the Java client would resend the batch in a new epoch.
-      throw new InvalidBatchException(
-          ProduceError.POLICY_VIOLATION,
-          "the state of producerId="
-              + producerId
-              + " may have expired, and its batch with maxTimestamp="
-              + sentMaxTimestamp
-              + " may already be in the log; only a new producer can append it");
-    }
   }
 
   /**
@@ -251,7 +178,7 @@ final class ProducerBatchHandler {
 
   private boolean mayHaveLostState(long producerId) {
     StreamInfo stream = context.view().getMetadata().getStream(replica.getShardId().streamId());
-    return (producerId <= state.getProducers().getMaxExpiredProducerId()
+    return (producerId <= state.getProducers().getMaxForgottenProducerId()
             || (stream != null && producerId < stream.inheritedProducerIdLimit()))
         && !state.getProducers().hasProducer(producerId);
   }
@@ -339,11 +266,10 @@ final class ProducerBatchHandler {
     long loggedTimeMs = getLoggedTimeMs();
     if (batch.getProducerId() != RecordBatch.NO_PRODUCER_ID
         && !producerAdmission.admitProducer(batch.getProducerId(), loggedTimeMs)) {
-      refuseNewBatch(
-          new InvalidBatchException(
-              ProduceError.POLICY_VIOLATION,
-              "shard " + replica.getShardId() + " has no memory for another idempotent producer"),
-          callback);
+      context.refuseBatch(
+          callback,
+          ProduceError.NOT_ENOUGH_REPLICAS,
+          "shard " + replica.getShardId() + " has no memory for another idempotent producer");
       return;
     }
     // Such a batch gets an entry of its own, so that its append time applies to no other record.
@@ -403,9 +329,6 @@ final class ProducerBatchHandler {
                   baseOffset,
                   appendTimeMillis,
                   loggedTimeMs,
-                  Math.max(
-                      sentMaxTimestamp,
-                      state.getProducers().getMaxTimestamp(batch.getProducerId())),
                   produced.fingerprint()),
               entry.changes());
     }

@@ -9,8 +9,9 @@ import java.time.Duration;
  * @param maxDecompressedBytes the largest decompressed size of a batch from a Kafka producer
  * @param maxTimestampLead how far a produced timestamp may lie in the future, where it would hold
  *     back retention
- * @param producerExpiry how long a shard remembers a Kafka producer that has stopped writing
- * @param maxProducerCount the producers per shard at which a new one needs an idle one to expire
+ * @param producerExpiry the time without a batch after which a shard that lacks memory may forget a
+ *     Kafka producer
+ * @param maxProducerCount the producers per shard whose last five batches are in memory
  * @param maxRetainedBytes the heap per shard above which retained messages on new topics are
  *     refused
  */
@@ -23,7 +24,7 @@ public record ShardConfig(
     long maxRetainedBytes) {
   public static final ShardConfig DEFAULT =
       new ShardConfig(
-          512 << 10, 16 << 20, Duration.ofHours(1), Duration.ofDays(1), 100_000, 16 << 20);
+          512 << 10, 16 << 20, Duration.ofHours(1), Duration.ofDays(7), 100_000, 16 << 20);
 
   public ShardConfig withEntryBytes(int newEntryBytes) {
     return new ShardConfig(

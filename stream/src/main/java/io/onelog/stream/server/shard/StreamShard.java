@@ -201,7 +201,8 @@ final class StreamShard
                 appender,
                 this::getConfig,
                 quota,
-                new ProducerAdmission(context, replica, state, appender, accounts.producers())),
+                new ProducerAdmission(
+                    context, state.getProducerPart(), appender, accounts.producers())),
             quota,
             transfers,
             new TombstoneCollector(context, replica, state, appender),
@@ -227,7 +228,7 @@ final class StreamShard
       lost.tombstoneCollector().endCollection();
       lost.retainedExpirer().close();
       lost.supersededMessages().close();
-      lost.batches().close();
+
       lost.appender().abortWaiters();
     }
   }
@@ -322,7 +323,6 @@ final class StreamShard
     if (leadership != null) {
       leadershipListener.accept(null);
       leadership.supersededMessages().close();
-      leadership.batches().close();
     }
     accounts.close();
   }

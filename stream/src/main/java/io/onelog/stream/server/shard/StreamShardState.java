@@ -12,6 +12,9 @@ import io.onelog.stream.server.compaction.CompactionState;
 import io.onelog.stream.server.fence.ClientFences;
 import io.onelog.stream.server.fence.SessionFenceTable;
 import io.onelog.stream.server.migration.LegacyChanges;
+import io.onelog.stream.server.migration.LegacyProducerChanges;
+import io.onelog.stream.server.producer.ProducerPart;
+import io.onelog.stream.server.producer.ProducerTable;
 import io.onelog.stream.server.retained.Replacement;
 import io.onelog.stream.server.retained.RetainedPart;
 import io.onelog.stream.server.retained.RetainedTable;
@@ -44,6 +47,7 @@ final class StreamShardState {
     parts = List.of(writers, sessions, clientFences, producers, appendTimes, compaction, retained);
     parts.forEach(changes::addHandler);
     changes.addHandler(new LegacyChanges(changes, retained));
+    changes.addHandler(new LegacyProducerChanges(producers));
   }
 
   WriterTable getWriters() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.codec.WireWriter;
 import io.onelog.metadata.TopicTemplate;
+import io.onelog.stream.server.producer.ProducerTable;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -21,10 +22,10 @@ class LostEntriesTest {
             log ->
                 leader
                     .getProducerPart()
-                    .addProducerBatch(new ProducerTable.Batch(7, 0, 0, 1, 0, -1, 8, 9, 6), log),
+                    .addProducerBatch(new ProducerTable.Batch(7, 0, 0, 1, 0, -1, 8, 6), log),
             log -> leader.getSessions().holdPacketId(SESSION_ID, 1, 11, log),
             log -> leader.getSessions().releasePacketId(SESSION_ID, 1, log),
-            log -> leader.getProducerPart().expireProducer(7, log),
+            log -> leader.getProducerPart().shrinkProducer(7, log),
             log -> leader.getSessions().holdPacketId(SESSION_ID, 2, 12, log));
     List<WireWriter> entries = changes.stream().map(LostEntriesTest::encodeEntry).toList();
 

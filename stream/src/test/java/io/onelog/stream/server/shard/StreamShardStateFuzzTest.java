@@ -11,6 +11,7 @@ import io.onelog.stream.protocol.SequenceList;
 import io.onelog.stream.server.compaction.CompactedChunkIndex;
 import io.onelog.stream.server.compaction.PassResult;
 import io.onelog.stream.server.compaction.RemovalAges;
+import io.onelog.stream.server.producer.ProducerTable;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.Stream;
@@ -29,9 +30,7 @@ class StreamShardStateFuzzTest {
     state.getSessions().holdPacketId(4, 6, 7, log);
     state.getClientFences().raiseFence(-1, 1, 5, 5, log);
     state.getClientFences().collectGeneration(log);
-    state
-        .getProducerPart()
-        .addProducerBatch(new ProducerTable.Batch(7, 0, 0, 1, 0, -1, 8, 9, 6), log);
+    state.getProducerPart().addProducerBatch(new ProducerTable.Batch(7, 0, 0, 1, 0, -1, 8, 6), log);
     state
         .getCompactionPart()
         .addPassResult(

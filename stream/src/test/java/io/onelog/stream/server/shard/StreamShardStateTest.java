@@ -1,7 +1,6 @@
 package io.onelog.stream.server.shard;
 
 import static io.onelog.stream.KafkaBatches.createIdempotentBatch;
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,9 +12,11 @@ import io.onelog.stream.record.InvalidBatchException;
 import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.record.RecordBatch;
 import io.onelog.stream.server.fence.SessionFenceTable;
-import io.onelog.stream.server.state.StateChanges;
+import io.onelog.stream.server.producer.FirstSequenceGate;
+import io.onelog.stream.server.producer.ProducerTable;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -23,6 +24,8 @@ import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StreamShardStateTest {
   private final StreamShardState state = new StreamShardState(TopicTemplate.NONE);
@@ -46,51 +49,6 @@ class StreamShardStateTest {
       }
       assertThat(follower.takeSnapshot()).isEqualTo(leader.takeSnapshot());
     }
-  }
-
-  @Test
-  void shouldRecognizeRetryOfExpiredProducerThatVersion010Logged() {
-    state
-        .getProducerPart()
-        .addProducerBatch(
-            new ProducerTable.Batch(9, 0, 0, 1, 0, -1, 0, ProducerTable.UNKNOWN_TIMESTAMP, 6), log);
-    state.getProducerPart().boundUnknownTimestamps(9, 5000, log);
-    state.getProducerPart().expireProducer(9, log);
-    StreamShardState follower = new StreamShardState(TopicTemplate.NONE);
-
-    follower.apply(log.getView());
-
-    ExpiredProducers expired = follower.getProducers().getExpiredProducers();
-    assertThat(expired.mayContainBatch(9, 5000, 0)).isTrue();
-    assertThat(expired.mayContainBatch(9, 5001, 0)).isFalse();
-    assertThat(follower.getProducers().getArchiveHeadIndex(9))
-        .isEqualTo(ProducerArchive.TRUNCATED_CHAIN_END);
-  }
-
-  @Test
-  void shouldNotBoundSequencesOfRangeFromEarlierRelease() {
-    StateChanges.startChange(ProducerPart.EXPIRED_PRODUCER_RANGE, 9, log)
-        .writeUnsignedVarint(9)
-        .writeLong(5000);
-
-    state.apply(log.getView());
-
-    assertThat(
-            state.getProducers().getExpiredProducers().mayContainBatch(9, 5000, Integer.MAX_VALUE))
-        .isTrue();
-  }
-
-  @Test
-  void shouldRestoreArchiveHeadsFromSnapshot() {
-    addBatch(9, 0, 0, 0);
-    state.getProducerPart().archiveProducer(state.getProducers().createArchiveNode(9, 42), log);
-    state.getProducerPart().expireProducer(9, log);
-    StreamShardState restored = new StreamShardState(TopicTemplate.NONE);
-
-    restored.apply(ByteBuffer.wrap(state.takeSnapshot()));
-
-    assertThat(restored.getProducers().getArchiveHeadIndex(9)).isEqualTo(42);
-    assertThat(restored.getProducers().getArchiveHeadIndex(8)).isEqualTo(ProducerArchive.CHAIN_END);
   }
 
   @Property(seed = "1", tries = 200)
@@ -217,31 +175,55 @@ class StreamShardStateTest {
     for (int sequence = 0; sequence < 7; sequence++) {
       addBatch(4, 0, sequence, 0);
     }
-    state.getProducerPart().expireProducer(5, log);
+    state.getProducerPart().forgetProducer(5, log);
 
-    assertThat(state.getProducers().isForgottenDuplicate(wrapBatch(4, 0, 0))).isTrue();
+    assertThat(state.getProducers().isUnlistedDuplicate(wrapBatch(4, 0, 0))).isTrue();
   }
 
   @Test
   void shouldNotTakeEarlierSequenceForDuplicateIfProducerWasAdopted() {
-    state.getProducerPart().setFirstSequence(5, ProducerTable.UNKNOWN_FIRST_SEQUENCE, log);
+    state.getProducerPart().setFirstSequence(5, 9, log);
     addBatch(5, 0, 9, 0);
 
-    assertThat(state.getProducers().isForgottenDuplicate(wrapBatch(5, 0, 8))).isFalse();
+    assertThat(state.getProducers().isUnlistedDuplicate(wrapBatch(5, 0, 8))).isFalse();
     assertThat(state.getProducers().computeFirstSequence(wrapBatch(5, 0, 10))).isEqualTo(9);
     assertThat(state.getProducers().computeFirstSequence(wrapBatch(5, 1, 0))).isZero();
   }
 
-  @Test
-  void shouldRecognizeOldDuplicateOfProducerThatEarlierReleaseAdopted() {
-    state.getProducerPart().setFirstSequence(5, ProducerTable.UNKNOWN_FIRST_SEQUENCE, log);
+  @ParameterizedTest
+  @ValueSource(strings = {"011e05", "012605ffffffff"})
+  void shouldRecognizeOldDuplicateOfProducerThatEarlierReleaseAdopted(String adoptionHex) {
+    state.apply(ByteBuffer.wrap(HexFormat.of().parseHex(adoptionHex)));
     for (int sequence = 9; sequence < 15; sequence++) {
       addBatch(5, 0, sequence, 0);
     }
 
-    boolean isDuplicate = state.getProducers().isForgottenDuplicate(wrapBatch(5, 0, 9));
+    assertThat(state.getProducers().isUnlistedDuplicate(wrapBatch(5, 0, 9))).isTrue();
+  }
 
-    expectFailure("retry-across-upgrade-refused", () -> assertThat(isDuplicate).isTrue());
+  @Test
+  void shouldKeepProducersAndSkipArchiveOfEarlierRelease() {
+    String batchFields = "000001070009";
+    String int64 = "0000000000000006";
+    String changesHex =
+        String.join(
+            "",
+            "01",
+            "0601" + batchFields,
+            "1f02" + batchFields + int64,
+            "2300" + "0802000001" + "08000002000100020c",
+            "0704",
+            "200404" + int64,
+            "250404" + int64 + int64,
+            "2400" + int64.repeat(256),
+            "2203" + batchFields + int64 + int64);
+
+    state.apply(ByteBuffer.wrap(HexFormat.of().parseHex(changesHex)));
+
+    assertThat(state.getProducers().isUnlistedDuplicate(wrapBatch(1, 0, 0))).isTrue();
+    assertThat(state.getProducers().getUnlistedEndOffset(2)).isEqualTo(8);
+    assertThat(state.getProducers().findDuplicate(wrapBatch(3, 0, 0), 6)).isNotNull();
+    assertThat(state.getProducers().getMaxForgottenProducerId()).isEqualTo(4);
   }
 
   @Test
@@ -255,14 +237,14 @@ class StreamShardStateTest {
       addBatch(5, 0, sequence, 0);
 
       int retriedSequence = (sequence - 6 * step) & Integer.MAX_VALUE;
-      assertThat(producers.isForgottenDuplicate(wrapBatch(5, 0, retriedSequence)))
+      assertThat(producers.isUnlistedDuplicate(wrapBatch(5, 0, retriedSequence)))
           .as("index=%d", index)
           .isEqualTo(index >= 6);
     }
   }
 
   @Test
-  void shouldExpireLeastRecentProducerByLoggedTime() {
+  void shouldFindLeastRecentProducerByLoggedTime() {
     long expiryMs = ShardConfig.DEFAULT.producerExpiry().toMillis();
     addBatch(1, 0, 0, 0);
     addBatch(2, 0, 0, 0);
@@ -270,7 +252,7 @@ class StreamShardStateTest {
     assertThat(
             state
                 .getProducers()
-                .findProducerIdleSince(state.getProducers().getLoggedTimeMs() - expiryMs))
+                .findOldestActiveProducer(state.getProducers().getLoggedTimeMs() - expiryMs))
         .isNegative();
 
     addBatch(1, 0, 2, expiryMs + 1);
@@ -278,7 +260,7 @@ class StreamShardStateTest {
     assertThat(
             state
                 .getProducers()
-                .findProducerIdleSince(state.getProducers().getLoggedTimeMs() - expiryMs))
+                .findOldestActiveProducer(state.getProducers().getLoggedTimeMs() - expiryMs))
         .isEqualTo(2);
   }
 
@@ -305,18 +287,18 @@ class StreamShardStateTest {
           leader
               .getProducerPart()
               .addProducerBatch(
-                  new ProducerTable.Batch(id, number / 4, 1, 2, 3, number - 1, 4, number, 6), log);
+                  new ProducerTable.Batch(id, number / 4, 1, 2, 3, number - 1, 4, 6), log);
       case 4 -> {
-        if (leader.getProducers().hasProducer(id)) {
-          leader
-              .getProducerPart()
-              .archiveProducer(leader.getProducers().createArchiveNode(id, number + 1L), log);
+        if (random.nextBoolean()) {
+          leader.getProducerPart().shrinkProducer(id, log);
+        } else {
+          leader.getProducerPart().forgetProducer(id, log);
         }
-        leader.getProducerPart().expireProducer(id, log);
+
         leader.getProducerPart().setFirstSequence(number, number - 1, log);
         leader
             .getProducerPart()
-            .pinBatch(new ProducerTable.Batch(id, 0, number, 2, 3, -1, 4, 5, 6), log);
+            .pinBatch(new ProducerTable.Batch(id, 0, number, 2, 3, -1, 4, 6), log);
       }
       case 5, 6 -> leader.getSessions().releasePacketId(id, number, log);
       default -> leader.getSessions().holdPacketId(id, number, number + 1L, log);
@@ -327,8 +309,7 @@ class StreamShardStateTest {
     state
         .getProducerPart()
         .addProducerBatch(
-            new ProducerTable.Batch(
-                producerId, epoch, sequence, 1, sequence, -1, loggedTimeMs, 1, 6),
+            new ProducerTable.Batch(producerId, epoch, sequence, 1, sequence, -1, loggedTimeMs, 6),
             log);
   }
 

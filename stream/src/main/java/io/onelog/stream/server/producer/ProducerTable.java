@@ -1,6 +1,5 @@
-package io.onelog.stream.server.shard;
+package io.onelog.stream.server.producer;
 
-import io.onelog.stream.mapping.MessageFingerprint;
 import io.onelog.stream.record.InvalidBatchException;
 import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.record.RecordBatch;
@@ -13,22 +12,21 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The latest batches of each idempotent Kafka producer in one shard. */
-final class ProducerTable {
+/**
+ * The idempotent Kafka producers of one shard. An <em>active</em> one has its latest batches, and
+ * an <em>idle</em> one only a row with its last sequence. Neither depends on the log's retention.
+ */
+public final class ProducerTable {
   /** Kafka clients keep at most this many batches of a partition in flight to one node. */
   private static final int REMEMBERED_BATCH_COUNT = 5;
 
   /** The heap cost of a producer with all of its batches. */
-  static final int PRODUCER_BYTES = 440;
+  public static final int PRODUCER_BYTES = 440;
 
-  /** The {@link Batch#maxTimestamp} of a batch that version 0.1.0 has appended. */
-  static final long UNKNOWN_TIMESTAMP = Long.MIN_VALUE;
-
-  /** The {@link FirstSequence#sequence} of a producer that an earlier release has adopted. */
-  static final int UNKNOWN_FIRST_SEQUENCE = -1;
+  private static final int FIRST_SEQUENCE_BYTES = 80;
 
   /** A sequence precedes those that are less than this far ahead of it. */
-  static final int MAX_SEQUENCE_DISTANCE = 1 << 30;
+  public static final int MAX_SEQUENCE_DISTANCE = 1 << 30;
 
   /** Ordered from the least to the most recently active producer. */
   private final LinkedHashMap<Long, ArrayDeque<Batch>> batchesByProducer = new LinkedHashMap<>();
@@ -36,10 +34,9 @@ final class ProducerTable {
   /** By producer id, without those whose first sequence is 0. */
   private final SortedMap<Long, Integer> firstSequences = new TreeMap<>();
 
-  private final ExpiredProducers expiredProducers = new ExpiredProducers();
-  private final ProducerArchive archive = new ProducerArchive();
+  private final IdleProducers idleProducers = new IdleProducers();
   private final PinnedBatches pinnedBatches = new PinnedBatches();
-  private long maxExpiredProducerId = RecordBatch.NO_PRODUCER_ID;
+  private long maxForgottenProducerId = RecordBatch.NO_PRODUCER_ID;
   private long loggedTimeMs;
 
   /**
@@ -47,11 +44,9 @@ final class ProducerTable {
    *
    * @param appendTimeMillis as in {@link ProduceResult}
    * @param loggedTimeMs the time for which the shard had been led, which no clock jump affects
-   * @param maxTimestamp the greatest timestamp that the producer has sent, in this batch or earlier
-   * @param fingerprint a hash of the records without their timestamps, which a retry may renew, or
-   *     {@link MessageFingerprint#UNKNOWN}
+   * @param fingerprint a hash of the records without their timestamps, which a retry may renew
    */
-  record Batch(
+  public record Batch(
       long producerId,
       int epoch,
       int baseSequence,
@@ -59,20 +54,7 @@ final class ProducerTable {
       long baseOffset,
       long appendTimeMillis,
       long loggedTimeMs,
-      long maxTimestamp,
       long fingerprint) {
-    Batch withLoggedTime(long newLoggedTimeMs) {
-      return new Batch(
-          producerId,
-          epoch,
-          baseSequence,
-          recordCount,
-          baseOffset,
-          appendTimeMillis,
-          newLoggedTimeMs,
-          maxTimestamp,
-          fingerprint);
-    }
 
     boolean hasSequences(RecordBatch batch) {
       return epoch == batch.getProducerEpoch()
@@ -80,8 +62,8 @@ final class ProducerTable {
           && recordCount == batch.getRecordCount();
     }
 
-    boolean mayHaveFingerprint(long otherFingerprint) {
-      return fingerprint == otherFingerprint || fingerprint == MessageFingerprint.UNKNOWN;
+    long getEndOffset() {
+      return baseOffset + recordCount;
     }
 
     /** Sequences wrap to 0 after {@link Integer#MAX_VALUE}. */
@@ -93,27 +75,30 @@ final class ProducerTable {
   /** The shard has appended every record of the producer's epoch from {@code sequence} on. */
   record FirstSequence(long producerId, int sequence) {}
 
+  /** A boundary between the batches of one producer. */
+  private record Position(int epoch, int sequence, long offset) {}
+
   /** Returns how far {@code toSequence} is ahead of {@code fromSequence}, across a wrap. */
-  static int computeDistance(int fromSequence, int toSequence) {
+  public static int computeDistance(int fromSequence, int toSequence) {
     return (toSequence - fromSequence) & Integer.MAX_VALUE;
   }
 
   /** Returns the appended batch that {@code batch} repeats, if it is still remembered. */
-  @Nullable Batch findDuplicate(RecordBatch batch, long fingerprint) {
+  public @Nullable Batch findDuplicate(RecordBatch batch, long fingerprint) {
     ArrayDeque<Batch> batches = batchesByProducer.get(batch.getProducerId());
     Batch original = batches == null ? null : findOriginal(batches, batch, fingerprint);
     if (original != null) {
       return original;
     }
     Batch pinned = pinnedBatches.findDuplicate(batch);
-    return pinned != null && pinned.mayHaveFingerprint(fingerprint) ? pinned : null;
+    return pinned != null && pinned.fingerprint() == fingerprint ? pinned : null;
   }
 
   /** Returns the one of a producer's {@code batches} that {@code batch} repeats, if any. */
-  static @Nullable Batch findOriginal(
+  private static @Nullable Batch findOriginal(
       Iterable<Batch> batches, RecordBatch batch, long fingerprint) {
     for (Batch appended : batches) {
-      if (appended.hasSequences(batch) && appended.mayHaveFingerprint(fingerprint)) {
+      if (appended.hasSequences(batch) && appended.fingerprint() == fingerprint) {
         return appended;
       }
     }
@@ -121,7 +106,7 @@ final class ProducerTable {
   }
 
   /** Returns the batch that the producer's next one removes from its last five, if any. */
-  @Nullable Batch findNextEvictedBatch(long producerId) {
+  public @Nullable Batch findNextEvictedBatch(long producerId) {
     ArrayDeque<Batch> batches = batchesByProducer.get(producerId);
     return batches != null && batches.size() == REMEMBERED_BATCH_COUNT ? batches.getFirst() : null;
   }
@@ -131,27 +116,48 @@ final class ProducerTable {
   }
 
   /**
-   * Returns whether {@code batch} repeats one that is older than all remembered ones. A client can
-   * resend it that late if it was in flight to a former leader while later ones went to the next.
+   * Returns whether {@code batch} repeats one that is older than all listed ones, of which an idle
+   * producer has none. A client can also resend it that late if it was in flight to a former leader
+   * while later ones went to the next.
    */
-  boolean isForgottenDuplicate(RecordBatch batch) {
-    ArrayDeque<Batch> batches = batchesByProducer.get(batch.getProducerId());
-    int firstSequence = getFirstSequence(batch.getProducerId());
-    if (batches == null || firstSequence == UNKNOWN_FIRST_SEQUENCE) {
+  public boolean isUnlistedDuplicate(RecordBatch batch) {
+    Position listStart = findListStart(batch.getProducerId());
+    if (listStart == null) {
       return false;
     }
-    Batch oldest = batches.getFirst();
-    int distance = computeDistance(batch.getBaseSequence(), oldest.baseSequence());
-    return oldest.epoch() == batch.getProducerEpoch()
+    int distance = computeDistance(batch.getBaseSequence(), listStart.sequence());
+    return listStart.epoch() == batch.getProducerEpoch()
         && batch.getBaseSequence() >= 0
         && distance >= batch.getRecordCount()
         && distance < MAX_SEQUENCE_DISTANCE
-        && distance <= computeDistance(firstSequence, oldest.baseSequence());
+        && distance
+            <= computeDistance(getFirstSequence(batch.getProducerId()), listStart.sequence());
   }
 
-  /** Returns the offset of the oldest remembered batch of a known producer. */
-  long getOldestOffset(long producerId) {
-    return Objects.requireNonNull(batchesByProducer.get(producerId)).getFirst().baseOffset();
+  /** Returns the offset below which a known producer's unlisted batches lie. */
+  public long getUnlistedEndOffset(long producerId) {
+    return Objects.requireNonNull(findListStart(producerId)).offset();
+  }
+
+  /** Returns where the listed batches of {@code producerId} start, or null if it is unknown. */
+  private @Nullable Position findListStart(long producerId) {
+    ArrayDeque<Batch> batches = batchesByProducer.get(producerId);
+    if (batches == null) {
+      return findEnd(producerId);
+    }
+    Batch oldest = batches.getFirst();
+    return new Position(oldest.epoch(), oldest.baseSequence(), oldest.baseOffset());
+  }
+
+  /** Returns where the last batch of {@code producerId} ends, or null if it is unknown. */
+  private @Nullable Position findEnd(long producerId) {
+    ArrayDeque<Batch> batches = batchesByProducer.get(producerId);
+    if (batches != null) {
+      Batch last = batches.getLast();
+      return new Position(last.epoch(), last.getNextSequence(), last.getEndOffset());
+    }
+    IdleProducers.Row row = idleProducers.findRow(producerId);
+    return row == null ? null : new Position(row.epoch(), row.nextSequence(), row.endOffset());
   }
 
   /**
@@ -160,17 +166,15 @@ final class ProducerTable {
    *
    * @throws InvalidBatchException if it is not
    */
-  void checkSequence(RecordBatch batch) {
-    ArrayDeque<Batch> batches = batchesByProducer.get(batch.getProducerId());
-
-    Batch last = batches == null ? null : batches.getLast();
+  public void checkSequence(RecordBatch batch) {
+    Position last = findEnd(batch.getProducerId());
     if (last != null && batch.getProducerEpoch() < last.epoch()) {
       throw new InvalidBatchException(
           ProduceError.INVALID_PRODUCER_EPOCH,
           "producerEpoch=" + batch.getProducerEpoch() + " is below currentEpoch=" + last.epoch());
     }
     int expectedSequence =
-        last != null && batch.getProducerEpoch() == last.epoch() ? last.getNextSequence() : 0;
+        last != null && batch.getProducerEpoch() == last.epoch() ? last.sequence() : 0;
     if (batch.getBaseSequence() != expectedSequence && !reusesLastSequences(batch)) {
       throw new InvalidBatchException(
           ProduceError.OUT_OF_ORDER_SEQUENCE_NUMBER,
@@ -179,7 +183,7 @@ final class ProducerTable {
   }
 
   /** KafkaJS gives the sequences of an unanswered batch to the records of another send. */
-  boolean reusesLastSequences(RecordBatch batch) {
+  public boolean reusesLastSequences(RecordBatch batch) {
     ArrayDeque<Batch> batches = batchesByProducer.get(batch.getProducerId());
     return batches != null && batches.getLast().hasSequences(batch);
   }
@@ -188,20 +192,21 @@ final class ProducerTable {
     ArrayDeque<Batch> batches = batchesByProducer.get(batch.producerId());
     if (batches == null || batches.getLast().epoch() != batch.epoch()) {
       batches = new ArrayDeque<>(REMEMBERED_BATCH_COUNT);
+      idleProducers.removeRow(batch.producerId());
     } else if (batches.size() == REMEMBERED_BATCH_COUNT) {
       batches.removeFirst();
     }
     batches.addLast(batch);
     batchesByProducer.putLast(batch.producerId(), batches);
-    loggedTimeMs = Math.max(loggedTimeMs, batch.loggedTimeMs());
+    advanceLoggedTime(batch.loggedTimeMs());
     pinnedBatches.expireBatches(batch.loggedTimeMs());
   }
 
   /**
-   * Returns the least recently active producer if it last wrote before {@code timeMs}, or else a
+   * Returns the active producer that wrote least recently, if before {@code timeMs}, or else a
    * negative id.
    */
-  long findProducerIdleSince(long timeMs) {
+  public long findOldestActiveProducer(long timeMs) {
     if (batchesByProducer.isEmpty()) {
       return RecordBatch.NO_PRODUCER_ID;
     }
@@ -209,19 +214,34 @@ final class ProducerTable {
     return oldest.loggedTimeMs() < timeMs ? oldest.producerId() : RecordBatch.NO_PRODUCER_ID;
   }
 
-  boolean hasProducer(long producerId) {
+  /** As {@link #findOldestActiveProducer}, for the idle producers. */
+  public long findOldestIdleProducer(long timeMs) {
+    IdleProducers.Row oldest = idleProducers.findOldestRow();
+    return oldest != null && oldest.loggedTimeMs() < timeMs
+        ? oldest.producerId()
+        : RecordBatch.NO_PRODUCER_ID;
+  }
+
+  public boolean isActive(long producerId) {
     return batchesByProducer.containsKey(producerId);
   }
 
-  int getCount() {
+  public boolean hasProducer(long producerId) {
+    return isActive(producerId) || idleProducers.findRow(producerId) != null;
+  }
+
+  public int getActiveCount() {
     return batchesByProducer.size();
   }
 
-  long getSizeBytes() {
-    return (long) getCount() * PRODUCER_BYTES + pinnedBatches.getSizeBytes();
+  public long getSizeBytes() {
+    return (long) getActiveCount() * PRODUCER_BYTES
+        + (long) idleProducers.getRowCount() * IdleProducers.ROW_BYTES
+        + (long) firstSequences.size() * FIRST_SEQUENCE_BYTES
+        + pinnedBatches.getSizeBytes();
   }
 
-  int getFirstSequence(long producerId) {
+  public int getFirstSequence(long producerId) {
     return firstSequences.isEmpty() ? 0 : firstSequences.getOrDefault(producerId, 0);
   }
 
@@ -229,15 +249,13 @@ final class ProducerTable {
    * Returns the producer's first sequence as of the append of {@code batch}. It advances long
    * before the sequences can wrap around to it.
    */
-  int computeFirstSequence(RecordBatch batch) {
-    ArrayDeque<Batch> batches = batchesByProducer.get(batch.getProducerId());
-    if (batches == null || batches.getLast().epoch() != batch.getProducerEpoch()) {
+  public int computeFirstSequence(RecordBatch batch) {
+    Position last = findEnd(batch.getProducerId());
+    if (last == null || last.epoch() != batch.getProducerEpoch()) {
       return batch.getBaseSequence();
     }
     int firstSequence = getFirstSequence(batch.getProducerId());
-    if (firstSequence == UNKNOWN_FIRST_SEQUENCE) {
-      return batches.getFirst().baseSequence();
-    }
+
     return computeDistance(firstSequence, batch.getBaseSequence()) < MAX_SEQUENCE_DISTANCE
         ? firstSequence
         : (batch.getBaseSequence() - MAX_SEQUENCE_DISTANCE / 2) & Integer.MAX_VALUE;
@@ -257,65 +275,48 @@ final class ProducerTable {
         .toList();
   }
 
-  ProducerArchive getArchive() {
-    return archive;
-  }
-
-  /** Returns the entry index at which the archive's chain of {@code producerId} starts or ends. */
-  long getArchiveHeadIndex(long producerId) {
-    if (!archive.isEmpty()) {
-      return archive.getHeadIndex(producerId);
+  /** Makes {@code producerId} idle. An accepted loss may have removed its batches. */
+  void shrinkProducer(long producerId) {
+    ArrayDeque<Batch> batches = batchesByProducer.get(producerId);
+    if (batches != null) {
+      Batch last = batches.getLast();
+      putIdleProducer(
+          new IdleProducers.Row(
+              producerId,
+              last.epoch(),
+              last.getNextSequence(),
+              last.getEndOffset(),
+              last.loggedTimeMs()));
     }
-    return maxExpiredProducerId < 0
-        ? ProducerArchive.CHAIN_END
-        : ProducerArchive.TRUNCATED_CHAIN_END;
   }
 
-  /** Returns the state of a known producer, for the entry {@code entryIndex}. */
-  ProducerArchive.Node createArchiveNode(long producerId, long entryIndex) {
-    return new ProducerArchive.Node(
-        producerId,
-        entryIndex,
-        getArchiveHeadIndex(producerId),
-        getFirstSequence(producerId),
-        List.copyOf(Objects.requireNonNull(batchesByProducer.get(producerId))));
+  void putIdleProducer(IdleProducers.Row row) {
+    batchesByProducer.remove(row.producerId());
+    idleProducers.putRow(row);
+    advanceLoggedTime(row.loggedTimeMs());
   }
 
-  void expireProducer(long producerId) {
-    long maxTimestamp = getMaxTimestamp(producerId);
-    if (maxTimestamp != UNKNOWN_TIMESTAMP) {
-      expiredProducers.addRange(
-          new ExpiredProducers.Range(
-              producerId, producerId, maxTimestamp, getMaxSequence(producerId)));
-    }
+  void forgetProducer(long producerId) {
     firstSequences.remove(producerId);
     batchesByProducer.remove(producerId);
-    maxExpiredProducerId = Math.max(maxExpiredProducerId, producerId);
+    idleProducers.removeRow(producerId);
+    maxForgottenProducerId = Math.max(maxForgottenProducerId, producerId);
   }
 
-  /** The last batch has a lower sequence than its predecessors if the sequences have wrapped. */
-  long getMaxSequence(long producerId) {
-    ArrayDeque<Batch> batches = batchesByProducer.get(producerId);
-    // The bound applies to epoch 0, whose batches a later epoch has replaced.
-    return batches == null || batches.getLast().epoch() != 0
-        ? ExpiredProducers.UNKNOWN_SEQUENCE
-        : batches.stream().mapToLong(Batch::baseSequence).max().orElseThrow();
+  IdleProducers getIdleProducers() {
+    return idleProducers;
   }
 
-  long getMaxTimestamp(long producerId) {
-    ArrayDeque<Batch> batches = batchesByProducer.get(producerId);
-    return batches == null ? UNKNOWN_TIMESTAMP : batches.getLast().maxTimestamp();
+  public long getMaxForgottenProducerId() {
+    return maxForgottenProducerId;
   }
 
-  ExpiredProducers getExpiredProducers() {
-    return expiredProducers;
+  void advanceLoggedTime(long timeMs) {
+    loggedTimeMs = Math.max(loggedTimeMs, timeMs);
   }
 
-  long getMaxExpiredProducerId() {
-    return maxExpiredProducerId;
-  }
-
-  long getLoggedTimeMs() {
+  /** Returns a lower bound of the time for which the shard has been led. */
+  public long getLoggedTimeMs() {
     return loggedTimeMs;
   }
 
@@ -323,7 +324,7 @@ final class ProducerTable {
 
   /** Returns the batches in an order in which adding them rebuilds this table. */
   List<Batch> listBatches() {
-    List<Batch> batches = new ArrayList<>(getCount());
+    List<Batch> batches = new ArrayList<>(getActiveCount());
     batchesByProducer.values().forEach(batches::addAll);
     return batches;
   }

@@ -1,4 +1,4 @@
-package io.onelog.stream.server.shard;
+package io.onelog.stream.server.producer;
 
 import io.onelog.stream.record.InvalidBatchException;
 import io.onelog.stream.record.ProduceError;
@@ -7,14 +7,14 @@ import java.util.LinkedHashMap;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Finds the next sequence of a producer whose state has expired, or was deleted with a stream of
+ * Finds the next sequence of a producer whose state was forgotten, or was deleted with a stream of
  * the same name, or who has left a gap in its sequences.
  *
  * <p>Its first batch to arrive may have overtaken one that was refused. But after a retriable error
  * a client resends from its oldest open batch, so the lowest sequence that arrives twice is the
  * next one.
  */
-final class FirstSequenceGate {
+public final class FirstSequenceGate {
   private static final int MAX_PRODUCER_COUNT = 1_024;
 
   /** The batch that fills a gap may be refused several times before it reaches the shard. */
@@ -31,7 +31,7 @@ final class FirstSequenceGate {
    * Throws a retriable {@link InvalidBatchException} unless {@code batch} may be its producer's
    * first.
    */
-  void checkFirstBatch(RecordBatch batch, long nowNanos) {
+  public void checkFirstBatch(RecordBatch batch, long nowNanos) {
     Candidate received = recordAttempt(batch, nowNanos);
     if (received.sequence() != 0 && received.attemptCount() == 1) {
       throw new InvalidBatchException(
@@ -44,13 +44,13 @@ final class FirstSequenceGate {
    * Records that {@code batch} is out of sequence, and returns whether the gap is lasting: its
    * producer keeps resending it, and no earlier batch.
    */
-  boolean recordGap(RecordBatch batch, long nowNanos) {
+  public boolean recordGap(RecordBatch batch, long nowNanos) {
     Candidate received = recordAttempt(batch, nowNanos);
     return received.attemptCount() >= LASTING_GAP_ATTEMPT_COUNT
         && nowNanos - received.firstAttemptNanos() >= LASTING_GAP_NANOS;
   }
 
-  void removeProducer(long producerId) {
+  public void removeProducer(long producerId) {
     candidatesByProducer.remove(producerId);
   }
 

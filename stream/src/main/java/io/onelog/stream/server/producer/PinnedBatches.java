@@ -1,4 +1,4 @@
-package io.onelog.stream.server.shard;
+package io.onelog.stream.server.producer;
 
 import io.onelog.stream.record.RecordBatch;
 import java.util.LinkedHashMap;
@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * Batches of a former leader that are no longer among their producer's last five. A client that
  * still awaits that leader's response sends later batches to the next one, and retries afterwards.
  */
-final class PinnedBatches {
+public final class PinnedBatches {
   private static final int BATCH_BYTES = 160;
 
   /** The longest default delivery timeout of a client. Replicas must agree on it. */
@@ -23,7 +23,7 @@ final class PinnedBatches {
   private final LinkedHashMap<Key, ProducerTable.Batch> batchesByKey = new LinkedHashMap<>();
 
   /** Returns whether a client may still retry {@code batch} at {@code loggedTimeMs}. */
-  static boolean mayBeRetried(ProducerTable.Batch batch, long loggedTimeMs) {
+  public static boolean mayBeRetried(ProducerTable.Batch batch, long loggedTimeMs) {
     return loggedTimeMs - batch.loggedTimeMs() < RETENTION_MS;
   }
 
