@@ -1,7 +1,6 @@
 package io.onelog.session;
 
 import static io.onelog.session.testing.SessionCluster.createMessage;
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.time.Calibration;
@@ -54,7 +53,7 @@ class DelayedDeliveryExpiryTest {
     device.connect(1);
     cluster.settle();
 
-    assertThat(device.payloads).isSorted().doesNotHaveDuplicates().endsWith("2");
+    assertThat(device.payloads).containsExactly("2");
   }
 
   @ParameterizedTest
@@ -100,8 +99,7 @@ class DelayedDeliveryExpiryTest {
     device.connect(1);
     cluster.settle();
 
-    assertThat(device.payloads).containsOnlyOnce("2");
-    assertThat(device.payloads).isSorted();
+    assertThat(device.payloads).containsExactly("2");
   }
 
   /** The last failovers return to a replica that was rebuilt from a snapshot. */
@@ -130,7 +128,8 @@ class DelayedDeliveryExpiryTest {
     cluster.settle();
 
     assertThat(device.payloads).containsExactly("started", "fresh");
-    assertThat(device.deliveries).extracting(Delivery::packetId).containsExactly(1, 1, 3);
+    assertThat(device.deliveries).extracting(Delivery::packetId).containsExactly(1, 3);
+    assertThat(device.releases).containsExactly(1, 2, 3);
   }
 
   @Test
@@ -193,8 +192,7 @@ class DelayedDeliveryExpiryTest {
     cluster.runForSeconds(5);
 
     assertThat(device.payloads).endsWith("fresh");
-    expectFailure(
-        "unsent-qos2-counts-as-started", () -> assertThat(device.payloads).doesNotContain("stale"));
+    assertThat(device.payloads).doesNotContain("stale");
   }
 
   /** Publishes a message before the disconnect is reported, and resumes after its expiry. */
@@ -253,7 +251,7 @@ class DelayedDeliveryExpiryTest {
     }
     cluster.runForSeconds(1);
 
-    assertThat(device.payloads).isSorted().hasSizeBetween(100, 151).endsWith("299");
+    assertThat(device.payloads).isSorted().hasSizeBetween(147, 151).endsWith("299");
   }
 
   @Test

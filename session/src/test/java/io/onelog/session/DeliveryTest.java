@@ -173,7 +173,7 @@ class DeliveryTest {
 
   @ParameterizedTest
   @ValueSource(ints = {10, 30})
-  void shouldFinishOnlyQos2ExchangesThatPreviousLeaderMayHaveStarted(int offlineSeconds) {
+  void shouldOnlyReleaseExpiredQos2ExchangesThatPreviousLeaderMayHaveStarted(int offlineSeconds) {
     device.acknowledging = false;
     produce(createExpiringMessage(2, "started", 3));
     cluster.restartGateway(0);
@@ -187,10 +187,8 @@ class DeliveryTest {
     cluster.settle();
 
     assertThat(device.payloads).containsExactly("started", "fresh");
-    assertThat(device.deliveries)
-        .extracting(Delivery::duplicate)
-        .containsExactly(false, true, false);
-    assertThat(device.releases).containsExactly(1, 4);
+    assertThat(device.deliveries).extracting(Delivery::packetId).containsExactly(1, 4);
+    assertThat(device.releases).containsExactly(1, 2, 3, 4);
   }
 
   @ParameterizedTest
@@ -232,7 +230,7 @@ class DeliveryTest {
     device.connect(1);
     cluster.settle();
 
-    assertThat(device.deliveries).extracting(Delivery::duplicate).containsExactly(false, true);
+    assertThat(device.deliveries).hasSize(1);
     assertThat(device.releases).containsExactly(1);
   }
 

@@ -5,20 +5,16 @@ import io.onelog.core.loop.EventLoop;
 import io.onelog.session.ClientState;
 import io.onelog.session.CloseReason;
 import io.onelog.session.ConnectOptions;
-import io.onelog.session.Delivery;
 import io.onelog.session.PublishReceipts;
 import io.onelog.session.SessionHandle;
 import io.onelog.session.SessionListener;
 import io.onelog.session.SubscribeResult;
 import io.onelog.session.Subscription;
-import io.onelog.session.client.InFlightDeliveries.Step;
-import io.onelog.session.protocol.ExpiryMargin;
-import io.onelog.session.protocol.PacketIds;
+import io.onelog.session.protocol.DeliveryPosition;
 import io.onelog.session.protocol.SessionEvent;
 import io.onelog.session.protocol.SessionRequest;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -40,7 +36,8 @@ final class SessionConnection implements SessionHandle {
   private final long connectionId;
   private final boolean hasWill;
 
-  private final InFlightDeliveries inFlight = new InFlightDeliveries();
+  /** Null until the first delivery. */
+  private @Nullable OutboundDeliveries deliveries;
 
   /** Without the will once the connect cannot be sent again, since no budget then counts it. */
   private ConnectOptions options;
@@ -68,12 +65,6 @@ final class SessionConnection implements SessionHandle {
 
   /** From the latest {@link SessionEvent.Deliver}. */
   private boolean needsPromptCompletion = true;
-
-  /** Null unless the drop of a QoS 2 delivery awaits its commit. */
-  private @Nullable DeliveryBarrier barrier;
-
-  /** Null unless a QoS 2 delivery has been dropped since the last one that was passed on. */
-  private @Nullable ExpiryMargin expiryMargin;
 
   private boolean arePublishesHeld;
   private List<String> dueWillTopics = List.of();
@@ -154,29 +145,30 @@ final class SessionConnection implements SessionHandle {
 
   @Override
   public void acknowledge(int packetId) {
-    endExchange(packetId, Step.PUBACK);
+    if (listener != null && deliveries != null) {
+      deliveries.handlePubAck(packetId);
+    }
   }
 
   @Override
   public void markReceived(int packetId, boolean accepted) {
-    if (!accepted) {
-      endExchange(packetId, Step.PUBREC);
-    } else if (listener != null && inFlight.getStep(packetId) == Step.PUBREC) {
-      inFlight.setStep(inFlight.getSequence(packetId), Step.RELEASE);
-      channel.sendRequest(
-          new SessionRequest.MarkReceived(connectionId, inFlight.getSequence(packetId)));
+    if (listener != null && deliveries != null) {
+      deliveries.handlePubRec(packetId, accepted);
     }
   }
 
   @Override
   public void complete(int packetId) {
-    endExchange(packetId, Step.PUBCOMP);
+    if (listener != null && deliveries != null) {
+      deliveries.handlePubComp(packetId);
+    }
   }
 
   @Override
   public void discard(int packetId) {
-    endExchange(packetId, Step.PUBACK);
-    endExchange(packetId, Step.PUBREC);
+    if (listener != null && deliveries != null) {
+      deliveries.discardExchange(packetId);
+    }
   }
 
   @Override
@@ -232,14 +224,14 @@ final class SessionConnection implements SessionHandle {
         expirySeconds,
         loop.getMonotonicNanos(),
         !established,
-        inFlight.getNextSequence());
+        getDeliveryPosition());
   }
 
   @Override
   public void release() {
     if (listener != null && established && hasWill) {
       endConnection();
-      disconnectRequest = new SessionRequest.Release(connectionId, inFlight.getNextSequence());
+      disconnectRequest = new SessionRequest.Release(connectionId, getDeliveryPosition());
       channel.sendRequest(disconnectRequest);
     } else if (listener != null) {
       disconnect(false, KEEP_EXPIRY);
@@ -248,7 +240,7 @@ final class SessionConnection implements SessionHandle {
 
   @Override
   public boolean hasOpenDelivery() {
-    return inFlight.hasOpenExchange();
+    return deliveries != null && deliveries.hasOpenExchange();
   }
 
   /** Sends what a leader that has committed any prefix of the earlier requests needs. */
@@ -283,11 +275,11 @@ final class SessionConnection implements SessionHandle {
       return;
     }
     switch (event) {
-      case SessionEvent.Deliver deliver -> handleDeliver(deliver, receiver);
-      case SessionEvent.Withhold _ when barrier != null -> barrier.deferredEvents().add(event);
-      case SessionEvent.Withhold withhold ->
-          inFlight.setWithheld(withhold.sequence(), withhold.isWithheld());
-      case SessionEvent.Release release -> handleRelease(release.sequence(), receiver);
+      case SessionEvent.Deliver deliver ->
+          getOrCreateDeliveries().handleDeliver(deliver, loop, receiver);
+      case SessionEvent.Withhold withhold -> getOrCreateDeliveries().handleWithhold(withhold);
+      case SessionEvent.Release release ->
+          getOrCreateDeliveries().handleRelease(release.sequence(), receiver);
       case SessionEvent.Connected connected -> {
         if (receiver.refuseIfPaused()) {
           return;
@@ -351,7 +343,7 @@ final class SessionConnection implements SessionHandle {
     }
     if (nowNanos < takeoverAllowedUntilNanos
         || (calls == null && !listener.hasUnhandledSessionPackets())) {
-      channel.sendRequest(new SessionRequest.AllowTakeover(connectionId));
+      channel.sendRequest(new SessionRequest.AllowTakeover(connectionId, getDeliveryPosition()));
       return true;
     }
     schedulePoll(nowNanos - startNanos, () -> allowTakeoverAfterInput(startNanos));
@@ -373,7 +365,7 @@ final class SessionConnection implements SessionHandle {
     finalOwnershipEpoch = channel.getOwnershipEpoch();
     listener = null;
     calls = null;
-    barrier = null;
+
     if (established && receiver.hasPendingPublishes()) {
       drainingListener = receiver;
       channel.setDraining(this, true);
@@ -482,9 +474,8 @@ final class SessionConnection implements SessionHandle {
   }
 
   private void replayPosition() {
-    // The leader commits the replayed position, and then sends the deferred deliveries again.
-    barrier = null;
-    inFlight.replayPosition(connectionId, options, channel);
+    (deliveries == null ? new OutboundDeliveries(channel, connectionId) : deliveries)
+        .replayPosition(options);
     if (isAwaitingPredecessors()) {
       channel.sendRequest(new SessionRequest.AwaitPredecessors(connectionId));
     }
@@ -494,86 +485,18 @@ final class SessionConnection implements SessionHandle {
   }
 
   private void reportWritability() {
-    channel.sendRequest(new SessionRequest.SetWritable(connectionId, writable && barrier == null));
+    channel.sendRequest(new SessionRequest.SetWritable(connectionId, writable));
   }
 
-  private void handleDeliver(SessionEvent.Deliver deliver, SessionListener receiver) {
-    Delivery delivery = deliver.applyDeadline(loop, expiryMargin);
-    // Consecutive expired deliveries share one commit.
-    if (barrier != null && (delivery != null || !barrier.deferredEvents().isEmpty())) {
-      barrier.deferredEvents().add(deliver);
-      Objects.requireNonNull(expiryMargin).recordDeferral();
-      return;
+  private OutboundDeliveries getOrCreateDeliveries() {
+    if (deliveries == null) {
+      deliveries = new OutboundDeliveries(channel, connectionId);
     }
-    inFlight.advancePast(deliver.sequence());
-    needsPromptCompletion = deliver.needsPromptCompletion();
-    if (needsPromptCompletion) {
-      channel.expediteRequests();
-    }
-    if (delivery == null) {
-      channel.countExpiredDelivery();
-      sendCompletion(deliver.sequence());
-      if (deliver.delivery().qos() == 2) {
-        expiryMargin = expiryMargin == null ? new ExpiryMargin() : expiryMargin;
-        expiryMargin.recordDrop(loop.getMonotonicNanos());
-        barrier = new DeliveryBarrier(deliver.sequence(), new ArrayList<>());
-        reportWritability();
-        // For a completed entry this logs nothing, and its Release confirms the commit.
-        channel.sendRequest(new SessionRequest.MarkReceived(connectionId, deliver.sequence()));
-      }
-      return;
-    }
-    expiryMargin = null;
-    int qos = delivery.qos();
-    if (qos == 0) {
-      sendCompletion(deliver.sequence());
-    } else {
-      inFlight.setStep(deliver.sequence(), qos == 1 ? Step.PUBACK : Step.PUBREC);
-    }
-    receiver.onDeliver(delivery);
+    return deliveries;
   }
 
-  private void handleRelease(long sequence, SessionListener receiver) {
-    if (barrier != null && barrier.sequence() == sequence) {
-      List<SessionEvent> deferredEvents = barrier.deferredEvents();
-      barrier = null;
-      deferredEvents.forEach(this::notifyListener);
-      if (listener != null) {
-        reportWritability();
-      }
-      return;
-    }
-    int packetId = PacketIds.toPacketId(sequence);
-    if (inFlight.isUnsent(sequence)) {
-      if (barrier != null) {
-        barrier.deferredEvents().add(new SessionEvent.Release(connectionId, sequence));
-        return;
-      }
-      // An earlier connection received the message, so this one starts at PUBREL.
-      inFlight.advancePast(sequence);
-      needsPromptCompletion = true;
-    } else if (inFlight.getStep(packetId) != Step.RELEASE) {
-      return;
-    }
-    inFlight.setStep(sequence, Step.PUBCOMP);
-    receiver.onRelease(packetId);
-  }
-
-  private void endExchange(int packetId, Step expectedStep) {
-    if (listener != null && inFlight.getStep(packetId) == expectedStep) {
-      long sequence = inFlight.getSequence(packetId);
-      inFlight.removeExchange(packetId);
-      sendCompletion(sequence);
-    }
-  }
-
-  private void sendCompletion(long sequence) {
-    SessionRequest request = new SessionRequest.Complete(connectionId, sequence);
-    if (needsPromptCompletion) {
-      channel.sendRequest(request);
-    } else {
-      channel.sendDeferredRequest(request);
-    }
+  private DeliveryPosition getDeliveryPosition() {
+    return deliveries == null ? DeliveryPosition.INITIAL : deliveries.getPosition();
   }
 
   private void addCall(SessionRequest request, Consumer<SessionEvent> replyHandler) {

@@ -13,18 +13,15 @@ import org.jspecify.annotations.Nullable;
  * @param remainingMs the time from {@code sentAtMs} to the expiry
  * @param contactNanos a monotonic time of the gateway that precedes the send. It limits the transit
  *     time while only one of the two nodes has followed a step of cluster time.
+ * @param isResendRequired whether an earlier connection is known to have been sent this QoS 2
+ *     message, which then no longer expires (MQTT-4.3.3-7)
  */
-public record DeliveryDeadline(long sentAtMs, long remainingMs, long contactNanos) {
-  /**
-   * Returns {@code delivery} with the expiry interval that remains, or null if it has expired or is
-   * within {@code margin}.
-   */
-  public @Nullable Delivery applyToDelivery(
-      Delivery delivery, AgeReference now, long nowNanos, @Nullable ExpiryMargin margin) {
-    long minRemainingMs = margin == null ? 0 : margin.computeMinRemainingMs(nowNanos);
+public record DeliveryDeadline(
+    long sentAtMs, long remainingMs, long contactNanos, boolean isResendRequired) {
+  /** Returns {@code delivery} with the expiry interval that remains, or null if it has expired. */
+  public @Nullable Delivery applyToDelivery(Delivery delivery, AgeReference now, long nowNanos) {
     long timeToLiveMs = computeRemainingMs(now, nowNanos);
-    // The device may hold the packet id of a started QoS 2 exchange, so that one is finished.
-    if (timeToLiveMs < minRemainingMs && !(delivery.qos() == 2 && delivery.duplicate())) {
+    if (timeToLiveMs < 0 && !isResendRequired) {
       return null;
     }
     MessageProperties properties = delivery.message().properties();

@@ -43,7 +43,10 @@ public final class MessageSizes {
               attach.clientId().length()
                   + (attach.inFlightSequences().length + attach.withheldSequences().length)
                       * Long.BYTES;
-          case SessionRequest.Disconnect disconnect -> disconnect.clientId().length();
+          case SessionRequest.Disconnect disconnect ->
+              disconnect.clientId().length() + estimateBytes(disconnect.position());
+          case SessionRequest.Release release -> estimateBytes(release.position());
+          case SessionRequest.AllowTakeover allow -> estimateBytes(allow.position());
           case SessionRequest.ReportReceipts report ->
               report.clientId().length() + report.receipts().estimateBytes();
           case SessionRequest.Subscribe subscribe ->
@@ -56,6 +59,10 @@ public final class MessageSizes {
                   .sum();
           default -> 0;
         };
+  }
+
+  private static int estimateBytes(DeliveryPosition position) {
+    return position.sentSequences().length * Long.BYTES;
   }
 
   private static int getLength(@Nullable String text) {

@@ -51,11 +51,11 @@ public sealed interface SessionEvent {
     /**
      * Returns the result of {@link DeliveryDeadline#applyToDelivery} by the clocks of {@code loop}.
      */
-    public @Nullable Delivery applyDeadline(EventLoop loop, @Nullable ExpiryMargin margin) {
+    public @Nullable Delivery applyDeadline(EventLoop loop) {
       return deadline == null
           ? delivery
           : deadline.applyToDelivery(
-              delivery, loop.getClock().getDeliveryReference(), loop.getMonotonicNanos(), margin);
+              delivery, loop.getClock().getDeliveryReference(), loop.getMonotonicNanos());
     }
   }
 

@@ -58,7 +58,7 @@ public sealed interface SessionRequest {
    *
    * @param endedAtNanos in the gateway's monotonic time
    * @param isRefused whether the gateway has refused the CONNECT, which the shard may have accepted
-   * @param nextSequence the inbox sequence from which the gateway has passed no entry on
+   * @param position the final position of the connection
    */
   @TypeId(3)
   record Disconnect(
@@ -68,16 +68,16 @@ public sealed interface SessionRequest {
       long expirySeconds,
       long endedAtNanos,
       boolean isRefused,
-      long nextSequence)
+      DeliveryPosition position)
       implements SessionRequest {}
 
   /**
    * Ends an established connection, and defers its will. Answered by {@link SessionEvent.Closed}.
    *
-   * @param nextSequence as in {@link Disconnect}
+   * @param position as in {@link Disconnect}
    */
   @TypeId(30)
-  record Release(long connectionId, long nextSequence) implements SessionRequest {}
+  record Release(long connectionId, DeliveryPosition position) implements SessionRequest {}
 
   /**
    * Answered by {@link SessionEvent.Subscribed}. {@code callNumber} rises with each SUBSCRIBE and
@@ -144,9 +144,12 @@ public sealed interface SessionRequest {
   @TypeId(41)
   record AwaitPredecessors(long connectionId) implements SessionRequest {}
 
-  /** Answers {@link SessionEvent.PrepareTakeover} once no received packet needs the session. */
+  /**
+   * Answers {@link SessionEvent.PrepareTakeover} once no received packet needs the session.
+   * Deliveries continue until the takeover, so {@code position} is not final.
+   */
   @TypeId(44)
-  record AllowTakeover(long connectionId) implements SessionRequest {}
+  record AllowTakeover(long connectionId, DeliveryPosition position) implements SessionRequest {}
 
   /** Precedes an {@link AllowTakeover} that has to wait, and shows that the gateway runs. */
   @TypeId(45)

@@ -86,10 +86,7 @@ public final class OperationLog {
     flushIfLarge();
   }
 
-  /**
-   * As {@link #appendOperation}, but never ends the entry. If it is called while another operation
-   * is being applied, {@code operation} precedes that one in the log.
-   */
+  /** As {@link #appendOperation}, but never ends the entry. */
   public void bufferOperation(SessionOperation operation) {
     state.apply(operation);
     if (buffer.getSize() == 0) {

@@ -88,8 +88,7 @@ public final class ShardLeader {
     leaderEpoch = replica.getLeaderEpoch();
     log = new OperationLog(context.loop(), replica, state, context.router().getSessionShardCount());
     cache = new MessageCache(context.cacheCapacity());
-    AttachmentTable attachments = new AttachmentTable(cache, log);
-    state.setEntryListener(attachments::logSendLimit);
+    AttachmentTable attachments = new AttachmentTable(cache);
     InboxPolicy policy = new InboxPolicy(context, state, inboxAccount, memory, attachments);
     cursors = new StreamCursors(context, state, log, policy);
 
@@ -304,7 +303,6 @@ public final class ShardLeader {
 
   void close() {
     closed = true;
-    state.setEntryListener(null);
     log.close();
     sweeper.close();
     channels.values().forEach(GatewayChannel::close);
@@ -400,7 +398,10 @@ public final class ShardLeader {
           subscribes.handleUnsubscribe(attachment, unsubscribe);
       case SessionRequest.AwaitPredecessors _ -> connects.handleAwaitPredecessors(attachment);
       case SessionRequest.ConfirmConnect _ -> lifecycle.discardSuspendedWill(attachment.session);
-      case SessionRequest.AllowTakeover _ -> attachment.isPreparingTakeover = false;
+      case SessionRequest.AllowTakeover allow -> {
+        lifecycle.recordSentEntries(attachment.session, allow.position());
+        attachment.isPreparingTakeover = false;
+      }
       case SessionRequest.DelayTakeover _ -> attachment.isDelayingTakeover = true;
       case SessionRequest.ReopenShards _ -> usedShards.reopenShards(attachment.session);
       case SessionRequest.UseShard use -> handleUseShard(attachment, use.shard());

@@ -2,13 +2,16 @@ package io.onelog.session.server.state;
 
 import static java.util.Objects.requireNonNull;
 
+import io.onelog.core.codec.AddedIn;
 import io.onelog.session.protocol.PacketIds;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,16 +21,22 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Inbox {
   private static final @Nullable InboxEntry[] NO_ENTRIES = {};
+  private static final long[] NO_SEQUENCES = {};
   private static final int MAX_SLOTS_PER_ENTRY = 8;
 
   /** A boxed subscription identifier takes 20 bytes, and an entry 64. */
   private static final int IDENTIFIERS_PER_REFERENCE = 3;
+
+  private static final int SENT_SEQUENCES_PER_REFERENCE = 8;
 
   /** A ring whose length is a power of two, indexed by sequence. Completed entries are null. */
   private @Nullable InboxEntry[] entries = NO_ENTRIES;
 
   /** The entries below the ring, which many later ones have overtaken. Null instead of empty. */
   private @Nullable Overtaken overtaken;
+
+  /** The ascending sequences of {@link #isReportedSent}. Null once all of them are complete. */
+  private long @Nullable [] sentSequences;
 
   private long ringStartSequence;
   private int ringSpan;
@@ -57,7 +66,9 @@ public final class Inbox {
 
   /** Returns the memory of the unfinished entries, in entries without subscription identifiers. */
   int getReferenceCount() {
-    return entryCount + identifierCount / IDENTIFIERS_PER_REFERENCE;
+    return entryCount
+        + identifierCount / IDENTIFIERS_PER_REFERENCE
+        + (sentSequences == null ? 0 : sentSequences.length / SENT_SEQUENCES_PER_REFERENCE);
   }
 
   /** Returns the entry at {@code sequence}, or null if it is complete or does not exist yet. */
@@ -66,6 +77,11 @@ public final class Inbox {
       return overtaken == null ? null : overtaken.entries.get(sequence);
     }
     return sequence >= getEndSequence() ? null : entries[toSlot(sequence, entries.length)];
+  }
+
+  /** Returns whether a gateway has reported that it wrote the QoS 2 entry at {@code sequence}. */
+  public boolean isReportedSent(long sequence) {
+    return sentSequences != null && Arrays.binarySearch(sentSequences, sequence) >= 0;
   }
 
   /** Returns the first sequence from {@code fromSequence} on that is unfinished or unused. */
@@ -118,6 +134,21 @@ public final class Inbox {
     identifierCount += entry.options().subscriptionIds().size();
   }
 
+  /** Ignores those of {@code sequences} that are not unfinished entries. */
+  void markSent(long[] sequences) {
+    long[] merged =
+        LongStream.concat(LongStream.of(getSentSequences()), LongStream.of(sequences))
+            .filter(sequence -> getEntry(sequence) != null)
+            .sorted()
+            .distinct()
+            .toArray();
+    sentSequences = merged.length == 0 ? null : merged;
+  }
+
+  private long[] getSentSequences() {
+    return sentSequences == null ? NO_SEQUENCES : sentSequences;
+  }
+
   void markReceived(long sequence) {
     InboxEntry entry = getEntry(sequence);
     if (entry == null) {
@@ -132,6 +163,13 @@ public final class Inbox {
   }
 
   void completeEntry(long sequence) {
+    removeEntry(sequence);
+    if (sentSequences != null && sentSequences[sentSequences.length - 1] < getHeadSequence()) {
+      sentSequences = null;
+    }
+  }
+
+  private void removeEntry(long sequence) {
     InboxEntry entry = getEntry(sequence);
     if (entry == null) {
       return;
@@ -169,7 +207,7 @@ public final class Inbox {
     for (long sequence : sequences) {
       unfinished.add(requireNonNull(getEntry(sequence)));
     }
-    return new Image(getEndSequence(), sequences, unfinished);
+    return new Image(getEndSequence(), sequences, unfinished, getSentSequences());
   }
 
   /** Fills an unused inbox from {@code image}. */
@@ -179,6 +217,7 @@ public final class Inbox {
       addEntry(image.entries().get(index));
     }
     skipToSequence(image.endSequence());
+    sentSequences = image.sentSequences().length == 0 ? null : image.sentSequences();
   }
 
   private void skipToSequence(long endSequence) {
@@ -230,5 +269,9 @@ public final class Inbox {
   }
 
   /** An inbox in a snapshot: the unfinished {@code entries} and their ascending sequences. */
-  public record Image(long endSequence, long[] sequences, List<InboxEntry> entries) {}
+  public record Image(
+      long endSequence,
+      long[] sequences,
+      List<InboxEntry> entries,
+      @AddedIn(formatVersion = 7) long[] sentSequences) {}
 }

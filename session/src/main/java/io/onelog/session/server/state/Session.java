@@ -42,13 +42,15 @@ public final class Session {
   private long expirySeconds;
   private long expiryExtensionSeconds;
   private boolean isSocketPossiblyOpen;
-  private long startedSequence;
 
-  /** By how much the end of the latest connection has raised {@link #startedSequence}. */
-  private long startedSequenceIncrease;
+  /** No connection before the latest one was sent an inbox entry from this sequence on. */
+  private long earlierEndSequence;
 
-  private List<FirstSendBound> firstSendBounds = List.of();
-  private long sendLimit = SessionOperation.SetSendLimit.NO_LIMIT;
+  /**
+   * The same for the latest connection; {@link Long#MAX_VALUE} until its end is reported or logged.
+   */
+  private long latestEndSequence;
+
   private long retainedCallNumber;
   private @Nullable Will will;
   private @Nullable SuspendedWill suspendedWill;
@@ -125,17 +127,16 @@ public final class Session {
 
   /** Returns the inbox sequence below which an earlier connection may have been sent entries. */
   public long getStartedSequence() {
-    return startedSequence;
+    return isConnected() ? earlierEndSequence : Math.max(earlierEndSequence, latestEndSequence);
   }
 
-  void setStartedSequence(long sequence) {
-    startedSequenceIncrease += sequence - startedSequence;
-    startedSequence = sequence;
+  /** Returns the inbox sequence from which, by the log, the latest connection was sent no entry. */
+  public long getLatestConnectionEndSequence() {
+    return Math.min(latestEndSequence, inbox.getEndSequence());
   }
 
-  /** Returns {@link #getStartedSequence} as of the latest CONNECT, or more if that is unknown. */
-  public long getStartedSequenceAtConnect() {
-    return startedSequence - startedSequenceIncrease;
+  void limitLatestConnection(long endSequence) {
+    latestEndSequence = Math.min(latestEndSequence, endSequence);
   }
 
   /**
@@ -144,13 +145,7 @@ public final class Session {
    */
   public boolean isStartedExchange(long sequence) {
     InboxEntry entry = inbox.getEntry(sequence);
-    return sequence < startedSequence && entry != null && entry.options().qos() == 2;
-  }
-
-  /** Returns whether a connection may have been sent entry {@code sequence} by {@code timeMs}. */
-  public boolean mayHaveSentBy(long sequence, long timeMs) {
-    return firstSendBounds.stream()
-        .noneMatch(bound -> sequence >= bound.firstSequence() && timeMs < bound.earliestMs());
+    return sequence < getStartedSequence() && entry != null && entry.options().qos() == 2;
   }
 
   /**
@@ -191,19 +186,6 @@ public final class Session {
     long previousBytes = StateSize.estimateConnectionBytes(this);
     receipts = newReceipts;
     addBytes(StateSize.estimateConnectionBytes(this) - previousBytes);
-  }
-
-  public boolean hasSendLimit() {
-    return sendLimit != SessionOperation.SetSendLimit.NO_LIMIT;
-  }
-
-  /** Returns the sequence from which no leader has sent entries to the current connection. */
-  public long getSendLimit() {
-    return hasSendLimit() ? sendLimit : inbox.getEndSequence();
-  }
-
-  void setSendLimit(long endSequence) {
-    sendLimit = endSequence;
   }
 
   public SessionOperation.@Nullable RecordUnsubscribe getLastUnsubscribe() {
@@ -301,7 +283,8 @@ public final class Session {
     will = connect.will();
     principal = compactPrincipal(connect.principal());
     retainedCallNumber = 0;
-    startedSequenceIncrease = 0;
+    earlierEndSequence = getStartedSequence();
+    latestEndSequence = Long.MAX_VALUE;
     disconnectedAtMs = CONNECTED;
     isSocketPossiblyOpen = false;
     receipts = null;
@@ -320,20 +303,12 @@ public final class Session {
   void disconnect(SessionOperation.Disconnect disconnect) {
     disconnectedAtMs = disconnect.atMs();
     lastUnsubscribe = null;
-    sendLimit = SessionOperation.SetSendLimit.NO_LIMIT;
     expirySeconds = disconnect.expirySeconds();
     if (!disconnect.keepWill()) {
       clearWill();
     }
     inbox.completeQos0Entries();
-    if (inbox.getEntryCount() == 0) {
-      firstSendBounds = List.of();
-    } else if (disconnect.startedSequence() > startedSequence) {
-      firstSendBounds =
-          new FirstSendBound(startedSequence, requestedAtMs)
-              .appendTo(firstSendBounds, inbox.getHeadSequence());
-    }
-    setStartedSequence(Math.max(startedSequence, disconnect.startedSequence()));
+    limitLatestConnection(disconnect.startedSequence());
   }
 
   /** Also clears a suspended will, because a connection epoch identifies at most one due will. */
@@ -509,7 +484,7 @@ public final class Session {
             will,
             getPrincipal()),
         disconnectedAtMs,
-        startedSequence,
+        earlierEndSequence,
         retainedCallNumber,
         subscriptions.stream().map(ActiveSubscription::getOptions).toList(),
         usedShards,
@@ -520,14 +495,15 @@ public final class Session {
         backlog == null ? List.of() : indexFilters(backlog.stream().map(CursorImage.Named::of)),
         replacedOptions,
         lastUnsubscribe,
-        sendLimit,
+        0,
         isSocketPossiblyOpen,
         receipts,
-        firstSendBounds,
+        List.of(),
         suspendedWill,
-        startedSequenceIncrease,
+        0,
         expiryExtensionSeconds,
-        fallbackWill);
+        fallbackWill,
+        latestEndSequence);
   }
 
   static Session restoreImage(Image image) {
@@ -536,15 +512,13 @@ public final class Session {
     session.willReserveBytes = Math.max(session.willReserveBytes, image.willReserveBytes());
     session.disconnectedAtMs = image.disconnectedAtMs();
     session.lastUnsubscribe = image.lastUnsubscribe();
-    session.sendLimit = image.sendLimit();
     session.isSocketPossiblyOpen = image.isSocketPossiblyOpen();
     session.expiryExtensionSeconds = image.expiryExtensionSeconds();
     session.fallbackWill = image.fallbackWill();
     session.receipts = image.receipts();
     session.suspendedWill = image.suspendedWill();
-    session.firstSendBounds = List.copyOf(image.firstSendBounds());
-    session.startedSequence = image.startedSequence();
-    session.startedSequenceIncrease = image.startedSequenceIncrease();
+    session.earlierEndSequence = image.earlierEndSequence() - image.latestIncrease();
+    session.latestEndSequence = image.resolveLatestEndSequence();
     session.retainedCallNumber = image.retainedCallNumber();
     image.subscriptions().forEach(session::addSubscription);
     for (int index = 0; index < image.queuePositions().length; index++) {
@@ -575,7 +549,7 @@ public final class Session {
   public record Image(
       SessionOperation.Connect connect,
       long disconnectedAtMs,
-      long startedSequence,
+      long earlierEndSequence,
       long retainedCallNumber,
       List<Subscription> subscriptions,
       long[] usedShards,
@@ -586,13 +560,27 @@ public final class Session {
       @AddedIn(formatVersion = 5) List<CursorImage> cursors,
       @AddedIn(formatVersion = 5) Map<Integer, ReplacedOptions> replacedOptions,
       @AddedIn(formatVersion = 5) SessionOperation.@Nullable RecordUnsubscribe lastUnsubscribe,
-      @AddedIn(formatVersion = 5, defaultValue = SessionOperation.SetSendLimit.NO_LIMIT)
-          long sendLimit,
+      @AddedIn(formatVersion = 5) long unusedSendLimit,
       @AddedIn(formatVersion = 5) boolean isSocketPossiblyOpen,
       @AddedIn(formatVersion = 6) @Nullable PublishReceipts receipts,
-      @AddedIn(formatVersion = 6) List<FirstSendBound> firstSendBounds,
+      @AddedIn(formatVersion = 6) List<UnusedSendBound> unusedSendBounds,
       @AddedIn(formatVersion = 6) @Nullable SuspendedWill suspendedWill,
-      @AddedIn(formatVersion = 6) long startedSequenceIncrease,
+      @AddedIn(formatVersion = 6) long latestIncrease,
       @AddedIn(formatVersion = 6) long expiryExtensionSeconds,
-      @AddedIn(formatVersion = 6) @Nullable SuspendedWill fallbackWill) {}
+      @AddedIn(formatVersion = 6) @Nullable SuspendedWill fallbackWill,
+      @AddedIn(formatVersion = 7, defaultValue = -1) long latestEndSequence) {
+    /**
+     * Before version 7, {@code earlierEndSequence} includes the {@code latestIncrease} of an ended
+     * connection.
+     */
+    long resolveLatestEndSequence() {
+      if (latestEndSequence >= 0) {
+        return latestEndSequence;
+      }
+      return disconnectedAtMs == CONNECTED ? Long.MAX_VALUE : earlierEndSequence;
+    }
+  }
+
+  /** A component of version 6 that is read and discarded. */
+  public record UnusedSendBound(long firstSequence, long earliestMs) {}
 }

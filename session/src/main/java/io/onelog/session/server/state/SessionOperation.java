@@ -36,14 +36,9 @@ public sealed interface SessionOperation {
       long sessionId, long atMs, long expirySeconds, boolean keepWill, long startedSequence)
       implements SessionOperation {}
 
-  /**
-   * Records that a connection without a channel or socket is sent no entry from {@code endSequence}
-   * on, until {@link #NO_LIMIT} is committed or the connection ends.
-   */
+  /** Has no effect. Only earlier releases log it. */
   @TypeId(211)
-  record SetSendLimit(long sessionId, long endSequence) implements SessionOperation {
-    public static final long NO_LIMIT = -1;
-  }
+  record SetSendLimit(long sessionId, long endSequence) implements SessionOperation {}
 
   /** Records whether a silent gateway may still hold the socket of a session's last connection. */
   @TypeId(212)
@@ -67,9 +62,15 @@ public sealed interface SessionOperation {
   @TypeId(215)
   record RestoreWill(long sessionId) implements SessionOperation {}
 
-  /** Corrects the {@code startedSequence} of the latest {@link Disconnect} after a late report. */
+  /**
+   * Records a gateway's report that the latest connection got no entry from {@code endSequence} on.
+   */
   @TypeId(216)
-  record LowerStartedSequence(long sessionId, long startedSequence) implements SessionOperation {}
+  record RecordFinalPosition(long sessionId, long endSequence) implements SessionOperation {}
+
+  /** Records a gateway's report that it has written the QoS 2 entries at {@code sequences}. */
+  @TypeId(1050)
+  record MarkSent(long sessionId, long[] sequences) implements SessionOperation {}
 
   /** Sets the time after the latest {@link Disconnect} that does not count toward the expiry. */
   @TypeId(220)

@@ -13,14 +13,14 @@ import org.jspecify.annotations.Nullable;
  * The snapshot format of a session shard. Records are in {@link RecordCodec} encoding.
  *
  * <pre>
- * int8           version, 6; version 3 has sessions to the end
+ * int8           version, 7; version 3 has sessions to the end
  * Header
  * Session.Image  repeated sessionCount times
  * QueueSnapshot  parts, repeated to the end
  * </pre>
  */
 public final class SessionShardSnapshot {
-  private static final byte VERSION = 6;
+  private static final byte VERSION = 7;
   private static final byte OLDEST_VERSION = 3;
   private static final RecordCodec<Header> HEADER_CODEC = RecordCodec.of(Header.class);
 

@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +41,6 @@ public final class SessionShardState {
   private OutageHistory outageHistory = OutageHistory.EMPTY;
   private SessionOperation.@Nullable SetTakeoverBounds takeoverBounds;
   private @Nullable SessionEncoder encoder;
-  private @Nullable Consumer<Session> entryListener;
 
   /** Creates an empty shard that keeps its subscriptions in the loop's {@code index}. */
   public SessionShardState(int shardIndex, SubscriptionIndex index) {
@@ -168,12 +166,9 @@ public final class SessionShardState {
       case SessionOperation.Share share -> shares.apply(share.change());
       case SessionOperation.Connect connect -> applyConnect(connect);
       case SessionOperation.Disconnect disconnect -> applyDisconnect(disconnect);
-      case SessionOperation.SetSendLimit limit ->
-          getSession(limit.sessionId()).setSendLimit(limit.endSequence());
-      case SessionOperation.LowerStartedSequence(long sessionId, long startedSequence) -> {
-        getSession(sessionId).setStartedSequence(startedSequence);
-        shares.returnLeases(getSession(sessionId), startedSequence);
-      }
+      case SessionOperation.RecordFinalPosition position -> applyFinalPosition(position);
+      case SessionOperation.MarkSent sent ->
+          markSent(getSession(sent.sessionId()), sent.sequences());
       case SessionOperation.MarkSocket mark ->
           getSession(mark.sessionId()).setSocketPossiblyOpen(mark.isPossiblyOpen());
       case SessionOperation.ExtendExpiry extend ->
@@ -207,7 +202,7 @@ public final class SessionShardState {
       case SessionOperation.SetTakeoverBounds bounds -> takeoverBounds = bounds;
       case SessionOperation.Heartbeat next -> outageHistory = outageHistory.withHeartbeat(next);
       case SessionOperation.SuspendHeartbeats _ -> outageHistory = outageHistory.withoutHeartbeat();
-      case SessionOperation.Barrier _ -> {}
+      case SessionOperation.Barrier _, SessionOperation.SetSendLimit _ -> {}
       case SessionOperation.SkipEpoch _ -> consumeId(getNextConnectionEpoch());
       case SessionOperation.SkipIds skip -> consumeId(skip.lastId());
       case SessionOperation.DropBacklog drop ->
@@ -278,15 +273,7 @@ public final class SessionShardState {
     lastConnectionEpoch = id;
   }
 
-  /** Sets the leader's callback, which runs before an entry is routed to a session's inbox. */
-  public void setEntryListener(@Nullable Consumer<Session> entryListener) {
-    this.entryListener = entryListener;
-  }
-
   void addEntry(Session session, InboxEntry entry) {
-    if (entryListener != null) {
-      entryListener.accept(session);
-    }
     int previousCount = session.getInbox().getReferenceCount();
     session.getInbox().addEntry(entry);
     trackUnreadMessages(session, previousCount);
@@ -333,6 +320,20 @@ public final class SessionShardState {
     offlineSessionCount += session.isConnected() ? 1 : 0;
     session.disconnect(disconnect);
     session.getSubscriptions().forEach(queues::updateSubscription);
+    trackUnreadMessages(session, previousCount);
+  }
+
+  private void applyFinalPosition(SessionOperation.RecordFinalPosition position) {
+    Session session = getSession(position.sessionId());
+    session.limitLatestConnection(position.endSequence());
+    if (!session.isConnected()) {
+      shares.returnLeases(session, session.getStartedSequence());
+    }
+  }
+
+  private void markSent(Session session, long[] sequences) {
+    int previousCount = session.getInbox().getReferenceCount();
+    session.getInbox().markSent(sequences);
     trackUnreadMessages(session, previousCount);
   }
 

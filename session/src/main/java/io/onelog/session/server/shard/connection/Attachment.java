@@ -1,11 +1,9 @@
 package io.onelog.session.server.shard.connection;
 
 import io.onelog.session.InFlightLimits;
-import io.onelog.session.protocol.ExpiryMargin;
 import io.onelog.session.server.protocol.SourceMessage;
 import io.onelog.session.server.shard.delivery.InboxOwner;
 import io.onelog.session.server.shard.delivery.MessageCache;
-import io.onelog.session.server.shard.delivery.SendLimiter;
 import io.onelog.session.server.shard.delivery.WithheldEntries;
 import io.onelog.session.server.state.Session;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -43,15 +41,6 @@ public final class Attachment extends InboxOwner {
 
   /** Null unless a rule has denied an entry since the last one that a retry sent. */
   public @Nullable WithheldEntries withheld;
-
-  /** The QoS 2 entries that were dropped unsent, by operations that are not committed yet. */
-  public int uncommittedDropCount;
-
-  /** Null unless a QoS 2 entry has been dropped since the last delivery. */
-  public @Nullable ExpiryMargin expiryMargin;
-
-  /** Null until the inbox has held more entries than {@link #limits} allow in flight. */
-  public @Nullable SendLimiter sendLimiter;
 
   /** The epoch of the session's previous connection, or 0 if this leader has not replaced it. */
   long previousConnectionEpoch;

@@ -1,10 +1,8 @@
 package io.onelog.session.server.shard.connection;
 
 import io.onelog.session.InFlightLimits;
-import io.onelog.session.server.shard.OperationLog;
 import io.onelog.session.server.shard.delivery.MessageCache;
 import io.onelog.session.server.state.Session;
-import io.onelog.session.server.state.SessionOperation.SetSendLimit;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -16,10 +14,9 @@ public final class AttachmentTable {
 
   private final Long2ObjectHashMap<Attachment> attachments = new Long2ObjectHashMap<>();
   private final MessageCache cache;
-  private final OperationLog log;
 
-  public AttachmentTable(MessageCache cache, OperationLog log) {
-    this.log = log;
+  public AttachmentTable(MessageCache cache) {
+
     this.cache = cache;
   }
 
@@ -33,35 +30,18 @@ public final class AttachmentTable {
   }
 
   /**
-   * Must precede an addition to the inbox of {@code session}. If that cannot be sent, a later
-   * leader must not take it for the start of an exchange.
-   */
-  public void logSendLimit(Session session) {
-    if (session.isConnected()
-        && !session.hasSendLimit()
-        && !session.isShareGroup()
-        && findActiveAttachment(session) == null) {
-      log.bufferOperation(new SetSendLimit(session.getSessionId(), getStartedSequence(session)));
-    }
-  }
-
-  /**
    * Returns the sequence below which the connection of {@code session} may have been sent entries.
    */
   long getStartedSequence(Session session) {
     Attachment attachment = findAttachment(session);
-    long sendLimit = session.getSendLimit();
-    return attachment == null ? sendLimit : Math.min(attachment.sendSequence, sendLimit);
+    long endSequence = session.getLatestConnectionEndSequence();
+    return attachment == null ? endSequence : Math.min(attachment.sendSequence, endSequence);
   }
 
   /** Attaches {@code session} to {@code channel}, in place of any earlier attachment. */
   Attachment attachSession(
       Session session, GatewayChannel channel, long connectionId, InFlightLimits limits) {
     detachSession(session);
-    if (session.hasSendLimit()) {
-      // An attachment's first delivery waits for the commit of every earlier operation.
-      log.appendOperation(new SetSendLimit(session.getSessionId(), SetSendLimit.NO_LIMIT));
-    }
     Attachment attachment = new Attachment(session, channel, connectionId, limits);
     attachments.put(session.getSessionId(), attachment);
     channel.addAttachment(attachment);

@@ -251,7 +251,7 @@ public final class ConnectHandler {
     } else if (session != null
         && (isLatest || (ownsSuspendedWill && Objects.requireNonNull(suspended).isRestored()))) {
       if (isLatest) {
-        lifecycle.recordFinalPosition(session, request.nextSequence());
+        lifecycle.recordFinalPosition(session, request.position());
       }
       if (request.isRefused() && suspended != null && !ownsSuspendedWill) {
         lifecycle.restoreWill(session, suspended);
@@ -350,7 +350,7 @@ public final class ConnectHandler {
   public void handleRelease(GatewayChannel channel, SessionRequest.Release request) {
     Attachment attachment = channel.findAttachment(request.connectionId());
     if (attachment != null && !attachment.released) {
-      lifecycle.recordFinalPosition(attachment.session, request.nextSequence());
+      lifecycle.recordFinalPosition(attachment.session, request.position());
       lifecycle.releaseConnection(attachment);
     }
     drains.discardWill(channel, request.connectionId());

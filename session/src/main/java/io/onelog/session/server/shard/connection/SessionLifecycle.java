@@ -2,6 +2,7 @@ package io.onelog.session.server.shard.connection;
 
 import io.onelog.core.time.ClusterClock;
 import io.onelog.replication.Replica;
+import io.onelog.session.protocol.DeliveryPosition;
 import io.onelog.session.server.shard.OperationLog;
 import io.onelog.session.server.shard.SessionShardContext;
 import io.onelog.session.server.shard.retention.HoldScan;
@@ -166,22 +167,25 @@ public final class SessionLifecycle {
   }
 
   /**
-   * Logs that the latest connection of {@code session}, which its gateway has ended, got no entry
-   * from {@code nextSequence} on. A leader may have sent more, and its successor knows no position.
+   * Logs the {@code position} at which the gateway has ended the latest connection of {@code
+   * session}. A leader may have sent more, and its successor knows no position.
    */
-  void recordFinalPosition(Session session, long nextSequence) {
-    if (session.isConnected()) {
-      if (session.getInbox().findNextSequence(nextSequence) < session.getSendLimit()) {
-        log.appendOperation(
-            new SessionOperation.SetSendLimit(session.getSessionId(), nextSequence));
-      }
-      return;
-    }
-    long startedSequence = Math.max(nextSequence, session.getStartedSequenceAtConnect());
-    if (startedSequence < session.getStartedSequence()) {
+  void recordFinalPosition(Session session, DeliveryPosition position) {
+    recordSentEntries(session, position);
+    long nextSequence = position.nextSequence();
+    if (session.getInbox().findNextSequence(nextSequence)
+        < session.getLatestConnectionEndSequence()) {
       log.appendOperation(
-          new SessionOperation.LowerStartedSequence(session.getSessionId(), startedSequence));
+          new SessionOperation.RecordFinalPosition(session.getSessionId(), nextSequence));
       members.requestReports(session);
+    }
+  }
+
+  /** Logs the QoS 2 entries of {@code position} that must be resent even after their expiry. */
+  public void recordSentEntries(Session session, DeliveryPosition position) {
+    if (position.sentSequences().length > 0) {
+      log.appendOperation(
+          new SessionOperation.MarkSent(session.getSessionId(), position.sentSequences()));
     }
   }
 

@@ -7,7 +7,6 @@ import io.onelog.core.time.AgeReference;
 import io.onelog.replication.Replica;
 import io.onelog.session.Delivery;
 import io.onelog.session.protocol.DeliveryDeadline;
-import io.onelog.session.protocol.ExpiryMargin;
 import io.onelog.session.protocol.MessageSizes;
 import io.onelog.session.protocol.PacketIds;
 import io.onelog.session.protocol.SessionEvent;
@@ -216,7 +215,6 @@ public final class Dispatcher {
     while (attachment.writable && dispatchNextEntry(attachment)) {
       context.loop().getWorkBudget().charge(1);
     }
-    SendLimiter.updateLimit(attachment, log, this::dispatchInbox);
     Inbox inbox = attachment.session.getInbox();
     if (inbox.countFreePacketIds() <= 0 && inbox.getEntryCount() < PacketIds.ID_COUNT) {
       log.appendOperation(
@@ -281,16 +279,8 @@ public final class Dispatcher {
     SourceMessage resolved = context.logReader().resolveExpiry(entry.source(), message);
     return switch (guard.checkDelivery(attachment, sequence, entry, message.message().topic())) {
       case SEND -> {
-        if (hasExpired(attachment, resolved)
-            && !mayHaveStartedExchange(attachment.session, sequence, resolved)) {
+        if (isDroppedAsExpired(attachment.session, sequence, resolved)) {
           yield dropEntry(attachment, sequence, context.metrics().expiredMessages);
-        }
-        if (attachment.uncommittedDropCount > 0 || !SendLimiter.allowsSend(attachment, sequence)) {
-          if (attachment.expiryMargin != null) {
-            attachment.expiryMargin.recordDeferral();
-          }
-          cache.offerMessage(attachment, sequence, message);
-          yield false;
         }
         sendMessage(attachment, sequence, entry.options(), resolved);
         yield true;
@@ -308,58 +298,49 @@ public final class Dispatcher {
     };
   }
 
-  /** A QoS 2 exchange that has started, which it does only before the expiry, must be finished. */
-  private boolean mayHaveStartedExchange(Session session, long sequence, SourceMessage message) {
-    AgeReference now = context.loop().getClock().getDeliveryReference();
-    return session.isStartedExchange(sequence)
-        && session.mayHaveSentBy(sequence, message.getExpiryMs(now));
+  /** A QoS 2 message no longer expires once its PUBLISH is known to be sent (MQTT-4.3.3-7). */
+  private boolean isDroppedAsExpired(Session session, long sequence, SourceMessage message) {
+    return message.message().properties().expirySeconds() != MessageProperties.NO_EXPIRY
+        && !session.getInbox().isReportedSent(sequence)
+        && message.hasExpired(context.loop().getClock().getDeliveryReference());
   }
 
-  private boolean hasExpired(Attachment attachment, SourceMessage message) {
-    if (message.message().properties().expirySeconds() == MessageProperties.NO_EXPIRY) {
-      return false;
-    }
-    AgeReference now = context.loop().getClock().getDeliveryReference();
-    ExpiryMargin margin = attachment.expiryMargin;
-    long minRemainingMs =
-        margin == null ? 0 : margin.computeMinRemainingMs(context.loop().getMonotonicNanos());
-    return message.getExpiryMs(now) < now.nowMillis() + minRemainingMs;
-  }
-
-  /** A started QoS 2 exchange continues with PUBREL, after a commit; the result is then false. */
+  /**
+   * A QoS 2 exchange that may have started continues with PUBREL after a commit, and the result is
+   * then false. A device that has the message completes it once, and any other only answers
+   * PUBCOMP.
+   */
   private boolean dropEntry(Attachment attachment, long sequence, Counter droppedMessages) {
     droppedMessages.increment();
-    if (!attachment.session.isStartedExchange(sequence)) {
-      InboxEntry entry = Objects.requireNonNull(attachment.session.getInbox().getEntry(sequence));
+    Session session = attachment.session;
+    if (!session.isStartedExchange(sequence)) {
       completeEntry(attachment, sequence);
-      if (entry.options().qos() == 2) {
-        deferDeliveriesUntilCommit(attachment);
-      }
       return true;
     }
-    log.appendOperation(
-        new SessionOperation.MarkReceived(attachment.session.getSessionId(), sequence));
+    log.appendOperation(new SessionOperation.MarkReceived(session.getSessionId(), sequence));
+    dropCachedStartedEntries(attachment, sequence + 1);
     attachment.committedSequence = sequence;
     dispatchAfterCommit(attachment);
     return false;
   }
 
-  /**
-   * If the drop of a QoS 2 entry is lost, the next leader may take it for a started exchange and
-   * send it. It must then still precede the later entries.
-   */
-  private void deferDeliveriesUntilCommit(Attachment attachment) {
-    if (attachment.expiryMargin == null) {
-      attachment.expiryMargin = new ExpiryMargin();
+  /** Lets the consecutive expired exchanges from {@code fromSequence} on share one commit. */
+  private void dropCachedStartedEntries(Attachment attachment, long fromSequence) {
+    Session session = attachment.session;
+    for (long sequence = EntryWithholder.findDueSequence(attachment, fromSequence);
+        session.isStartedExchange(sequence);
+        sequence = EntryWithholder.findDueSequence(attachment, sequence + 1)) {
+      InboxEntry entry = Objects.requireNonNull(session.getInbox().getEntry(sequence));
+      SourceMessage message = cache.findMessage(attachment, sequence);
+      if (message == null
+          || !isDroppedAsExpired(
+              session, sequence, context.logReader().resolveExpiry(entry.source(), message))) {
+        return;
+      }
+      cache.takeMessage(attachment, sequence);
+      context.metrics().expiredMessages.increment();
+      log.appendOperation(new SessionOperation.MarkReceived(session.getSessionId(), sequence));
     }
-    attachment.expiryMargin.recordDrop(context.loop().getMonotonicNanos());
-    attachment.uncommittedDropCount++;
-    log.runAfterCommit(
-        () -> {
-          if (--attachment.uncommittedDropCount == 0) {
-            dispatchInbox(attachment);
-          }
-        });
   }
 
   private void sendMessage(
@@ -377,10 +358,10 @@ public final class Dispatcher {
           new DeliveryDeadline(
               now.nowMillis(),
               source.getExpiryMs(now) - now.nowMillis(),
-              attachment.channel.getContactNanos());
+              attachment.channel.getContactNanos(),
+              attachment.session.getInbox().isReportedSent(sequence));
     }
     boolean acknowledged = options.qos() > 0;
-    attachment.expiryMargin = null;
     attachment.addInFlightCount(options.qos(), 1);
     context.metrics().deliveries.increment();
     Delivery delivery =

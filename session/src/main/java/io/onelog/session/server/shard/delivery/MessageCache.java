@@ -55,8 +55,8 @@ public final class MessageCache {
     }
   }
 
-  boolean hasMessage(Attachment attachment, long sequence) {
-    return attachment.messages != null && attachment.messages.containsKey(sequence);
+  @Nullable SourceMessage findMessage(Attachment attachment, long sequence) {
+    return attachment.messages == null ? null : attachment.messages.get(sequence);
   }
 
   @Nullable SourceMessage takeMessage(Attachment attachment, long sequence) {

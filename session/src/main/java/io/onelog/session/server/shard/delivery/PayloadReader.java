@@ -1,5 +1,6 @@
 package io.onelog.session.server.shard.delivery;
 
+import io.micrometer.core.instrument.Counter;
 import io.onelog.core.ShardId;
 import io.onelog.session.server.protocol.MessagePage;
 import io.onelog.session.server.protocol.Selection;
@@ -53,7 +54,7 @@ public final class PayloadReader {
       if (entry != null
           && !entry.received()
           && entry.source().equals(source)
-          && !cache.hasMessage(attachment, sequence)
+          && cache.findMessage(attachment, sequence) == null
           // Retained messages and shared subscriptions put offsets out of order.
           && (offsets.isEmpty() || entry.offset() > offsets.getLong(offsets.size() - 1))) {
         sequences.addLong(sequence);
@@ -81,7 +82,7 @@ public final class PayloadReader {
       }
       if (messageIndex == messages.size()
           || messages.get(messageIndex).offset() != entry.offset()) {
-        dropDeletedEntry(context, log, attachment.session, sequence);
+        dropEntry(log, attachment.session, sequence, context.metrics().deletedMessages);
       } else if (sequence == EntryWithholder.findDueSequence(attachment, 0)
           && attachment.writable
           && attachment.channel.hasWindow()) {
@@ -94,9 +95,9 @@ public final class PayloadReader {
   }
 
   /** A started QoS 2 exchange continues with PUBREL, which frees the packet id in the device. */
-  public static void dropDeletedEntry(
-      SessionShardContext context, OperationLog log, Session session, long sequence) {
-    context.metrics().deletedMessages.increment();
+  public static void dropEntry(
+      OperationLog log, Session session, long sequence, Counter droppedMessages) {
+    droppedMessages.increment();
     log.appendOperation(
         session.isStartedExchange(sequence)
             ? new SessionOperation.MarkReceived(session.getSessionId(), sequence)

@@ -263,11 +263,9 @@ public final class ExpirySweeper {
       }
       SourceMessage message = messagesByOffset.get(entry.offset());
       if (message == null) {
-        PayloadReader.dropDeletedEntry(context, log, session, sequence);
-      } else if (hasExpired(sweep, message) && !session.isStartedExchange(sequence)) {
-        context.metrics().expiredMessages.increment();
-        log.appendOperation(
-            new SessionOperation.CompleteDelivery(session.getSessionId(), sequence));
+        PayloadReader.dropEntry(log, session, sequence, context.metrics().deletedMessages);
+      } else if (hasExpired(sweep, message) && !session.getInbox().isReportedSent(sequence)) {
+        PayloadReader.dropEntry(log, session, sequence, context.metrics().expiredMessages);
       } else {
         sweep.endOffset = Math.min(sweep.endOffset, entry.offset());
       }

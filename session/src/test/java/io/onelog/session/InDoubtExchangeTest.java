@@ -1,7 +1,6 @@
 package io.onelog.session;
 
 import static io.onelog.session.testing.SessionCluster.createMessage;
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.session.testing.Device;
@@ -13,8 +12,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Which QoS 2 entries count as started after a gateway and a session leader fail together. */
-class SendLimitTest {
+/** A QoS 2 entry that no gateway has reported as sent gets only its PUBREL after its expiry. */
+class InDoubtExchangeTest {
   private static final String TOPIC = "devices/d1/commands";
   private static final int MESSAGE_COUNT = 100;
   private static final int EXPIRY_SECONDS = 30;
@@ -24,7 +23,7 @@ class SendLimitTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 20})
-  void shouldExpireEntriesBeyondOneWindowOfUnsentEntries(int receiveMaximum) {
+  void shouldExpireEveryUnsentEntry(int receiveMaximum) {
     device.acknowledging = false;
     resumeWithBacklog(receiveMaximum);
     cluster.settle();
@@ -34,28 +33,13 @@ class SendLimitTest {
 
     assertThat(sentPacketIds).hasSize(receiveMaximum);
     assertThat(device.releases).containsAll(sentPacketIds);
-    assertThat(device.payloads)
-        .doesNotHaveDuplicates()
-        .hasSizeLessThanOrEqualTo(2 * receiveMaximum);
-  }
-
-  @Test
-  void shouldExpireEveryUnsentEntry() {
-    device.acknowledging = false;
-    resumeWithBacklog(20);
-    cluster.settle();
-    assertThat(device.deliveries).hasSize(20);
-
-    resumeAfterCrashAndExpiry();
-
-    expectFailure(
-        "unsent-qos2-counts-as-started",
-        () -> assertThat(device.payloads).hasSizeLessThanOrEqualTo(20));
+    assertThat(device.payloads).doesNotHaveDuplicates().hasSize(receiveMaximum);
+    assertThat(device.deliveries).hasSize(receiveMaximum);
   }
 
   /** A PUBREC with a failure code frees its slot without a commit. */
   @Test
-  void shouldSendNoEntryBeyondCommittedLimit() {
+  void shouldReleaseEntriesThatWereSentWithoutCommit() {
     device.acknowledging = false;
     resumeWithBacklog(1);
     cluster.settle();
@@ -89,6 +73,52 @@ class SendLimitTest {
 
     assertThat(device.payloads)
         .isEqualTo(IntStream.range(0, MESSAGE_COUNT).mapToObj(Integer::toString).toList());
+  }
+
+  /** MQTT-4.3.3-7. The failovers return to a replica that was rebuilt from a snapshot. */
+  @ParameterizedTest
+  @ValueSource(strings = {"disconnect", "release", "takeover"})
+  void shouldResendExpiredEntriesThatGatewayHasReported(String report) {
+    device.will = new Will(createMessage("devices/d1/status", 1, "offline"), 0);
+    device.acknowledging = false;
+    resumeWithBacklog(2);
+    cluster.settle();
+    if (report.equals("disconnect")) {
+      device.dropConnection();
+    } else if (report.equals("release")) {
+      device.handle.release();
+    }
+    cluster.runForSeconds(2 * EXPIRY_SECONDS);
+    for (int count = 0; count < 3; count++) {
+      cluster.failOver(cluster.getSessionShard("d1"), 0);
+      cluster.runForSeconds(2);
+    }
+    device.acknowledging = true;
+    device.connect(1);
+    cluster.runForSeconds(2);
+
+    assertThat(device.deliveries).extracting(Delivery::packetId).containsExactly(1, 2, 1, 2);
+    assertThat(device.releases).containsExactly(1, 2);
+  }
+
+  @Test
+  void shouldOnlyReleaseResendThatExpiresOnItsWayToGateway() {
+    device.acknowledging = false;
+    resumeWithBacklog(1);
+    cluster.settle();
+    cluster.restartGateway(0);
+    cluster.failOver(cluster.getSessionShard("d1"), 0);
+    cluster.runForSeconds(EXPIRY_SECONDS - 3);
+    device.acknowledging = true;
+    device.connect(1);
+    cluster.getGateway(1).getProcess().pause();
+    cluster.runForSeconds(3);
+    assertThat(cluster.getCount("onelog.session.messages.dropped", "reason", "expired")).isZero();
+    cluster.getGateway(1).getProcess().resume();
+    cluster.runForSeconds(2);
+
+    assertThat(device.deliveries).hasSize(1);
+    assertThat(device.releases).hasSize(MESSAGE_COUNT).isSorted();
   }
 
   private void resumeWithBacklog(int receiveMaximum) {

@@ -1,0 +1,224 @@
+package io.onelog.session.client;
+
+import io.onelog.core.loop.EventLoop;
+import io.onelog.session.ConnectOptions;
+import io.onelog.session.Delivery;
+import io.onelog.session.SessionListener;
+import io.onelog.session.protocol.DeliveryPosition;
+import io.onelog.session.protocol.PacketIds;
+import io.onelog.session.protocol.SessionEvent;
+import io.onelog.session.protocol.SessionRequest;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The deliveries of one connection: its position in the session's inbox, and the step of each open
+ * exchange. It is created at the first delivery, so a device that only publishes has none.
+ *
+ * <pre>
+ * QoS 1:  Deliver -> PUBACK -> complete
+ * QoS 2:  Deliver -> PUBREC -> RELEASE -> PUBCOMP -> complete
+ * </pre>
+ *
+ * A QoS 2 resend that cannot be sent starts at RELEASE, and one whose PUBREC is committed at
+ * PUBCOMP.
+ */
+final class OutboundDeliveries {
+  /** What an exchange is waiting for. */
+  private enum Step {
+    PUBACK,
+    PUBREC,
+    /** The session shard's commit of the PUBREC. */
+    RELEASE,
+    PUBCOMP
+  }
+
+  private record Exchange(long sequence, Step step) {}
+
+  private static final long[] NO_SEQUENCES = {};
+
+  private final ClientChannel channel;
+  private final long connectionId;
+
+  /** The sequence after the last one that the leader has passed to this connection. */
+  private long nextSequence;
+
+  /** Null while no exchange is open, as on most connections. */
+  private @Nullable Int2ObjectHashMap<Exchange> exchangesByPacketId;
+
+  /** Null until an entry is withheld. */
+  private @Nullable NavigableSet<Long> withheldSequences;
+
+  /** From the latest {@link SessionEvent.Deliver}. */
+  private boolean needsPromptCompletion = true;
+
+  OutboundDeliveries(ClientChannel channel, long connectionId) {
+    this.channel = channel;
+    this.connectionId = connectionId;
+  }
+
+  DeliveryPosition getPosition() {
+    return new DeliveryPosition(nextSequence, listSequences(step -> step == Step.PUBREC));
+  }
+
+  boolean hasOpenExchange() {
+    return exchangesByPacketId != null;
+  }
+
+  /** Sends the position and the unanswered PUBRECs on a new channel. */
+  void replayPosition(ConnectOptions options) {
+    channel.sendRequest(
+        new SessionRequest.Attach(
+            connectionId,
+            options.clientId(),
+            options.limits(),
+            nextSequence,
+            listSequences(_ -> true),
+            withheldSequences == null
+                ? NO_SEQUENCES
+                : withheldSequences.stream().mapToLong(Long::longValue).toArray()));
+    for (long sequence : listSequences(step -> step == Step.RELEASE)) {
+      channel.sendRequest(new SessionRequest.MarkReceived(connectionId, sequence));
+    }
+  }
+
+  /**
+   * Passes {@code deliver} to {@code receiver}, unless it has expired by the clock of {@code loop}.
+   */
+  void handleDeliver(SessionEvent.Deliver deliver, EventLoop loop, SessionListener receiver) {
+    long sequence = deliver.sequence();
+    advancePast(sequence);
+    needsPromptCompletion = deliver.needsPromptCompletion();
+    if (needsPromptCompletion) {
+      channel.expediteRequests();
+    }
+    int qos = deliver.delivery().qos();
+    Delivery delivery = deliver.applyDeadline(loop);
+    if (delivery == null) {
+      channel.countExpiredDelivery();
+      if (qos == 2 && deliver.delivery().duplicate()) {
+        // The device may hold the packet id from an earlier connection, and only PUBREL frees it.
+        requestRelease(sequence);
+      } else {
+        sendCompletion(sequence);
+      }
+      return;
+    }
+    if (qos == 0) {
+      sendCompletion(sequence);
+    } else {
+      setStep(sequence, qos == 1 ? Step.PUBACK : Step.PUBREC);
+    }
+    receiver.onDeliver(delivery);
+  }
+
+  void handleRelease(long sequence, SessionListener receiver) {
+    int packetId = PacketIds.toPacketId(sequence);
+    if (isUnsent(sequence)) {
+      // The exchange is from an earlier connection, so this one starts at PUBREL.
+      advancePast(sequence);
+      needsPromptCompletion = true;
+    } else if (findExchange(packetId, Step.RELEASE) == null) {
+      return;
+    }
+    setStep(sequence, Step.PUBCOMP);
+    receiver.onRelease(packetId);
+  }
+
+  void handleWithhold(SessionEvent.Withhold withhold) {
+    if (withheldSequences == null) {
+      withheldSequences = new TreeSet<>();
+    }
+    if (withhold.isWithheld()) {
+      withheldSequences.add(withhold.sequence());
+    } else {
+      withheldSequences.remove(withhold.sequence());
+    }
+  }
+
+  void handlePubAck(int packetId) {
+    endExchange(packetId, Step.PUBACK);
+  }
+
+  void handlePubRec(int packetId, boolean isAccepted) {
+    Exchange exchange = findExchange(packetId, Step.PUBREC);
+    if (!isAccepted) {
+      endExchange(packetId, Step.PUBREC);
+    } else if (exchange != null) {
+      requestRelease(exchange.sequence());
+    }
+  }
+
+  void handlePubComp(int packetId) {
+    endExchange(packetId, Step.PUBCOMP);
+  }
+
+  /** Ends an exchange whose PUBLISH was not written. */
+  void discardExchange(int packetId) {
+    endExchange(packetId, Step.PUBACK);
+    endExchange(packetId, Step.PUBREC);
+  }
+
+  private void advancePast(long sequence) {
+    nextSequence = Math.max(nextSequence, sequence + 1);
+    if (withheldSequences != null) {
+      withheldSequences.remove(sequence);
+    }
+  }
+
+  private boolean isUnsent(long sequence) {
+    return sequence >= nextSequence
+        || (withheldSequences != null && withheldSequences.contains(sequence));
+  }
+
+  private void requestRelease(long sequence) {
+    setStep(sequence, Step.RELEASE);
+    channel.sendRequest(new SessionRequest.MarkReceived(connectionId, sequence));
+  }
+
+  private void setStep(long sequence, Step step) {
+    if (exchangesByPacketId == null) {
+      exchangesByPacketId = new Int2ObjectHashMap<>();
+    }
+    exchangesByPacketId.put(PacketIds.toPacketId(sequence), new Exchange(sequence, step));
+  }
+
+  private @Nullable Exchange findExchange(int packetId, Step expectedStep) {
+    Exchange exchange = exchangesByPacketId == null ? null : exchangesByPacketId.get(packetId);
+    return exchange != null && exchange.step() == expectedStep ? exchange : null;
+  }
+
+  private void endExchange(int packetId, Step expectedStep) {
+    Exchange exchange = findExchange(packetId, expectedStep);
+    if (exchange != null && exchangesByPacketId != null) {
+      exchangesByPacketId.remove(packetId);
+      exchangesByPacketId = exchangesByPacketId.isEmpty() ? null : exchangesByPacketId;
+      sendCompletion(exchange.sequence());
+    }
+  }
+
+  private void sendCompletion(long sequence) {
+    SessionRequest request = new SessionRequest.Complete(connectionId, sequence);
+    if (needsPromptCompletion) {
+      channel.sendRequest(request);
+    } else {
+      channel.sendDeferredRequest(request);
+    }
+  }
+
+  /**
+   * Returns the ascending sequences of the open exchanges whose step matches {@code stepFilter}.
+   */
+  private long[] listSequences(Predicate<Step> stepFilter) {
+    return exchangesByPacketId == null
+        ? NO_SEQUENCES
+        : exchangesByPacketId.values().stream()
+            .filter(exchange -> stepFilter.test(exchange.step()))
+            .mapToLong(Exchange::sequence)
+            .sorted()
+            .toArray();
+  }
+}
