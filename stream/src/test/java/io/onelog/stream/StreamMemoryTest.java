@@ -71,6 +71,8 @@ class StreamMemoryTest {
       limitProducerMemory();
       cluster.simulator.runFor(Duration.ofMinutes(1));
       error = produce(createIdempotentBatch(1000, 0, 0, "new"));
+      // A refusal does not wait for the commit of the time that it logs.
+      cluster.simulator.runFor(Duration.ofSeconds(1));
     }
 
     assertThat(error).isEqualTo(ProduceError.NONE);
