@@ -3,6 +3,7 @@ package io.onelog.session;
 import static io.onelog.session.testing.SessionCluster.createMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.onelog.metadata.StreamConfig;
 import io.onelog.session.testing.Device;
 import io.onelog.session.testing.SessionCluster;
 import io.onelog.stream.mapping.MessageProperties;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A QoS 2 entry that no gateway has reported as sent gets only its PUBREL after its expiry. */
@@ -119,6 +121,68 @@ class InDoubtExchangeTest {
 
     assertThat(device.deliveries).hasSize(1);
     assertThat(device.releases).hasSize(MESSAGE_COUNT).isSorted();
+  }
+
+  /** The later failovers return to a replica that was rebuilt from a snapshot. */
+  @ParameterizedTest
+  @CsvSource({"false, 3600, 0", "false, 3600, 3", "true, 3600, 0", "false, -1, 0"})
+  void shouldNotRepeatLostDropAfterDefaultExpiryIsRaised(
+      boolean isDroppedByGateway, long raisedSeconds, int laterFailoverCount) {
+    cluster.setMessageExpiry(SessionCluster.COMMANDS, 2);
+    publishWithoutExpiry("0");
+    if (isDroppedByGateway) {
+      cluster.getGateway(0).getProcess().pause();
+    } else {
+      device.handle.setWritable(false);
+    }
+    publishWithoutExpiry("1");
+    cluster.runForSeconds(2);
+    publishWithoutExpiry("2");
+    cluster.getSessionShard("d1").setCommitsHeld(true);
+    if (isDroppedByGateway) {
+      cluster.getGateway(0).getProcess().resume();
+    } else {
+      device.handle.setWritable(true);
+    }
+    cluster.settle();
+    assertThat(device.payloads).containsExactly("0", "2");
+
+    cluster.restartGateway(0);
+    cluster.setMessageExpiry(SessionCluster.COMMANDS, raisedSeconds);
+    for (int count = 0; count <= laterFailoverCount; count++) {
+      cluster.failOver(cluster.getSessionShard("d1"), 0);
+      cluster.getSessionShard("d1").setCommitsHeld(false);
+      cluster.runForSeconds(1);
+    }
+    device.connect(1);
+    publishWithoutExpiry("3");
+
+    assertThat(device.payloads).containsExactly("0", "2", "3");
+  }
+
+  @Test
+  void shouldApplyRaisedDefaultToEntriesThatWereUnsentAtTheChange() {
+    cluster.setMessageExpiry(SessionCluster.COMMANDS, 5);
+    publishWithoutExpiry("0");
+    device.disconnect();
+    publishWithoutExpiry("1");
+    publishWithoutExpiry("2");
+    cluster.setMessageExpiry(SessionCluster.COMMANDS, StreamConfig.UNLIMITED);
+    cluster.runForSeconds(10);
+    device.acknowledging = false;
+    device.receiveMaximum = 1;
+    device.connect(0);
+    cluster.settle();
+
+    resumeAfterCrashAndExpiry();
+
+    assertThat(device.payloads).containsExactly("0", "1", "2");
+  }
+
+  private void publishWithoutExpiry(String payload) {
+    cluster.settle();
+    cluster.publish(createMessage(TOPIC, 2, payload));
+    cluster.settle();
   }
 
   private void resumeWithBacklog(int receiveMaximum) {

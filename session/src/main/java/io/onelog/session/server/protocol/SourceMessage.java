@@ -20,9 +20,14 @@ public record SourceMessage(
    * stream is deleted. The default may change at any time, so the result must not be cached.
    */
   public SourceMessage withDefaultExpiry(@Nullable StreamInfo stream) {
+    return stream == null ? this : withDefaultExpirySeconds(stream.config().messageExpirySeconds());
+  }
+
+  /**
+   * As {@link #withDefaultExpiry}; {@code defaultSeconds} may be {@link StreamConfig#UNLIMITED}.
+   */
+  public SourceMessage withDefaultExpirySeconds(long defaultSeconds) {
     MessageProperties properties = message.properties();
-    long defaultSeconds =
-        stream == null ? StreamConfig.UNLIMITED : stream.config().messageExpirySeconds();
     if (defaultSeconds == StreamConfig.UNLIMITED
         || properties.expirySeconds() != MessageProperties.NO_EXPIRY) {
       return this;

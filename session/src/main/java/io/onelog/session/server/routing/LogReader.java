@@ -9,6 +9,8 @@ import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.StreamConfig;
+import io.onelog.metadata.StreamInfo;
 import io.onelog.session.SessionConfig;
 import io.onelog.session.protocol.SessionFrameBatcher;
 import io.onelog.session.server.protocol.MessagePage;
@@ -127,6 +129,12 @@ public final class LogReader {
   /** Returns {@code message} with the expiry that applies to it now. */
   public SourceMessage resolveExpiry(ShardId source, SourceMessage message) {
     return message.withDefaultExpiry(metadataView.getMetadata().getStream(source.streamId()));
+  }
+
+  /** Returns {@link StreamConfig#UNLIMITED} if {@code streamId} has no default or is deleted. */
+  public long getDefaultExpirySeconds(int streamId) {
+    StreamInfo stream = metadataView.getMetadata().getStream(streamId);
+    return stream == null ? StreamConfig.UNLIMITED : stream.config().messageExpirySeconds();
   }
 
   public ReadCache getCache() {

@@ -26,6 +26,7 @@ import io.onelog.session.server.shard.connection.UsedShardManager;
 import io.onelog.session.server.shard.connection.WillPublisher;
 import io.onelog.session.server.shard.delivery.DeliveryGuard;
 import io.onelog.session.server.shard.delivery.Dispatcher;
+import io.onelog.session.server.shard.delivery.ExpiryResolver;
 import io.onelog.session.server.shard.delivery.InboxPolicy;
 import io.onelog.session.server.shard.delivery.InboxRouter;
 import io.onelog.session.server.shard.delivery.MessageCache;
@@ -101,7 +102,8 @@ public final class ShardLeader {
             cursors,
             policy,
             this::reportToGroups,
-            new DeliveryGuard(context, state, this::evictConnection));
+            new DeliveryGuard(context, state, this::evictConnection),
+            new ExpiryResolver(context.logReader(), state.getDefaultExpiries(), log));
     members =
         new ShareMembers(
             context,

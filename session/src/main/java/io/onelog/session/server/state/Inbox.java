@@ -12,6 +12,7 @@ import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,8 @@ public final class Inbox {
 
   /** The ascending sequences of {@link #isReportedSent}. Null once all of them are complete. */
   private long @Nullable [] sentSequences;
+
+  private List<FormerExpiry> formerExpiries = List.of();
 
   private long ringStartSequence;
   private int ringSpan;
@@ -67,6 +70,7 @@ public final class Inbox {
   /** Returns the memory of the unfinished entries, in entries without subscription identifiers. */
   int getReferenceCount() {
     return entryCount
+        + formerExpiries.size()
         + identifierCount / IDENTIFIERS_PER_REFERENCE
         + (sentSequences == null ? 0 : sentSequences.length / SENT_SEQUENCES_PER_REFERENCE);
   }
@@ -82,6 +86,10 @@ public final class Inbox {
   /** Returns whether a gateway has reported that it wrote the QoS 2 entry at {@code sequence}. */
   public boolean isReportedSent(long sequence) {
     return sentSequences != null && Arrays.binarySearch(sentSequences, sequence) >= 0;
+  }
+
+  public List<FormerExpiry> getFormerExpiries() {
+    return formerExpiries;
   }
 
   /** Returns the first sequence from {@code fromSequence} on that is unfinished or unused. */
@@ -145,6 +153,12 @@ public final class Inbox {
     sentSequences = merged.length == 0 ? null : merged;
   }
 
+  void addFormerExpiry(FormerExpiry former) {
+    if (former.endSequence() > getHeadSequence() && !formerExpiries.contains(former)) {
+      formerExpiries = Stream.concat(formerExpiries.stream(), Stream.of(former)).toList();
+    }
+  }
+
   private long[] getSentSequences() {
     return sentSequences == null ? NO_SEQUENCES : sentSequences;
   }
@@ -166,6 +180,12 @@ public final class Inbox {
     removeEntry(sequence);
     if (sentSequences != null && sentSequences[sentSequences.length - 1] < getHeadSequence()) {
       sentSequences = null;
+    }
+    if (!formerExpiries.isEmpty()) {
+      formerExpiries =
+          formerExpiries.stream()
+              .filter(former -> former.endSequence() > getHeadSequence())
+              .toList();
     }
   }
 
@@ -207,7 +227,7 @@ public final class Inbox {
     for (long sequence : sequences) {
       unfinished.add(requireNonNull(getEntry(sequence)));
     }
-    return new Image(getEndSequence(), sequences, unfinished, getSentSequences());
+    return new Image(getEndSequence(), sequences, unfinished, getSentSequences(), formerExpiries);
   }
 
   /** Fills an unused inbox from {@code image}. */
@@ -217,6 +237,7 @@ public final class Inbox {
       addEntry(image.entries().get(index));
     }
     skipToSequence(image.endSequence());
+    formerExpiries = List.copyOf(image.formerExpiries());
     sentSequences = image.sentSequences().length == 0 ? null : image.sentSequences();
   }
 
@@ -273,5 +294,6 @@ public final class Inbox {
       long endSequence,
       long[] sequences,
       List<InboxEntry> entries,
-      @AddedIn(formatVersion = 7) long[] sentSequences) {}
+      @AddedIn(formatVersion = 7) long[] sentSequences,
+      @AddedIn(formatVersion = 7) List<FormerExpiry> formerExpiries) {}
 }

@@ -72,6 +72,12 @@ public sealed interface SessionOperation {
   @TypeId(1050)
   record MarkSent(long sessionId, long[] sequences) implements SessionOperation {}
 
+  /**
+   * Changes the {@link DefaultExpiries}. An increase adds a {@link FormerExpiry} to the inboxes.
+   */
+  @TypeId(1051)
+  record SetDefaultExpiry(int streamId, long seconds) implements SessionOperation {}
+
   /** Sets the time after the latest {@link Disconnect} that does not count toward the expiry. */
   @TypeId(220)
   record ExtendExpiry(long sessionId, long extensionSeconds) implements SessionOperation {}

@@ -7,6 +7,7 @@ import io.onelog.core.codec.WireWriter;
 import io.onelog.replication.SlicedTask;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +35,8 @@ public final class SessionShardSnapshot {
       @AddedIn(formatVersion = 4) long nextQueueSequence,
       @AddedIn(formatVersion = 4, defaultValue = Integer.MAX_VALUE) int sessionCount,
       @AddedIn(formatVersion = 5) SessionOperation.@Nullable SetTakeoverBounds takeoverBounds,
-      @AddedIn(formatVersion = 6) @Nullable OutageHistory outageHistory) {}
+      @AddedIn(formatVersion = 6) @Nullable OutageHistory outageHistory,
+      @AddedIn(formatVersion = 7) Map<Integer, Long> defaultExpiries) {}
 
   private SessionShardSnapshot() {}
 
@@ -57,7 +59,8 @@ public final class SessionShardSnapshot {
             state.getQueues().getNextSequence(),
             state.getSessions().size(),
             state.getTakeoverBounds(),
-            state.getOutageHistory()));
+            state.getOutageHistory(),
+            state.getDefaultExpiries().getSecondsByStreamId()));
     SlicedTask sessions = state.beginEncodingSessions(writer);
     QueueSnapshot queues = new QueueSnapshot(state.getQueues());
     return sliceBytes -> sessions.runSlice(sliceBytes) && queues.encodeSlice(writer, sliceBytes);

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,7 @@ public final class SessionShardState {
   private final SortedMap<Long, EndedSession> endedSessions = new TreeMap<>();
   private final ShareState shares = new ShareState(this);
   private final CredentialTable credentials = new CredentialTable();
+  private final DefaultExpiries defaultExpiries = new DefaultExpiries();
   private final FilterQueues queues;
   private final StateSize size = new StateSize();
   private long lastConnectionEpoch;
@@ -71,6 +73,10 @@ public final class SessionShardState {
 
   public CredentialTable getCredentials() {
     return credentials;
+  }
+
+  public DefaultExpiries getDefaultExpiries() {
+    return defaultExpiries;
   }
 
   public ShareState getShares() {
@@ -146,7 +152,10 @@ public final class SessionShardState {
   public void apply(SessionOperation operation) {
     switch (operation) {
       case SessionOperation.Route route -> applyRoute(route);
-      case SessionOperation.Enqueue enqueue -> applyEnqueue(enqueue);
+      case SessionOperation.Enqueue enqueue -> {
+        getStreamCursors(enqueue.source())[enqueue.source().index()] = enqueue.offset() + 1;
+        queues.applyEnqueue(enqueue);
+      }
       case SessionOperation.Dequeue dequeue -> queues.applyDequeue(dequeue);
       case SessionOperation.CompactQueue compact -> queues.applyCompact(compact);
       case SessionOperation.ReleaseQueued release -> queues.applyRelease(release);
@@ -166,9 +175,16 @@ public final class SessionShardState {
       case SessionOperation.Share share -> shares.apply(share.change());
       case SessionOperation.Connect connect -> applyConnect(connect);
       case SessionOperation.Disconnect disconnect -> applyDisconnect(disconnect);
-      case SessionOperation.RecordFinalPosition position -> applyFinalPosition(position);
+      case SessionOperation.RecordFinalPosition position -> {
+        Session session = getSession(position.sessionId());
+        session.limitLatestConnection(position.endSequence());
+        if (!session.isConnected()) {
+          shares.returnLeases(session, session.getStartedSequence());
+        }
+      }
       case SessionOperation.MarkSent sent ->
-          markSent(getSession(sent.sessionId()), sent.sequences());
+          updateInbox(sent.sessionId(), inbox -> inbox.markSent(sent.sequences()));
+      case SessionOperation.SetDefaultExpiry set -> defaultExpiries.applyChange(set, this);
       case SessionOperation.MarkSocket mark ->
           getSession(mark.sessionId()).setSocketPossiblyOpen(mark.isPossiblyOpen());
       case SessionOperation.ExtendExpiry extend ->
@@ -229,6 +245,7 @@ public final class SessionShardState {
     outageHistory = Objects.requireNonNullElse(header.outageHistory(), OutageHistory.EMPTY);
     header.cursors().forEach(this::apply);
     queues.restoreNextSequence(header.nextQueueSequence());
+    defaultExpiries.restoreImage(header.defaultExpiries());
     shares.restoreImage(header.shares());
     credentials.restoreImage(header.credentials());
     header.dueWills().forEach(this::addDueWill);
@@ -323,17 +340,10 @@ public final class SessionShardState {
     trackUnreadMessages(session, previousCount);
   }
 
-  private void applyFinalPosition(SessionOperation.RecordFinalPosition position) {
-    Session session = getSession(position.sessionId());
-    session.limitLatestConnection(position.endSequence());
-    if (!session.isConnected()) {
-      shares.returnLeases(session, session.getStartedSequence());
-    }
-  }
-
-  private void markSent(Session session, long[] sequences) {
+  void updateInbox(long sessionId, Consumer<Inbox> change) {
+    Session session = getSession(sessionId);
     int previousCount = session.getInbox().getReferenceCount();
-    session.getInbox().markSent(sequences);
+    change.accept(session.getInbox());
     trackUnreadMessages(session, previousCount);
   }
 
@@ -516,11 +526,6 @@ public final class SessionShardState {
       }
     }
     trackUnreadMessages(session, session.getInbox().getReferenceCount());
-  }
-
-  private void applyEnqueue(SessionOperation.Enqueue enqueue) {
-    getStreamCursors(enqueue.source())[enqueue.source().index()] = enqueue.offset() + 1;
-    queues.applyEnqueue(enqueue);
   }
 
   private void applyRoute(SessionOperation.Route route) {

@@ -36,6 +36,7 @@ public final class Dispatcher {
   private final MessageCache cache;
   private final Consumer<Session> onEntryCompleted;
   private final DeliveryGuard guard;
+  private final ExpiryResolver expiries;
   private final InboxPolicy policy;
   private final PayloadReader payloads;
   private final EntryWithholder withholder;
@@ -52,7 +53,9 @@ public final class Dispatcher {
       StreamCursors cursors,
       InboxPolicy policy,
       Consumer<Session> onEntryCompleted,
-      DeliveryGuard guard) {
+      DeliveryGuard guard,
+      ExpiryResolver expiries) {
+    this.expiries = expiries;
     this.guard = guard;
     this.policy = policy;
     this.onEntryCompleted = onEntryCompleted;
@@ -118,6 +121,7 @@ public final class Dispatcher {
     backlogs.resumeRefills();
     queues.retryWaitingConnections();
     withholder.onTick();
+    expiries.logChangedDefaults();
   }
 
   /** Continues from the position that the gateway replayed, and logs what it has completed. */
@@ -255,6 +259,10 @@ public final class Dispatcher {
     if (!attachment.hasRoomFor(entry.options().qos())) {
       return false;
     }
+    if (!expiries.checkOrLogDefault(entry)) {
+      dispatchAfterCommit(attachment);
+      return false;
+    }
     if (context.deliveryWindow().isWaiting(attachment)) {
       return false;
     }
@@ -276,7 +284,7 @@ public final class Dispatcher {
       cache.offerMessage(attachment, sequence, message);
       return false;
     }
-    SourceMessage resolved = context.logReader().resolveExpiry(entry.source(), message);
+    SourceMessage resolved = expiries.resolveExpiry(attachment.session, sequence, entry, message);
     return switch (guard.checkDelivery(attachment, sequence, entry, message.message().topic())) {
       case SEND -> {
         if (isDroppedAsExpired(attachment.session, sequence, resolved)) {
@@ -334,7 +342,7 @@ public final class Dispatcher {
       SourceMessage message = cache.findMessage(attachment, sequence);
       if (message == null
           || !isDroppedAsExpired(
-              session, sequence, context.logReader().resolveExpiry(entry.source(), message))) {
+              session, sequence, expiries.resolveExpiry(session, sequence, entry, message))) {
         return;
       }
       cache.takeMessage(attachment, sequence);

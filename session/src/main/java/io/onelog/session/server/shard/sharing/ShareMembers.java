@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.loop.BudgetedJob;
 import io.onelog.core.loop.CoalescingTimer;
+import io.onelog.session.InFlightLimits;
 import io.onelog.session.SharedFilter;
 import io.onelog.session.Subscription;
 import io.onelog.session.server.protocol.ShareFrame;
@@ -275,7 +276,7 @@ public final class ShareMembers {
             ? 0
             : Math.min(
                 policy.getFreeCount(attachment.session),
-                Math.min(attachment.limits.receiveMaximum(), MAX_HELD_LEASES) - held.size());
+                computeMaxLeaseCount(membership, attachment.limits) - held.size());
     return new ShareFrame.Report(
         membership.getSubscription().filter(),
         membership.getMemberId(),
@@ -286,6 +287,16 @@ public final class ShareMembers {
         membership.getReturnedLeases(),
         membership.getAcceptedLease() + Math.max(0, freeCount),
         membership.isSubscribed());
+  }
+
+  /**
+   * QoS 2 leases that a crash leaves in doubt cannot move, so a member holds two windows at most.
+   */
+  private static int computeMaxLeaseCount(Membership membership, InFlightLimits limits) {
+    int maxCount = Math.min(limits.receiveMaximum(), MAX_HELD_LEASES);
+    return membership.getSubscription().qos() == 2
+        ? Math.min(maxCount, 2 * limits.qos2Maximum())
+        : maxCount;
   }
 
   private List<Long> listHeldLeases(Membership membership) {
