@@ -145,6 +145,10 @@ public final class Coordinator {
     if (!drained) {
       findings.add(
           Findings.RUN, FindingKind.TIMED_OUT, 1, "a device, exchange or command is pending");
+      directive = new Directive(Phase.STOP_SENDERS, directive.startNanos(), new long[0]);
+      while (!getStatuses().stream().allMatch(Status::drained)) {
+        Thread.sleep(CHECK_INTERVAL);
+      }
     }
     long[] endOffsets;
     try {

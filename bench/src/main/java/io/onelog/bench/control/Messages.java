@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class Messages {
-  static final int PROTOCOL_VERSION = 3;
+  static final int PROTOCOL_VERSION = 4;
 
   private Messages() {}
 
@@ -36,6 +36,8 @@ final class Messages {
     PREPARE,
     /** Senders follow the schedule, and then complete their open exchanges. */
     RUN,
+    /** After a timeout only: senders stop, so that the end offsets cover every acknowledgment. */
+    STOP_SENDERS,
     /** Consumers read up to the end offsets. */
     CATCH_UP,
     /** Workers report their ledgers. */

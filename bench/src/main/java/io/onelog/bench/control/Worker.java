@@ -50,6 +50,8 @@ public final class Worker {
   private final AtomicReference<@Nullable String> failure = new AtomicReference<>();
   private final List<LoadTask> tasks = new ArrayList<>();
   private final TaskContext context;
+  private final Ledgers ledgers = Ledgers.createEmpty();
+  private boolean hasStoppedSenders;
   private Directive directive = Directive.createInitial();
 
   /** The next second to sample. Second -1 is the time before the start, and is not reported. */
@@ -122,6 +124,9 @@ public final class Worker {
         TimeUnit.NANOSECONDS.sleep(
             POLL_INTERVAL_NANOS - Math.floorMod(clock.getElapsedNanos(), POLL_INTERVAL_NANOS));
         pollCoordinator();
+        if (directive.phase() == Phase.STOP_SENDERS) {
+          stopSenders();
+        }
       }
       channel.send(stopTasks());
       for (LoadTask task : tasks) {
@@ -187,7 +192,7 @@ public final class Worker {
     }
     return new Status(
         tasks.stream().allMatch(LoadTask::isReady),
-        tasks.stream().allMatch(LoadTask::isDrained),
+        hasStoppedSenders || tasks.stream().allMatch(LoadTask::isDrained),
         directive.phase() == Phase.CATCH_UP
             && tasks.stream().allMatch(task -> task.hasReached(directive.endOffsets())),
         context.metrics().getCounts(),
@@ -195,9 +200,18 @@ public final class Worker {
         failure.get());
   }
 
+  private void stopSenders() throws InterruptedException {
+    if (!hasStoppedSenders) {
+      for (LoadTask task : tasks) {
+        task.stopSending(ledgers);
+      }
+      hasStoppedSenders = true;
+    }
+  }
+
   private Result stopTasks() throws InterruptedException {
     tasks.forEach(LoadTask::requestStop);
-    Ledgers ledgers = Ledgers.createEmpty();
+    stopSenders();
     for (LoadTask task : tasks) {
       task.stop(ledgers);
     }

@@ -87,7 +87,7 @@ public final class DeviceTask implements LoadTask {
   }
 
   @Override
-  public void stop(Ledgers ledgers) throws InterruptedException {
+  public void stopSending(Ledgers ledgers) throws InterruptedException {
     for (Partition partition : partitions) {
       ledgers.addAll(partition.loop().submit(partition.devices()::stop).sync().getNow());
     }

@@ -109,7 +109,7 @@ public final class ProducerTask implements LoadTask {
   }
 
   @Override
-  public void stop(Ledgers ledgers) throws InterruptedException {
+  public void stopSending(Ledgers ledgers) throws InterruptedException {
     close();
     thread.join();
     synchronized (refusedSequences) {

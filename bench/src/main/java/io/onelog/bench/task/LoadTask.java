@@ -20,11 +20,14 @@ public interface LoadTask extends AutoCloseable {
     return true;
   }
 
+  /** Stops a task that sends messages, and adds its ledgers to {@code ledgers}. */
+  default void stopSending(Ledgers ledgers) throws InterruptedException {}
+
   /** Precedes {@link #stop} without blocking, so that slow shutdowns of several tasks overlap. */
   default void requestStop() {}
 
-  /** Stops sending and reading, and adds this task's ledgers to {@code ledgers}. */
-  void stop(Ledgers ledgers) throws InterruptedException;
+  /** Stops a task that only reads, and adds its ledgers to {@code ledgers}. */
+  default void stop(Ledgers ledgers) throws InterruptedException {}
 
   /**
    * After {@link #stop}, deletes the sessions or groups of this task, which would otherwise hold
