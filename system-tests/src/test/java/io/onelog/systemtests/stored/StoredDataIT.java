@@ -1,26 +1,16 @@
-package io.onelog.systemtests;
+package io.onelog.systemtests.stored;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.systemtests.client.KafkaClients;
-import io.onelog.systemtests.client.Program;
 import io.onelog.systemtests.client.RawClient;
-import io.onelog.systemtests.cluster.ClusterNode;
 import io.onelog.systemtests.cluster.LocalCluster;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -36,23 +26,10 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class StoredDataIT {
-  /** Small limits put data into segments and snapshots too. Nothing may expire in the archive. */
-  @RegisterExtension
-  static final LocalCluster CLUSTER =
-      new LocalCluster(
-          0,
-          Map.of(
-              "ONELOG_CLUSTER_SESSION_SHARDS", "2",
-              "ONELOG_TUNING_STORAGE_WAL_BYTES", "16MiB",
-              "ONELOG_TUNING_STORAGE_SEGMENT_BYTES", "1MiB",
-              "ONELOG_TUNING_REPLICATION_LIMITS_SNAPSHOT_INTERVAL_BYTES", "256",
-              "ONELOG_TUNING_RAFT_SNAPSHOT_INTERVAL_ENTRIES", "16",
-              "ONELOG_TUNING_SESSION_TIMEOUTS_MAX_SESSION_EXPIRY", "36500d"));
+  @RegisterExtension static final LocalCluster CLUSTER = DataArchives.createCluster();
 
   private static final List<String> DEVICE_IDS = List.of("old", "new");
   private static final String PASSWORD = "7hT2kq9XvB4mWz8LcR5n";
-  private static final int FILLER_COUNT = 200;
-  private static final String FILLER = "x".repeat(100_000);
 
   private static final int CONNECT = 0x10;
   private static final int CONNACK = 0x20;
@@ -65,52 +42,29 @@ class StoredDataIT {
   private static final int SUBACK = 0x90;
 
   private final KafkaClients kafka = new KafkaClients(CLUSTER);
+  private final DataArchives archives = new DataArchives(CLUSTER);
+  private final ClientPrograms programs = new ClientPrograms(CLUSTER);
 
   @Test
   @Order(1)
   void shouldOpenDataOfThisVersion() throws Exception {
-    disableRetention();
+    archives.disableRetention();
     writeDeviceState(DEVICE_IDS.getFirst());
-    // More than the write-ahead log holds, so the first device's entries leave it.
-    try (var producer = kafka.createProducer("none")) {
-      for (int index = 0; index < FILLER_COUNT; index++) {
-        producer.send(new ProducerRecord<>("readings", "filler", index + FILLER)).get();
-      }
-    }
+    archives.writeFiller();
     writeDeviceState(DEVICE_IDS.getLast());
-    CLUSTER.getNodes().parallelStream().forEach(ClusterNode::kill);
-    Path archive = Path.of("target/stored-data.tar.gz").toAbsolutePath();
-    Program.run(
-        "tar --create --gzip --owner=0 --group=0 --file %s --directory %s node-0 node-1 node-2"
-            .formatted(archive, CLUSTER.getDirectory()));
 
-    verifyArchive(archive);
+    verifyArchive(archives.saveArchive(Path.of("target/stored-data.tar.gz")));
   }
 
   @ParameterizedTest
   @Order(2)
   @MethodSource("listReleasedArchives")
   void shouldOpenDataOfRelease(Path archive) throws Exception {
-    CLUSTER.getNodes().parallelStream().forEach(ClusterNode::kill);
-
     verifyArchive(archive);
   }
 
   static List<Path> listReleasedArchives() throws IOException {
-    try (Stream<Path> archives = Files.list(Path.of("src/test/stored-data"))) {
-      return archives.sorted().toList();
-    }
-  }
-
-  private void disableRetention() throws Exception {
-    AlterConfigOp change =
-        new AlterConfigOp(new ConfigEntry("retention.ms", "-1"), AlterConfigOp.OpType.SET);
-    try (Admin admin = kafka.createAdmin()) {
-      for (String stream : List.of("readings", "commands", "mqtt")) {
-        ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, stream);
-        admin.incrementalAlterConfigs(Map.of(topic, List.of(change))).all().get();
-      }
-    }
+    return DataArchives.listArchives(Path.of("src/test/stored-data"));
   }
 
   /**
@@ -135,31 +89,19 @@ class StoredDataIT {
       exchangePackets(device, encodePacket(PUBREC, "0001"), encodePacket(PUBREL, "0001"));
     }
     produceCommand(id, "pending");
-    runMosquitto("pub", "-r -q 1 -m 1.2.3 -t firmware/" + id);
-    runOnelog("device import -", "client_id,password", id + "," + PASSWORD);
-    runOnelog("user create billing-%s --new-password-file -".formatted(id), PASSWORD);
-    runOnelog("rule add user:billing-%s read group:%1$s-*".formatted(id));
+    programs.runMosquitto("pub", "-r -q 1 -m 1.2.3 -t firmware/" + id);
+    programs.runOnelog("device import -", "client_id,password", id + "," + PASSWORD);
+    programs.runOnelog("user create billing-%s --new-password-file -".formatted(id), PASSWORD);
+    programs.runOnelog("rule add user:billing-%s read group:%1$s-*".formatted(id));
   }
 
   private void verifyArchive(Path archive) throws Exception {
-    for (ClusterNode node : CLUSTER.getNodes()) {
-      node.eraseData();
-    }
-    Program.run("tar --extract --file " + archive + " --directory " + CLUSTER.getDirectory());
-    for (ClusterNode node : CLUSTER.getNodes()) {
-      node.restart();
-    }
-    CLUSTER.awaitRecovery();
+    archives.restoreArchive(archive);
 
     for (String id : DEVICE_IDS) {
       verifyDeviceState(id);
     }
-    assertThat(kafka.readValues("readings", "filler"))
-        .isEqualTo(IntStream.range(0, FILLER_COUNT).mapToObj(index -> index + FILLER).toList());
-    for (ClusterNode node : CLUSTER.getNodes()) {
-      assertThat(node.fetchMetric("onelog_replication_damage_reports_total")).isZero();
-      assertThat(node.fetchMetric("onelog_storage_snapshot_damaged_total")).isZero();
-    }
+    archives.verifyStorage();
   }
 
   private void verifyDeviceState(String id) throws Exception {
@@ -178,33 +120,18 @@ class StoredDataIT {
       consumer.subscribe(List.of("readings"));
       assertThat(KafkaClients.pollValues(consumer, id, 1)).containsExactly("open");
     }
-    assertThat(runMosquitto("sub", "-C 1 -t firmware/" + id)).containsExactly("1.2.3");
-    assertThat(runOnelog("device show " + id))
+    assertThat(programs.runMosquitto("sub", "-C 1 -t firmware/" + id)).containsExactly("1.2.3");
+    assertThat(programs.runOnelog("device show " + id))
         .anyMatch(line -> line.matches("Stored credential +password"));
-    assertThat(runOnelog("user list")).anyMatch(line -> line.startsWith("billing-" + id));
-    assertThat(runOnelog("rule list")).anyMatch(line -> line.contains("group:" + id + "-*"));
-  }
-
-  private static List<String> runOnelog(String arguments, String... inputLines) throws Exception {
-    return Program.run(
-        "%s %s --server %s"
-            .formatted(
-                System.getProperty("onelog.launcher"),
-                arguments,
-                CLUSTER.getNode(0).getHttpAddress()),
-        inputLines);
+    assertThat(programs.runOnelog("user list")).anyMatch(line -> line.startsWith("billing-" + id));
+    assertThat(programs.runOnelog("rule list"))
+        .anyMatch(line -> line.contains("group:" + id + "-*"));
   }
 
   private void produceCommand(String id, String command) throws Exception {
     try (var producer = kafka.createProducer("none")) {
       producer.send(new ProducerRecord<>("commands", id, command)).get();
     }
-  }
-
-  private static List<String> runMosquitto(String program, String options) throws Exception {
-    return Program.run(
-        "mosquitto_%s -p %d %s"
-            .formatted(program, CLUSTER.getNode(0).getMqttAddress().port(), options));
   }
 
   /** Connects over MQTT 3.1.1 with Clean Session = 0. No stock client leaves an exchange open. */

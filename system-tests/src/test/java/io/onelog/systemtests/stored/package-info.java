@@ -1,0 +1,2 @@
+/** Opens the data directories that released versions wrote. */
+package io.onelog.systemtests.stored;
