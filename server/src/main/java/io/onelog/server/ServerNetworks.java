@@ -86,9 +86,6 @@ final class ServerNetworks implements AutoCloseable {
   Network createForGateway(NativeEventLoop loop) {
     int loopCount = config.gatewayThreadCount();
     NettyNetwork network = new NettyNetwork(loop, loopCount > 1);
-    if (config.modules().transport().ioUringEnabled()) {
-      network.enableBatchedSends();
-    }
     network.limitIdleBuffers(config.budget().getIdleBufferBytesPerLoop());
     network.setLimits(
         config.mqtt().bind(), "mqtt", config.limits().mqtt().divideAmong(loopCount), metrics);

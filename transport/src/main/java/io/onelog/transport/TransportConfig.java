@@ -14,10 +14,6 @@ import java.time.Duration;
  * @param minPollInterval the least time between two polls of a loop whose sockets are busy
  * @param maxGatewayPollInterval the time between two polls of a busy gateway whose connections each
  *     send rarely. It is shorter for connections that send more often.
- * @param ioUringEnabled whether gateways batch their sends with io_uring where the kernel allows
- *     it. That nearly halves their system calls. It is off because the 0.1 to 0.4 us per reading
- *     that they save reappear in ksoftirqd. Try it on processors whose mitigations make system
- *     calls expensive. See journal/58-socket-path.md.
  */
 public record TransportConfig(
     Duration pingInterval,
@@ -26,8 +22,7 @@ public record TransportConfig(
     int maxQueuedBytes,
     int shardLoopCount,
     Duration minPollInterval,
-    Duration maxGatewayPollInterval,
-    boolean ioUringEnabled) {
+    Duration maxGatewayPollInterval) {
 
   public static final TransportConfig DEFAULT =
       new TransportConfig(
@@ -37,8 +32,7 @@ public record TransportConfig(
           128 << 20,
           4,
           Duration.ofNanos(500_000),
-          Duration.ofMillis(6),
-          false);
+          Duration.ofMillis(6));
 
   public TransportConfig withShardLoopCount(int count) {
     return new TransportConfig(
@@ -48,7 +42,6 @@ public record TransportConfig(
         maxQueuedBytes,
         count,
         minPollInterval,
-        maxGatewayPollInterval,
-        ioUringEnabled);
+        maxGatewayPollInterval);
   }
 }

@@ -22,13 +22,10 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The TCP sockets of one {@link NativeEventLoop}. Call it on that loop. */
 public final class NettyNetwork implements Network {
   static final int BACKLOG = 65_535;
-  private static final Logger LOGGER = LoggerFactory.getLogger(NettyNetwork.class);
   private static final int READ_BUFFER_BYTES = 256 << 10;
   private static final int STAGING_BYTES = 1 << 20;
   private static final long MAX_IDLE_RECEIVE_BYTES = 32 << 20;
@@ -63,22 +60,6 @@ public final class NettyNetwork implements Network {
    */
   public static NettyNetwork createForMainLoop(NativeEventLoop loop, HostPort clusterAddress) {
     return new NettyNetwork(loop, false, clusterAddress);
-  }
-
-  /**
-   * Sends to many sockets with one system call, if the kernel allows io_uring, and returns whether
-   * it does. Call it at most once.
-   */
-  public boolean enableBatchedSends() {
-    try {
-      SendBatch batch = new SendBatch();
-      loop.getPoller().addCloseAction(batch::close);
-      staging.setSendBatch(batch);
-      return true;
-    } catch (IOException e) {
-      LOGGER.info("Loop {} sends without io_uring: {}", loop.getName(), e.getMessage());
-      return false;
-    }
   }
 
   /** Lowers the heap that idle receive buffers keep. Call it before the first connection. */

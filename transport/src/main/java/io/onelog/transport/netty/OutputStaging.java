@@ -11,9 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.NotYetConnectedException;
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.function.ObjIntConsumer;
 import org.agrona.collections.IntArrayList;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Holds what all connections of a loop write during one cycle, so that each connection makes one
@@ -28,7 +26,6 @@ final class OutputStaging {
   static final int NO_FRAGMENT = -1;
   private static final int MAX_SENDS_WITHOUT_SLICING = 8;
   private static final int MIN_SENDS_PER_SLICE = 32;
-  private static final int MIN_SENDS_PER_BATCH = 4;
 
   /** A slice grows with the backlog, so that sending keeps up with reading. */
   private static final int BACKLOG_DIVISOR = 4;
@@ -45,8 +42,6 @@ final class OutputStaging {
   private final Queue<SocketConnection> flushedWriters = new ArrayDeque<>();
   private final Runnable cycleEnd = this::endCycle;
   private final Runnable continuation = this::continueSending;
-  private final ObjIntConsumer<SocketConnection> batchResultHandler = this::handleBatchResult;
-  private @Nullable SendBatch sendBatch;
   private boolean cycleEndScheduled;
   private boolean continuationScheduled;
 
@@ -55,10 +50,6 @@ final class OutputStaging {
     this.buffer = ByteBuffer.allocateDirect(capacity);
     this.bufferView = Unpooled.wrappedBuffer(buffer.duplicate());
     this.bufferAddress = Buffer.memoryAddress(buffer);
-  }
-
-  void setSendBatch(SendBatch batch) {
-    sendBatch = batch;
   }
 
   /** Returns the room that is left, after flushing every connection if there is none. */
@@ -99,8 +90,7 @@ final class OutputStaging {
     scheduleCycleEnd();
   }
 
-  /** Sends the staged bytes of {@code writer}, or adds them to {@code batch}. */
-  private void sendFragments(SocketConnection writer, @Nullable SendBatch batch) {
+  private void sendFragments(SocketConnection writer) {
     int fragment = writer.getFirstFragment();
     int start = fragmentStarts.getInt(fragment);
     Socket socket = writer.socket;
@@ -109,23 +99,12 @@ final class OutputStaging {
         finishSend(writer, writer.getStagedBytes());
       } else if (nextFragments.getInt(fragment) != NO_FRAGMENT) {
         finishSend(writer, sendVector(socket, fragment));
-      } else if (batch == null) {
-        finishSend(writer, socket.sendAddress(bufferAddress, start, getEnd(fragment)));
       } else {
-        batch.addSend(writer, bufferAddress + start, writer.getStagedBytes());
+        finishSend(writer, socket.sendAddress(bufferAddress, start, getEnd(fragment)));
       }
     } catch (IOException | NotYetConnectedException _) {
       writer.failOutput();
       finishSend(writer, writer.getStagedBytes());
-    }
-  }
-
-  /** A failed send is repeated without the ring, which tells a full socket from a broken one. */
-  private void handleBatchResult(SocketConnection writer, int sentBytes) {
-    if (sentBytes > 0) {
-      finishSend(writer, sentBytes);
-    } else {
-      sendFragments(writer, null);
     }
   }
 
@@ -181,14 +160,10 @@ final class OutputStaging {
   /** Calls no handler, because it also runs inside {@link SocketConnection#write}. */
   private void flushWriters(Queue<SocketConnection> queue, int maxCount) {
     int count = Math.min(queue.size(), maxCount);
-    SendBatch batch = count >= MIN_SENDS_PER_BATCH ? sendBatch : null;
     while (count-- > 0) {
       SocketConnection writer = queue.remove();
       if (writer.sealStagedBytes()) {
-        sendFragments(writer, batch);
-      }
-      if (batch != null && (count == 0 || batch.isFull())) {
-        batch.submitSends(batchResultHandler);
+        sendFragments(writer);
       }
     }
     if (writers.isEmpty()) {

@@ -9,7 +9,6 @@ import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +37,6 @@ final class SocketPoller implements AutoCloseable {
   /** Resolved at the poll, because a descriptor may be reused before its event is handled. */
   private final @Nullable SocketHandle[] readyHandles = new SocketHandle[MAX_EVENT_COUNT];
 
-  private final List<Runnable> closeActions = new ArrayList<>();
   private int eventCount;
   private int nextEventIndex;
 
@@ -128,15 +126,9 @@ final class SocketPoller implements AutoCloseable {
     prefetchSum = sum;
   }
 
-  /** Runs {@code action} when the loop ends, after its sockets are closed. */
-  void addCloseAction(Runnable action) {
-    closeActions.add(action);
-  }
-
   @Override
   public void close() {
     List.copyOf(handlesByDescriptor.values()).forEach(SocketHandle::closeHandle);
     SocketHandle.closeDescriptor(epoll);
-    closeActions.forEach(Runnable::run);
   }
 }

@@ -1,19 +1,12 @@
 package io.onelog.transport.tls;
 
-import static io.onelog.transport.tls.Der.encodeIdentifier;
-import static io.onelog.transport.tls.Der.encodeInteger;
-import static io.onelog.transport.tls.Der.encodeSequence;
-import static io.onelog.transport.tls.Der.encodeValue;
-import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.onelog.core.net.PeerIdentity;
+import java.io.IOException;
 import java.math.BigInteger;
 import java.net.InetAddress;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
-import java.security.MessageDigest;
 import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
@@ -21,10 +14,34 @@ import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HexFormat;
+import java.util.Date;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.bouncycastle.asn1.ASN1Encodable;
+import org.bouncycastle.asn1.ASN1ObjectIdentifier;
+import org.bouncycastle.asn1.DEROctetString;
+import org.bouncycastle.asn1.DERUTF8String;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x500.X500NameBuilder;
+import org.bouncycastle.asn1.x500.style.BCStyle;
+import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x509.SubjectKeyIdentifier;
+import org.bouncycastle.cert.CertIOException;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX500NameUtil;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateHolder;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
 /**
  * Issues X.509 certificates (RFC 5280) for new P-256 keys. Only a node's certificate is valid for a
@@ -34,28 +51,13 @@ public record CertificateAuthority(CertifiedKey signer) {
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final Pattern HOST_NAME = Pattern.compile("(\\*\\.)?[\\w-]+(\\.[\\w-]+)*");
   private static final int SERIAL_BITS = 127;
-  private static final int KEY_IDENTIFIER_BYTES = 20;
   private static final int MAX_COMMON_NAME_LENGTH = 64;
-  private static final int DNS_NAME_TYPE = 2;
-  private static final int IP_ADDRESS_TYPE = 7;
 
   /**
    * A client verifies the CA's signature in every full handshake, and a node does so for every
    * client certificate. The JDK verifies RSA much faster than ECDSA; see journal/22-tls.md.
    */
   private static final int AUTHORITY_RSA_BITS = 3072;
-
-  private static final String COMMON_NAME = "550403";
-  private static final String SUBJECT_KEY_IDENTIFIER = "551d0e";
-  private static final String KEY_USAGE = "551d0f";
-  private static final String SUBJECT_ALTERNATIVE_NAME = "551d11";
-  private static final String BASIC_CONSTRAINTS = "551d13";
-  private static final String AUTHORITY_KEY_IDENTIFIER = "551d23";
-  private static final String EXTENDED_KEY_USAGE = "551d25";
-  private static final String SERVER_AUTHENTICATION = "2b06010505070301";
-  private static final String CLIENT_AUTHENTICATION = "2b06010505070302";
-  private static final String SHA256_WITH_ECDSA = "300a06082a8648ce3d040302";
-  private static final String SHA256_WITH_RSA = "300d06092a864886f70d01010b0500";
 
   /** The period in which a certificate is valid. */
   public record Validity(Instant notBefore, Instant notAfter) {
@@ -74,22 +76,18 @@ public record CertificateAuthority(CertifiedKey signer) {
     KeyPairGenerator generator = KeyPairGenerator.getInstance("RSA");
     generator.initialize(AUTHORITY_RSA_BITS);
     KeyPair keys = generator.generateKeyPair();
-    byte[] subject = encodeName(name);
-    byte[] certificateAndCrlSigning = {1, 0x06};
     X509Certificate certificate =
         signCertificate(
             new CertifiedKey(List.of(), keys.getPrivate()),
-            subject,
-            subject,
+            name,
             keys.getPublic(),
             validity,
             List.of(
-                encodeExtension(
-                    BASIC_CONSTRAINTS,
+                createExtension(Extension.basicConstraints, true, new BasicConstraints(0)),
+                createExtension(
+                    Extension.keyUsage,
                     true,
-                    encodeSequence(encodeTrue(), encodeInteger(BigInteger.ZERO))),
-                encodeExtension(
-                    KEY_USAGE, true, encodeValue(Der.BIT_STRING, certificateAndCrlSigning))));
+                    new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign))));
     return new CertificateAuthority(new CertifiedKey(List.of(certificate), keys.getPrivate()));
   }
 
@@ -102,8 +100,7 @@ public record CertificateAuthority(CertifiedKey signer) {
   public CertifiedKey issueCertificate(
       PeerIdentity.Kind kind, String name, List<String> hosts, Validity validity)
       throws GeneralSecurityException {
-    X509Certificate issuer = signer.getCertificate();
-    if (issuer.getBasicConstraints() < 0) {
+    if (signer.getCertificate().getBasicConstraints() < 0) {
       throw new GeneralSecurityException(signer + " is not a certificate authority");
     }
     KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
@@ -113,111 +110,115 @@ public record CertificateAuthority(CertifiedKey signer) {
     chain.add(
         signCertificate(
             signer,
-            issuer.getSubjectX500Principal().getEncoded(),
-            encodeName(kind == PeerIdentity.Kind.NODE ? "node " + name : name),
+            kind == PeerIdentity.Kind.NODE ? "node " + name : name,
             keys.getPublic(),
             validity,
-            encodeLeafExtensions(kind, name, hosts)));
+            createLeafExtensions(kind, name, hosts)));
     signer.chain().stream()
         .filter(link -> !link.getSubjectX500Principal().equals(link.getIssuerX500Principal()))
         .forEach(chain::add);
     return new CertifiedKey(List.copyOf(chain), keys.getPrivate());
   }
 
-  List<byte[]> encodeLeafExtensions(PeerIdentity.Kind kind, String name, List<String> hosts) {
-    List<byte[]> names = new ArrayList<>();
+  List<Extension> createLeafExtensions(PeerIdentity.Kind kind, String name, List<String> hosts)
+      throws GeneralSecurityException {
+    List<GeneralName> names = new ArrayList<>();
     names.add(
-        encodeValue(
-            Der.IMPLICIT + CertificateIdentities.URI_NAME_TYPE,
-            CertificateIdentities.formatUrn(kind, name).getBytes(US_ASCII)));
-    hosts.forEach(host -> names.add(encodeHost(host)));
-    byte[] usages =
-        encodeSequence(
-            kind == PeerIdentity.Kind.NODE ? encodeIdentifier(SERVER_AUTHENTICATION) : new byte[0],
-            encodeIdentifier(CLIENT_AUTHENTICATION));
-    byte[] digitalSignature = {7, (byte) 0x80};
-    List<byte[]> extensions = new ArrayList<>();
-    extensions.add(encodeExtension(BASIC_CONSTRAINTS, true, encodeSequence()));
-    extensions.add(encodeExtension(KEY_USAGE, true, encodeValue(Der.BIT_STRING, digitalSignature)));
-    extensions.add(encodeExtension(EXTENDED_KEY_USAGE, false, usages));
+        new GeneralName(
+            GeneralName.uniformResourceIdentifier, CertificateIdentities.formatUrn(kind, name)));
+    hosts.forEach(host -> names.add(parseHost(host)));
+    KeyPurposeId[] purposes =
+        kind == PeerIdentity.Kind.NODE
+            ? new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth}
+            : new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth};
+    List<Extension> extensions = new ArrayList<>();
+    extensions.add(createExtension(Extension.basicConstraints, true, new BasicConstraints(false)));
     extensions.add(
-        encodeExtension(
-            SUBJECT_ALTERNATIVE_NAME, false, encodeSequence(names.toArray(byte[][]::new))));
-    byte[] issuerKeyExtension = signer.getCertificate().getExtensionValue("2.5.29.14");
-    if (issuerKeyExtension != null) {
-      byte[] identifier = Der.getContents(Der.getContents(issuerKeyExtension));
+        createExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature)));
+    extensions.add(
+        createExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes)));
+    extensions.add(
+        createExtension(
+            Extension.subjectAlternativeName,
+            false,
+            new GeneralNames(names.toArray(GeneralName[]::new))));
+    SubjectKeyIdentifier issuerKey =
+        SubjectKeyIdentifier.fromExtensions(
+            new JcaX509CertificateHolder(signer.getCertificate()).getExtensions());
+    if (issuerKey != null) {
       extensions.add(
-          encodeExtension(
-              AUTHORITY_KEY_IDENTIFIER,
+          createExtension(
+              Extension.authorityKeyIdentifier,
               false,
-              encodeSequence(encodeValue(Der.IMPLICIT, identifier))));
+              new AuthorityKeyIdentifier(issuerKey.getKeyIdentifier())));
     }
     return extensions;
   }
 
+  /** The certificate is self-signed if {@code signer} has an empty chain. */
   static X509Certificate signCertificate(
       CertifiedKey signer,
-      byte[] issuer,
-      byte[] subject,
+      String commonName,
       PublicKey subjectKey,
       Validity validity,
-      List<byte[]> otherExtensions)
+      List<Extension> extensions)
       throws GeneralSecurityException {
-    byte[] keyDigest = MessageDigest.getInstance("SHA-256").digest(subjectKey.getEncoded());
-    List<byte[]> extensions = new ArrayList<>(otherExtensions);
-    extensions.add(
-        encodeExtension(
-            SUBJECT_KEY_IDENTIFIER,
-            false,
-            encodeValue(Der.OCTET_STRING, Arrays.copyOf(keyDigest, KEY_IDENTIFIER_BYTES))));
-    byte[] algorithm =
-        HexFormat.of()
-            .parseHex(
-                signer.key().getAlgorithm().equals("RSA") ? SHA256_WITH_RSA : SHA256_WITH_ECDSA);
-    byte[] body =
-        encodeSequence(
-            encodeValue(Der.EXPLICIT, encodeInteger(BigInteger.TWO)),
-            encodeInteger(new BigInteger(SERIAL_BITS, RANDOM).setBit(0)),
-            algorithm,
-            issuer,
-            encodeSequence(
-                Der.encodeTime(validity.notBefore()), Der.encodeTime(validity.notAfter())),
+    X500Name subject = createName(commonName);
+    X509v3CertificateBuilder builder =
+        new JcaX509v3CertificateBuilder(
+            signer.chain().isEmpty()
+                ? subject
+                : JcaX500NameUtil.getSubject(signer.getCertificate()),
+            new BigInteger(SERIAL_BITS, RANDOM).setBit(0),
+            Date.from(validity.notBefore()),
+            Date.from(validity.notAfter()),
             subject,
-            subjectKey.getEncoded(),
-            encodeValue(Der.EXPLICIT + 3, encodeSequence(extensions.toArray(byte[][]::new))));
-    byte[] signature = encodeValue(Der.BIT_STRING, new byte[1], signer.signMessage(body));
-    return Pem.decodeCertificate(encodeSequence(body, algorithm, signature));
+            subjectKey);
+    try {
+      for (Extension extension : extensions) {
+        builder.addExtension(extension);
+      }
+      builder.addExtension(
+          Extension.subjectKeyIdentifier,
+          false,
+          new JcaX509ExtensionUtils().createSubjectKeyIdentifier(subjectKey));
+      return new JcaX509CertificateConverter()
+          .getCertificate(
+              builder.build(
+                  new JcaContentSignerBuilder(signer.getSignatureAlgorithm()).build(signer.key())));
+    } catch (CertIOException | OperatorCreationException e) {
+      throw new GeneralSecurityException(
+          "cannot sign the certificate of " + subject + ": " + e.getMessage(), e);
+    }
   }
 
-  private static byte[] encodeHost(String host) {
+  static Extension createExtension(
+      ASN1ObjectIdentifier identifier, boolean isCritical, ASN1Encodable value)
+      throws GeneralSecurityException {
     try {
-      return encodeValue(Der.IMPLICIT + IP_ADDRESS_TYPE, InetAddress.ofLiteral(host).getAddress());
+      return Extension.create(identifier, isCritical, value);
+    } catch (IOException e) {
+      throw new GeneralSecurityException("cannot encode extension=" + identifier, e);
+    }
+  }
+
+  private static GeneralName parseHost(String host) {
+    try {
+      return new GeneralName(
+          GeneralName.iPAddress, new DEROctetString(InetAddress.ofLiteral(host).getAddress()));
     } catch (IllegalArgumentException e) {
       if (!HOST_NAME.matcher(host).matches()) {
         throw new IllegalArgumentException("host=" + host + " is no DNS name or IP address", e);
       }
-      return encodeValue(Der.IMPLICIT + DNS_NAME_TYPE, host.getBytes(US_ASCII));
+      return new GeneralName(GeneralName.dNSName, host);
     }
   }
 
   /** The common name is for display, and is truncated to its limit. The URN has the whole name. */
-  static byte[] encodeName(String commonName) {
+  private static X500Name createName(String commonName) {
     int[] codePoints = commonName.codePoints().limit(MAX_COMMON_NAME_LENGTH).toArray();
-    byte[] value = new String(codePoints, 0, codePoints.length).getBytes(UTF_8);
-    return encodeSequence(
-        encodeValue(
-            Der.SET,
-            encodeSequence(encodeIdentifier(COMMON_NAME), encodeValue(Der.UTF8_STRING, value))));
-  }
-
-  static byte[] encodeExtension(String identifier, boolean isCritical, byte[] value) {
-    return encodeSequence(
-        encodeIdentifier(identifier),
-        isCritical ? encodeTrue() : new byte[0],
-        encodeValue(Der.OCTET_STRING, value));
-  }
-
-  private static byte[] encodeTrue() {
-    return encodeValue(Der.BOOLEAN, new byte[] {(byte) 0xFF});
+    return new X500NameBuilder()
+        .addRDN(BCStyle.CN, new DERUTF8String(new String(codePoints, 0, codePoints.length)))
+        .build();
   }
 }

@@ -38,14 +38,14 @@ public record CertifiedKey(List<X509Certificate> chain, PrivateKey key) {
     return chain.getFirst();
   }
 
-  byte[] signMessage(byte[] message) throws GeneralSecurityException {
+  private byte[] signMessage(byte[] message) throws GeneralSecurityException {
     Signature signer = Signature.getInstance(getSignatureAlgorithm());
     signer.initSign(key);
     signer.update(message);
     return signer.sign();
   }
 
-  private String getSignatureAlgorithm() throws GeneralSecurityException {
+  String getSignatureAlgorithm() throws GeneralSecurityException {
     return switch (key.getAlgorithm()) {
       case "EC" -> "SHA256withECDSA";
       case "RSA" -> "SHA256withRSA";

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.math.BigInteger;
+import java.io.StringReader;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -19,22 +21,21 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
+import org.bouncycastle.util.encoders.DecoderException;
+import org.bouncycastle.util.io.pem.PemObject;
+import org.bouncycastle.util.io.pem.PemReader;
+import org.bouncycastle.util.io.pem.PemWriter;
 
 /**
  * The text of a PEM file (RFC 7468). Error messages name {@code file} and never quote {@code text}.
  */
 public record Pem(Path file, String text) {
-  private static final Pattern BEGIN_LINE = Pattern.compile("-----BEGIN ([A-Z0-9 ]+)-----");
   private static final String CERTIFICATE = "CERTIFICATE";
   private static final String PRIVATE_KEY = "PRIVATE KEY";
-  private static final int LINE_LENGTH = 64;
-
-  private record Block(String label, String body) {}
 
   public static Pem read(Path file) throws IOException {
     try {
@@ -49,11 +50,11 @@ public record Pem(Path file, String text) {
   /** Returns the certificates in the file's order. There is at least one. */
   public List<X509Certificate> parseCertificates() throws IOException {
     List<X509Certificate> certificates = new ArrayList<>();
-    for (Block block : splitBlocks()) {
-      if (block.label().equals(CERTIFICATE)) {
+    for (PemObject block : readBlocks()) {
+      if (block.getType().equals(CERTIFICATE)) {
         try {
-          certificates.add(decodeCertificate(Base64.getMimeDecoder().decode(block.body())));
-        } catch (CertificateException | IllegalArgumentException e) {
+          certificates.add(decodeCertificate(block.getContent()));
+        } catch (CertificateException e) {
           throw new IOException(file + " holds a malformed certificate: " + e.getMessage(), e);
         }
       }
@@ -84,23 +85,19 @@ public record Pem(Path file, String text) {
 
   /** Returns the file's PKCS #8, PKCS #1 or SEC 1 key, of the algorithm of {@code publicKey}. */
   PrivateKey parsePrivateKey(PublicKey publicKey) throws IOException {
-    Block block =
-        splitBlocks().stream()
-            .filter(candidate -> candidate.label().endsWith(PRIVATE_KEY))
+    PemObject block =
+        readBlocks().stream()
+            .filter(candidate -> candidate.getType().endsWith(PRIVATE_KEY))
             .findFirst()
             .orElseThrow(() -> new IOException(file + " holds no PEM private key"));
-    if (block.label().startsWith("ENCRYPTED") || block.body().contains("Proc-Type:")) {
+    if (block.getType().startsWith("ENCRYPTED") || !block.getHeaders().isEmpty()) {
       throw new IOException(file + " holds an encrypted key; decrypt it with `openssl pkey`");
     }
     try {
-      byte[] encoding = Base64.getMimeDecoder().decode(block.body());
-      if (!block.label().equals(PRIVATE_KEY)) {
-        byte[] algorithm = Der.getContents(Der.getContents(publicKey.getEncoded()));
-        encoding =
-            Der.encodeSequence(
-                Der.encodeInteger(BigInteger.ZERO),
-                Der.encodeSequence(algorithm),
-                Der.encodeValue(Der.OCTET_STRING, encoding));
+      byte[] encoding = block.getContent();
+      if (!block.getType().equals(PRIVATE_KEY)) {
+        var algorithm = SubjectPublicKeyInfo.getInstance(publicKey.getEncoded()).getAlgorithm();
+        encoding = new PrivateKeyInfo(algorithm, encoding).getEncoded();
       }
       return KeyFactory.getInstance(publicKey.getAlgorithm())
           .generatePrivate(new PKCS8EncodedKeySpec(encoding));
@@ -112,20 +109,20 @@ public record Pem(Path file, String text) {
     }
   }
 
-  private List<Block> splitBlocks() throws IOException {
-    List<Block> blocks = new ArrayList<>();
+  private List<PemObject> readBlocks() throws IOException {
     // A block that is commented out must not stay in use. A line of Base64 may start with "//".
     String active = text.replaceAll("(?m)^\\h*(#|;|//.*-----).*", "");
-    Matcher begin = BEGIN_LINE.matcher(active);
-    int index = 0;
-    while (begin.find(index)) {
-      String endLine = "-----END " + begin.group(1) + "-----";
-      int end = active.indexOf(endLine, begin.end());
-      if (end < 0) {
-        throw new IOException(file + " is truncated: " + endLine + " is missing");
+    // PemReader skips a boundary after a byte order mark, an indentation or another boundary.
+    String separated = active.replaceAll("-----(BEGIN|END) [A-Z0-9 ]+-----", "\n$0\n");
+    List<PemObject> blocks = new ArrayList<>();
+    try (PemReader reader = new PemReader(new StringReader(separated))) {
+      for (PemObject block = reader.readPemObject();
+          block != null;
+          block = reader.readPemObject()) {
+        blocks.add(block);
       }
-      blocks.add(new Block(begin.group(1), active.substring(begin.end(), end)));
-      index = end + endLine.length();
+    } catch (IOException | DecoderException e) {
+      throw new IOException(file + " is truncated or malformed: " + e.getMessage(), e);
     }
     return blocks;
   }
@@ -153,8 +150,13 @@ public record Pem(Path file, String text) {
   }
 
   private static String formatBlock(String label, byte[] encoding) {
-    String body = Base64.getMimeEncoder(LINE_LENGTH, new byte[] {'\n'}).encodeToString(encoding);
-    return "-----BEGIN " + label + "-----\n" + body + "\n-----END " + label + "-----\n";
+    StringWriter output = new StringWriter();
+    try (PemWriter writer = new PemWriter(output)) {
+      writer.writeObject(new PemObject(label, encoding));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return output.toString();
   }
 
   @Override

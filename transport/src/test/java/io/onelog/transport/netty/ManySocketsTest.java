@@ -1,7 +1,6 @@
 package io.onelog.transport.netty;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.onelog.core.HostPort;
 import io.onelog.core.net.Connection;
@@ -25,24 +24,11 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.EnumSource;
 
-/** A loop with enough clients to slice and batch its sends, with and without io_uring. */
+/** A loop with enough clients to slice its sends. */
 @Timeout(60)
-@ParameterizedClass
-@EnumSource
 class ManySocketsTest {
   private static final int CLIENT_COUNT = 300;
-  private static final int SYS_IO_URING_SETUP = 425;
-  private static final int SYS_IO_URING_ENTER = 426;
-
-  enum IoUringState {
-    DISABLED,
-    ENABLED,
-    SETUP_FORBIDDEN,
-    ENTER_FORBIDDEN
-  }
 
   /** Both ends of one connection. {@code receivedBytes} has a permit for each delivered byte. */
   private record Client(
@@ -73,24 +59,10 @@ class ManySocketsTest {
       new LoopGroup("test", ClusterClock.createForHost(), failures::add);
   private final NativeEventLoop loop = group.createLoop("test");
   private final List<Client> clients = new ArrayList<>();
-  private final IoUringState ioUringState;
-
-  ManySocketsTest(IoUringState ioUringState) {
-    this.ioUringState = ioUringState;
-  }
 
   @BeforeEach
   void connectClients() throws Exception {
     NettyNetwork network = new NettyNetwork(loop, false);
-    if (ioUringState == IoUringState.SETUP_FORBIDDEN) {
-      assumeTrue(loop.call(() -> SystemCallFilter.forbidSystemCall(SYS_IO_URING_SETUP)));
-      assertThat(loop.call(network::enableBatchedSends)).isFalse();
-    } else if (ioUringState != IoUringState.DISABLED) {
-      assumeTrue(loop.call(network::enableBatchedSends), "this host forbids io_uring");
-    }
-    if (ioUringState == IoUringState.ENTER_FORBIDDEN) {
-      assumeTrue(loop.call(() -> SystemCallFilter.forbidSystemCall(SYS_IO_URING_ENTER)));
-    }
     ServerSocket reservation = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
     reservation.close();
     BlockingQueue<Socket> connecting = new LinkedBlockingQueue<>();

@@ -7,32 +7,33 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.spec.ECGenParameterSpec;
 import java.util.List;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.Extension;
 
 /** Issues certificates under {@link TlsFixture#CA} of kinds that only other tools create. */
 final class ExternalPki {
-  private static final String BASIC_CONSTRAINTS = "551d13";
-
   private ExternalPki() {}
 
   static CertificateAuthority createIntermediate(Validity validity)
       throws GeneralSecurityException {
-    byte[] isAuthority = Der.encodeSequence(Der.encodeValue(Der.BOOLEAN, new byte[] {-1}));
     return new CertificateAuthority(
         signNewKey(
             "secp256r1",
             "intermediate",
             validity,
-            List.of(CertificateAuthority.encodeExtension(BASIC_CONSTRAINTS, true, isAuthority))));
+            List.of(
+                CertificateAuthority.createExtension(
+                    Extension.basicConstraints, true, new BasicConstraints(true)))));
   }
 
   static CertifiedKey issueCertificate(String curve, Kind kind, String name)
       throws GeneralSecurityException {
     return signNewKey(
-        curve, name, TlsFixture.VALID, TlsFixture.CA.encodeLeafExtensions(kind, name, List.of()));
+        curve, name, TlsFixture.VALID, TlsFixture.CA.createLeafExtensions(kind, name, List.of()));
   }
 
   private static CertifiedKey signNewKey(
-      String curve, String name, Validity validity, List<byte[]> extensions)
+      String curve, String name, Validity validity, List<Extension> extensions)
       throws GeneralSecurityException {
     KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
     generator.initialize(new ECGenParameterSpec(curve));
@@ -41,12 +42,7 @@ final class ExternalPki {
     return new CertifiedKey(
         List.of(
             CertificateAuthority.signCertificate(
-                root,
-                root.getCertificate().getSubjectX500Principal().getEncoded(),
-                CertificateAuthority.encodeName(name),
-                keys.getPublic(),
-                validity,
-                extensions)),
+                root, name, keys.getPublic(), validity, extensions)),
         keys.getPrivate());
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -20,6 +21,25 @@ class PemTest {
     String text = "-----BEGIN CERTIFICATE-----\n" + body + "\n-----END CERTIFICATE-----\n";
 
     assertThat(new Pem(FILE, text).parseCertificates().getFirst().getEncoded()).isEqualTo(encoding);
+  }
+
+  @Test
+  void shouldReadBlocksAsEditorsAndTemplatesSaveThem() throws Exception {
+    var expected =
+        List.of(
+            TlsFixture.CA.signer().getCertificate(), TlsFixture.OTHER_CA.signer().getCertificate());
+    String text = Pem.formatCertificates(expected);
+    String byteOrderMark = "\357\273\277";
+
+    for (String variant :
+        List.of(
+            byteOrderMark + text,
+            text.replace("\n", "\r\n"),
+            text.indent(4),
+            text.replace("\n", " "),
+            text.replace("\n", ""))) {
+      assertThat(new Pem(FILE, variant).parseCertificates()).isEqualTo(expected);
+    }
   }
 
   @ParameterizedTest
