@@ -1,54 +1,57 @@
 package io.onelog.metadata.ratis;
 
-import io.onelog.metadata.consensus.ChecksumFrame;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A copy of the voter configuration, written before each snapshot. Ratis 3.2.2 only logs a failure
- * to write {@code raft-meta.conf}, and writes that file only after it has installed a snapshot. All
- * methods block.
+ * to write {@code raft-meta.conf}, which a full disk leaves empty, and writes that file only after
+ * it has installed a snapshot. All methods block.
  *
- * <p>The file is a {@link ChecksumFrame} of the snapshot's int64 index and the configuration entry.
+ * <p>It is a {@link MirroredFile} of the snapshot's int64 index and the configuration entry.
  */
 final class ConfigurationBackup {
-  private final Path backupFile;
+  private final MirroredFile backupFile;
   private final Path ratisFile;
 
   ConfigurationBackup(Path groupDirectory) {
-    this.backupFile = groupDirectory.resolve("configuration-backup");
+    this.backupFile = new MirroredFile(groupDirectory.resolve("configuration-backup"));
     this.ratisFile = groupDirectory.resolve("current/raft-meta.conf");
   }
 
-  synchronized void writeBackup(long snapshotIndex, LogEntryProto configuration)
-      throws IOException {
+  void writeBackup(long snapshotIndex, LogEntryProto configuration) throws IOException {
     byte[] entry = configuration.toByteArray();
-    ByteBuffer payload =
-        ByteBuffer.allocate(Long.BYTES + entry.length).putLong(snapshotIndex).put(entry);
-    VoterDirectories.replaceFile(backupFile, ChecksumFrame.wrap(payload.array()).array());
+    backupFile.writeValue(
+        ByteBuffer.allocate(Long.BYTES + entry.length).putLong(snapshotIndex).put(entry).array());
   }
 
   /**
-   * Replaces {@code raft-meta.conf} if it predates a configuration that the log may have purged.
+   * Allocates the backup. Returns its configuration if {@code raft-meta.conf} predates one that the
+   * snapshot at {@code storedSnapshotIndex} may have replaced in the log.
    */
-  void repairStaleFile() throws IOException {
-    if (Files.notExists(backupFile)) {
-      return;
+  @Nullable LogEntryProto recoverConfiguration(long storedSnapshotIndex) throws IOException {
+    byte[] value = backupFile.readValue();
+    if (value == null) {
+      writeBackup(RaftLog.INVALID_LOG_INDEX, LogEntryProto.getDefaultInstance());
+      return null;
     }
-    byte[] payload = ChecksumFrame.unwrap(Files.readAllBytes(backupFile));
-    if (payload == null) {
-      throw new IOException("checksum mismatch in " + backupFile);
-    }
-    ByteBuffer buffer = ByteBuffer.wrap(payload);
-    long snapshotIndex = buffer.getLong();
+    backupFile.writeValue(value);
+    ByteBuffer buffer = ByteBuffer.wrap(value);
+    long snapshotIndex = Math.min(buffer.getLong(), storedSnapshotIndex);
     LogEntryProto configuration = LogEntryProto.parseFrom(buffer);
-    if (Files.exists(ratisFile)
-        && LogEntryProto.parseFrom(Files.readAllBytes(ratisFile)).getIndex()
-            < Math.min(configuration.getIndex(), snapshotIndex)) {
-      VoterDirectories.replaceFile(ratisFile, configuration.toByteArray());
-    }
+    return readRatisIndex() < Math.min(configuration.getIndex(), snapshotIndex)
+        ? configuration
+        : null;
+  }
+
+  private long readRatisIndex() throws IOException {
+    return Files.notExists(ratisFile) || Files.size(ratisFile) == 0
+        ? RaftLog.INVALID_LOG_INDEX
+        : LogEntryProto.parseFrom(Files.readAllBytes(ratisFile)).getIndex();
   }
 }

@@ -1,6 +1,5 @@
 package io.onelog.metadata.ratis;
 
-import java.lang.reflect.Field;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.conf.RaftProperties;
@@ -46,13 +45,7 @@ final class ElectionBackoff implements DivisionProperties {
   /** Replaces the timeouts of {@code division}, for which Ratis 3.2.2 has no method. */
   static ElectionBackoff installInto(RaftServer.Division division) {
     ElectionBackoff backoff = new ElectionBackoff(division);
-    try {
-      Field field = division.getClass().getDeclaredField("divisionProperties");
-      field.setAccessible(true);
-      field.set(division, backoff);
-    } catch (ReflectiveOperationException failure) {
-      throw new LinkageError("cannot set divisionProperties of " + division.getClass(), failure);
-    }
+    new RatisInternals(division).setProperties(backoff);
     return backoff;
   }
 
@@ -78,13 +71,23 @@ final class ElectionBackoff implements DivisionProperties {
   }
 
   /**
-   * A candidate that has followed nobody since its start reads its timeouts from the properties.
+   * A candidate that has followed nobody since its start reads its timeouts from the properties,
+   * the minimum first and without a lock. So they only rise, the maximum first.
    */
   synchronized void updateFirstElectionTimeouts() {
-    if (getMultiplier() > 1) {
-      RaftProperties properties = division.getRaftServer().getProperties();
-      TimeDuration minimum = minRpcTimeout();
-      RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, maxRpcTimeout());
+    int multiplier = getMultiplier();
+    if (multiplier > 1) {
+      raiseFirstElectionTimeouts(
+          division.getRaftServer().getProperties(),
+          configured.minRpcTimeout().multiply(multiplier),
+          configured.maxRpcTimeout().multiply(multiplier));
+    }
+  }
+
+  static void raiseFirstElectionTimeouts(
+      RaftProperties properties, TimeDuration minimum, TimeDuration maximum) {
+    if (minimum.compareTo(RaftServerConfigKeys.Rpc.firstElectionTimeoutMin(properties)) > 0) {
+      RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, maximum);
       RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, minimum);
     }
   }

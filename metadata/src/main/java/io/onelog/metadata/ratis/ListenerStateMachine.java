@@ -3,37 +3,29 @@ package io.onelog.metadata.ratis;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.loop.EventLoop;
-import io.onelog.metadata.consensus.ChecksumFrame;
 import io.onelog.metadata.consensus.ConsensusLog;
+import io.onelog.metadata.ratis.VoterSnapshots.Snapshot;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
-import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
-import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
-import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.util.LifeCycle;
-import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,7 +46,7 @@ final class ListenerStateMachine extends BaseStateMachine {
   private final ConsensusLog.Listener listener;
   private final Events events;
   private final VoterStorage voterStorage;
-  private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+
   private final AtomicLong queuedBytes = new AtomicLong();
 
   /** Keeps the applied index equal to that of the last entry in the queue of {@link #executor}. */
@@ -67,6 +59,11 @@ final class ListenerStateMachine extends BaseStateMachine {
   private volatile TermGaps termGaps = TermGaps.NONE;
   private volatile CompletableFuture<?> pendingCapture = new CompletableFuture<>();
   private volatile boolean isClosing;
+  private long storedSnapshotIndex;
+  private volatile @Nullable ReceivedSnapshot receivedSnapshot;
+
+  /** A leader's snapshot and configuration. */
+  record ReceivedSnapshot(Snapshot snapshot, LogEntryProto configuration) {}
 
   /** Changes of the voter's role. Each runs on the main loop, in order with the entries. */
   interface Events {
@@ -77,7 +74,7 @@ final class ListenerStateMachine extends BaseStateMachine {
     /** A configuration in which this voter has a vote is committed. It may overtake entries. */
     void onAdmitted();
 
-    /** A write has failed. Ratis fails all later ones too, but leaves its server running. */
+    /** A read or write has failed. All later writes fail too, but the server keeps running. */
     void onLogFailed(Throwable cause);
   }
 
@@ -98,24 +95,25 @@ final class ListenerStateMachine extends BaseStateMachine {
   public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage)
       throws IOException {
     super.initialize(server, groupId, raftStorage);
-    storage.init(raftStorage);
+
     reinitialize();
   }
 
-  @Override
-  public StateMachineStorage getStateMachineStorage() {
-    return storage;
+  VoterSnapshots getSnapshots() {
+    return voterStorage.getSnapshots();
   }
 
-  /** Called for every heartbeat. The default lists a directory as long as there is no snapshot. */
+  long getSnapshotIndex() {
+    SingleFileSnapshotInfo snapshot = latestSnapshot;
+    return snapshot == null ? RaftLog.INVALID_LOG_INDEX : snapshot.getIndex();
+  }
+
   @Override
   public @Nullable SingleFileSnapshotInfo getLatestSnapshot() {
     return latestSnapshot;
   }
 
-  /**
-   * Ratis calls this for each chunk of an incoming snapshot, and then requires the state PAUSED.
-   */
+  /** Ratis calls this before it loads a received snapshot, and then requires the state PAUSED. */
   @Override
   public synchronized void pause() {
     if (getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING)) {
@@ -130,12 +128,7 @@ final class ListenerStateMachine extends BaseStateMachine {
 
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
-    try {
-      // A leader has counted its own copy, which may be in a new segment.
-      voterStorage.syncLog();
-    } catch (IOException failure) {
-      throw new UncheckedIOException("cannot sync the directory of the log", failure);
-    }
+
     LogEntryProto entry = transaction.getLogEntry();
     byte[] data = entry.getStateMachineLogEntry().getLogData().toByteArray();
     synchronized (applyLock) {
@@ -159,22 +152,42 @@ final class ListenerStateMachine extends BaseStateMachine {
     return termGaps;
   }
 
-  /** Takes a new snapshot if the file of the latest one is unreadable or damaged. Blocks. */
-  synchronized void replaceDamagedSnapshot() throws IOException {
-    FileInfo file = requireNonNull(latestSnapshot).getFile();
+  /** Returns the latest snapshot, or a new one if its file is unreadable or damaged. Blocks. */
+  Snapshot readSnapshot() throws IOException {
     try {
-      MD5Hash digest = MD5FileUtil.computeMd5ForFile(file.getPath().toFile());
-      if (!digest.equals(file.getFileDigest())) {
-        throw new IOException("expected digest=" + file.getFileDigest() + ", got " + digest);
+      Snapshot snapshot = getSnapshots().readLatestSnapshot();
+      if (snapshot != null) {
+        return snapshot;
       }
     } catch (IOException failure) {
-      LOGGER.warn("Replacing the damaged snapshot {}: {}", file.getPath(), failure.toString());
-      takeSnapshot();
+      LOGGER.warn("Replacing the damaged snapshot: {}", failure.toString());
+    }
+    return createSnapshot();
+  }
+
+  /** Sets what the next notification of a snapshot installs. */
+  void setReceivedSnapshot(@Nullable ReceivedSnapshot received) {
+    receivedSnapshot = received;
+  }
+
+  @Override
+  public CompletableFuture<TermIndex> notifyInstallSnapshotFromLeader(
+      RoleInfoProto role, TermIndex firstEntry) {
+    ReceivedSnapshot received = requireNonNull(receivedSnapshot);
+    try {
+      storeSnapshot(received.snapshot(), received.configuration());
+      return CompletableFuture.completedFuture(received.snapshot().last());
+    } catch (IOException failure) {
+      return CompletableFuture.failedFuture(failure);
     }
   }
 
   @Override
-  public synchronized long takeSnapshot() throws IOException {
+  public long takeSnapshot() throws IOException {
+    return createSnapshot().last().getIndex();
+  }
+
+  private synchronized Snapshot createSnapshot() throws IOException {
     TermIndex applied;
     TermGaps appliedGaps;
     CompletableFuture<Supplier<byte[]>> capture = new CompletableFuture<>();
@@ -187,22 +200,29 @@ final class ListenerStateMachine extends BaseStateMachine {
       applied = getLastAppliedTermIndex();
       executor.execute(() -> capture.complete(listener.captureSnapshot()));
     }
-    byte[] snapshot = Futures.awaitResult(capture, CAPTURE_TIMEOUT, "capturing the state").get();
-    LogEntryProto configuration = configurationEntry;
-    if (configuration != null) {
-      voterStorage.getConfigurationBackup().writeBackup(applied.getIndex(), configuration);
-    }
+    byte[] state = Futures.awaitResult(capture, CAPTURE_TIMEOUT, "capturing the state").get();
+    Snapshot snapshot = new Snapshot(applied, state, appliedGaps);
+    storeSnapshot(snapshot, configurationEntry);
+    setLatestSnapshot(applied);
+    return snapshot;
+  }
 
-    Path path = storage.getSnapshotFile(applied.getTerm(), applied.getIndex()).toPath();
-    Path temporaryPath = path.resolveSibling("pending-snapshot");
-    Files.write(temporaryPath, ChecksumFrame.wrap(snapshot).array());
-    Files.write(temporaryPath, appliedGaps.encodeFrame(), StandardOpenOption.APPEND);
-    VoterDirectories.syncPath(temporaryPath);
-    Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
-    MD5Hash digest = MD5FileUtil.computeAndSaveMd5ForFile(path.toFile());
-    VoterDirectories.syncPath(requireNonNull(path.getParent()));
-    latestSnapshot = new SingleFileSnapshotInfo(new FileInfo(path, digest), applied);
-    return applied.getIndex();
+  /** Ignores a snapshot that a received one has overtaken. */
+  private synchronized void storeSnapshot(Snapshot snapshot, @Nullable LogEntryProto configuration)
+      throws IOException {
+    long index = snapshot.last().getIndex();
+    if (index >= storedSnapshotIndex) {
+      if (configuration != null) {
+        voterStorage.getConfigurationBackup().writeBackup(index, configuration);
+      }
+      getSnapshots().writeSnapshot(snapshot);
+      storedSnapshotIndex = index;
+    }
+  }
+
+  private void setLatestSnapshot(TermIndex last) {
+    latestSnapshot =
+        new SingleFileSnapshotInfo(new FileInfo(getSnapshots().getPath(last), null), last);
   }
 
   /** Fails the snapshots that wait for the main loop, which may itself wait for the close. */
@@ -255,26 +275,12 @@ final class ListenerStateMachine extends BaseStateMachine {
   }
 
   private void loadSnapshot() throws IOException {
-    SingleFileSnapshotInfo info = storage.loadLatestSnapshot();
-    latestSnapshot = info;
-    if (info == null) {
-      return;
+    Snapshot snapshot = getSnapshots().readLatestSnapshot();
+    if (snapshot != null) {
+      setLatestSnapshot(snapshot.last());
+      termGaps = snapshot.termGaps();
+      setLastAppliedTermIndex(snapshot.last());
+      executor.execute(listener.decodeSnapshot(snapshot.last().getIndex(), snapshot.state()));
     }
-    Path path = info.getFile().getPath();
-    byte[] contents = Files.readAllBytes(path);
-    byte[] snapshot = ChecksumFrame.unwrap(contents);
-    TermGaps storedGaps =
-        snapshot == null
-            ? null
-            : TermGaps.decodeFrame(
-                Arrays.copyOfRange(
-                    contents, ChecksumFrame.HEADER_BYTES + snapshot.length, contents.length));
-    if (snapshot == null || storedGaps == null) {
-      throw new IOException("checksum mismatch in " + path);
-    }
-    voterStorage.syncSnapshots();
-    termGaps = storedGaps;
-    setLastAppliedTermIndex(info.getTermIndex());
-    executor.execute(listener.decodeSnapshot(info.getIndex(), snapshot));
   }
 }

@@ -21,13 +21,13 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
-import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +37,7 @@ final class MessengerRpc implements RaftServerRpc {
   private static final int MAX_TRANSFER_MULTIPLIER = 32;
 
   private final RpcChannel channel;
-  private final VoterStorage storage;
+  private final RaftSnapshotReceiver snapshotReceiver;
   private final CommittedEntryGuard guard;
   private final Supplier<TermGaps> termGaps;
   private final VoteHandler voteHandler = new VoteHandler();
@@ -48,19 +48,19 @@ final class MessengerRpc implements RaftServerRpc {
    */
   private final Map<RaftPeerId, Integer> transferMultipliers = new ConcurrentHashMap<>();
 
+  /** The progress of each peer in the last term in which this voter has led it. */
+  private final Map<RaftPeerId, FollowerInfo> followers = new ConcurrentHashMap<>();
+
   private volatile @Nullable ElectionBackoff electionBackoff;
   private volatile boolean isEnabled;
   private volatile BooleanSupplier isSuspended = () -> false;
   private volatile CompletableFuture<?> pendingWrite = new CompletableFuture<>();
 
-  MessengerRpc(
-      RpcChannel channel,
-      VoterStorage storage,
-      CommittedEntryGuard guard,
-      Supplier<TermGaps> termGaps) {
+  MessengerRpc(RpcChannel channel, CommittedEntryGuard guard, Supplier<TermGaps> termGaps) {
+
     this.termGaps = termGaps;
     this.guard = guard;
-    this.storage = storage;
+    this.snapshotReceiver = new RaftSnapshotReceiver(guard, this::appendEntries);
     this.channel = channel;
   }
 
@@ -86,16 +86,15 @@ final class MessengerRpc implements RaftServerRpc {
             isWrite = append.getEntriesCount() > 0;
             yield appendEntries(server, append);
           }
-          case INSTALL_SNAPSHOT ->
-              installSnapshot(
-                  server, InstallSnapshotRequestProto.parseFrom(body), request.termGaps());
+          case INSTALL_SNAPSHOT -> {
+            InstallSnapshotRequestProto chunk = InstallSnapshotRequestProto.parseFrom(body);
+            yield snapshotReceiver.receiveChunk(
+                getDivision(server, chunk.getServerRequest()), chunk, request.termGaps());
+          }
           case START_LEADER_ELECTION ->
               server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(body));
         };
-    if (request.method() == Method.INSTALL_SNAPSHOT) {
-      storage.syncSnapshots();
-    }
-    storage.syncLog();
+
     ElectionBackoff backoff = electionBackoff;
     if (isWrite && backoff != null) {
       backoff.recordWriteDuration(System.nanoTime() - startNanos);
@@ -106,6 +105,16 @@ final class MessengerRpc implements RaftServerRpc {
   void enable(ElectionBackoff backoff) {
     electionBackoff = backoff;
     isEnabled = true;
+  }
+
+  void addFollower(FollowerInfo follower) {
+    followers.put(follower.getId(), follower);
+  }
+
+  /** Returns the greatest index that {@code peerId} has acknowledged to this voter, or -1. */
+  long getMatchIndex(RaftPeerId peerId) {
+    FollowerInfo follower = followers.get(peerId);
+    return follower == null ? RaftLog.INVALID_LOG_INDEX : follower.getMatchIndex();
   }
 
   /** Requires {@link #enable}. */
@@ -186,56 +195,6 @@ final class MessengerRpc implements RaftServerRpc {
     return awaitWrite(server.appendEntriesAsync(request));
   }
 
-  private InstallSnapshotReplyProto installSnapshot(
-      RaftServer server, InstallSnapshotRequestProto request, TermGaps leaderGaps)
-      throws IOException {
-    if (request.getLeaderTerm()
-        < getDivision(server, request.getServerRequest()).getInfo().getCurrentTerm()) {
-      // Ratis refuses a deposed leader's chunk, but would still adopt its configuration.
-      return server.installSnapshot(
-          request.toBuilder().clearLastRaftConfigurationLogEntryProto().build());
-    }
-    if (request.getSnapshotChunk().getRequestIndex() == 0) {
-      guard.checkSnapshot(getDivision(server, request.getServerRequest()), leaderGaps);
-      storage.deleteIncompleteTransfers();
-      truncateConflictingEntries(server, request);
-    }
-    if (request.getSnapshotChunk().getDone()) {
-      storage
-          .getConfigurationBackup()
-          .writeBackup(
-              request.getSnapshotChunk().getTermIndex().getIndex(),
-              request.getLastRaftConfigurationLogEntryProto());
-    }
-    return server.installSnapshot(request);
-  }
-
-  /**
-   * Ratis 3.2.2 keeps a log that extends beyond an installed snapshot, without comparing terms. So
-   * a heartbeat first makes this voter a follower, and compares the snapshot's last entry. A
-   * matching log is thereby committed and needs no snapshot. A conflicting one is truncated at that
-   * index, and Ratis purges the rest once the snapshot is stored.
-   */
-  private void truncateConflictingEntries(RaftServer server, InstallSnapshotRequestProto request)
-      throws IOException {
-    TermIndexProto last = request.getSnapshotChunk().getTermIndex();
-    AppendEntriesRequestProto heartbeat =
-        AppendEntriesRequestProto.newBuilder()
-            .setServerRequest(request.getServerRequest())
-            .setLeaderTerm(request.getLeaderTerm())
-            .setPreviousLog(last)
-            .setLeaderCommit(last.getIndex())
-            .setInitializing(true)
-            .build();
-    RaftLog log = getDivision(server, request.getServerRequest()).getRaftLog();
-    if (log.getTermIndex(last.getIndex()) != null
-        && appendEntries(server, heartbeat).getResult()
-            == AppendEntriesReplyProto.AppendResult.INCONSISTENCY) {
-      awaitWrite(log.truncate(last.getIndex()));
-      storage.syncLog();
-    }
-  }
-
   private static RaftServer.Division getDivision(RaftServer server, RaftRpcRequestProto header)
       throws IOException {
     return server.getDivision(RaftGroupId.valueOf(header.getRaftGroupId().getId()));
@@ -262,7 +221,7 @@ final class MessengerRpc implements RaftServerRpc {
     if (isSuspended.getAsBoolean()) {
       throw new IOException("the local voter waits for its disk");
     }
-    storage.syncLog();
+
     RaftPeerId target = RaftPeerId.valueOf(header.getReplyId());
     boolean hasEntries =
         request instanceof AppendEntriesRequestProto append && append.getEntriesCount() > 0;

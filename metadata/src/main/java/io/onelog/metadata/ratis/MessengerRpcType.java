@@ -27,15 +27,17 @@ public final class MessengerRpcType implements RpcType {
 
   @Override
   public RpcFactory newFactory(Parameters parameters) {
+    MessengerRpc rpc = parameters.getNonNull(RPC_PARAMETER, MessengerRpc.class);
     return new ServerFactory() {
       @Override
       public RaftServerRpc newRaftServerRpc(RaftServer server) {
-        return parameters.getNonNull(RPC_PARAMETER, MessengerRpc.class);
+        return rpc;
       }
 
       @Override
       public LogAppender newLogAppender(
           RaftServer.Division server, LeaderState leader, FollowerInfo follower) {
+        rpc.addFollower(follower);
         return new VoterAppender(server, leader, follower);
       }
 

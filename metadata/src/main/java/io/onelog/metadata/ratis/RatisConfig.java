@@ -29,12 +29,11 @@ public record RatisConfig(
     int segmentBytes) {
 
   public static final RatisConfig DEFAULT =
-      new RatisConfig(Duration.ofMillis(600), Duration.ofSeconds(1), 4096, 2 << 20);
+      new RatisConfig(Duration.ofMillis(600), Duration.ofSeconds(1), 4096, 4 << 20);
 
-  private static final int PREALLOCATED_BYTES = 128 << 10;
   private static final int MAX_APPEND_BYTES = ConsensusLog.MAX_ENTRY_BYTES + (64 << 10);
 
-  RaftProperties toProperties(Path storageDirectory, Log.CorruptionPolicy corruptionPolicy) {
+  RaftProperties toProperties(Path storageDirectory) {
     RaftProperties properties = new RaftProperties();
     RaftConfigKeys.Rpc.setType(properties, new MessengerRpcType());
     RaftServerConfigKeys.setStorageDir(properties, List.of(storageDirectory.toFile()));
@@ -54,25 +53,20 @@ public record RatisConfig(
     // Records are idempotent, so the retry cache only costs memory.
     RaftServerConfigKeys.RetryCache.setExpiryTime(properties, TimeDuration.ONE_SECOND);
 
-    Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(segmentBytes));
-    // Each term starts a segment, so a new leader waits for this many zeros to be written and
-    // synced.
-    Log.setPreallocatedSize(properties, SizeInBytes.valueOf(PREALLOCATED_BYTES));
-    Log.setSegmentCacheNumMax(properties, 2);
     Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(MAX_APPEND_BYTES));
-    Log.setWriteBufferSize(properties, SizeInBytes.valueOf(MAX_APPEND_BYTES + Long.BYTES));
-    Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.ONE_MB);
+    // RaftSnapshotReceiver takes the chunks, and only notifies the server.
+    Log.Appender.setInstallSnapshotEnabled(properties, false);
     Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);
     // Logging the commit index would double the syncs per entry.
     Log.setLogMetadataEnabled(properties, false);
-    Log.setCorruptionPolicy(properties, corruptionPolicy);
+
     Log.setPurgeUptoSnapshotIndex(properties, true);
     Log.setPurgeGap(properties, 1);
 
     RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
     RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, snapshotIntervalEntries);
     RaftServerConfigKeys.Snapshot.setTriggerWhenStopEnabled(properties, false);
-    RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 2);
+
     return properties;
   }
 }

@@ -10,7 +10,6 @@ import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import io.onelog.transport.PeerListener;
 import java.io.IOException;
-import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -22,7 +21,6 @@ import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
-import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -380,14 +378,6 @@ public final class RatisConsensusLog implements ConsensusLog {
     }
   }
 
-  /** Returns whether a system call has caused {@code failure}, and not the contents of a file. */
-  private static boolean isSystemError(Throwable failure) {
-    StackTraceElement[] frames = failure.getStackTrace();
-    return failure instanceof FileSystemException
-        || (failure instanceof IOException && frames.length > 0 && frames[0].isNativeMethod())
-        || (failure.getCause() != null && isSystemError(failure.getCause()));
-  }
-
   /** The life of one voter id in this process, across restarts of its server. */
   private final class Run implements ListenerStateMachine.Events {
     private final Membership membership;
@@ -495,20 +485,12 @@ public final class RatisConsensusLog implements ConsensusLog {
     /**
      * Runs on the control thread. A failure counts as damage only if it repeats on a disk that was
      * writable both before and after.
-     *
-     * <p>A power loss may tear the tail on every voter at once, so the second attempt cuts the log
-     * at an invalid entry, and {@link #expectation} detects a cut that loses more. Ratis would also
-     * cut it at a read error, so no such attempt follows an error of the operating system.
      */
     void startVoter() {
-      Exception failure = tryStartVoter(CorruptionPolicy.EXCEPTION);
+      Exception failure = tryStartVoter();
       boolean wasWritable = failure != null && directories.isWritable();
       if (failure != null && wasWritable) {
-        failure =
-            tryStartVoter(
-                isSystemError(failure)
-                    ? CorruptionPolicy.EXCEPTION
-                    : CorruptionPolicy.WARN_AND_RETURN);
+        failure = tryStartVoter();
       }
       if (failure == null) {
         executeIfCurrent(() -> reportFailure(null));
@@ -551,7 +533,7 @@ public final class RatisConsensusLog implements ConsensusLog {
     }
 
     /** Returns the failure, or null if the voter runs. */
-    private @Nullable Exception tryStartVoter(CorruptionPolicy corruptionPolicy) {
+    private @Nullable Exception tryStartVoter() {
       Path directory = directories.getDirectory(membership.voterId());
       VoterStorage storage = new VoterStorage(directory, membership.clusterId());
       try {
@@ -562,7 +544,6 @@ public final class RatisConsensusLog implements ConsensusLog {
                 messenger.getLocalEndpoint().nodeId(),
                 membership,
                 expectation,
-                corruptionPolicy,
                 channel,
                 new ListenerStateMachine(loop, listenerExecutor, listener, this, storage));
         return null;

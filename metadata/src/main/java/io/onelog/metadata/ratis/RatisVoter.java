@@ -1,16 +1,17 @@
 package io.onelog.metadata.ratis;
 
-import static java.util.Objects.requireNonNullElse;
+import static java.util.Objects.requireNonNull;
 
 import io.onelog.metadata.consensus.ConsensusLog;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
@@ -30,9 +31,9 @@ import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage.StartupOption;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
@@ -51,12 +52,16 @@ final class RatisVoter {
   private final RaftServer server;
   private final RaftServer.Division division;
   private final MessengerRpc rpc;
+  private final VoterStorage storage;
   private final ClientId clientId = ClientId.randomId();
   private final AtomicLong nextCallId = new AtomicLong();
+  private volatile @Nullable VoterLog voterLog;
   private volatile long requiredFlushIndex = Long.MIN_VALUE;
   private volatile long requiredAppliedIndex = Long.MIN_VALUE;
 
-  private RatisVoter(RaftServer server, RaftServer.Division division, MessengerRpc rpc) {
+  private RatisVoter(
+      RaftServer server, RaftServer.Division division, MessengerRpc rpc, VoterStorage storage) {
+    this.storage = storage;
     this.rpc = rpc;
     this.server = server;
     this.division = division;
@@ -74,7 +79,6 @@ final class RatisVoter {
       int nodeId,
       ConsensusLog.Membership membership,
       LogExpectation expectation,
-      CorruptionPolicy corruptionPolicy,
       RpcChannel channel,
       ListenerStateMachine stateMachine)
       throws IOException {
@@ -87,28 +91,52 @@ final class RatisVoter {
     MessengerRpc rpc =
         new MessengerRpc(
             channel,
-            storage,
             new CommittedEntryGuard(expectation.appliedIndex()),
             stateMachine::getTermGaps);
+    StartupOption option = storage.prepareStart(!expectation.isFormatted());
     RaftServer server =
         RaftServer.newBuilder()
             .setServerId(self.getId())
             .setGroup(RaftGroup.valueOf(groupId, founders.contains(self) ? founders : List.of()))
-            .setOption(storage.prepareStart(!expectation.isFormatted(), membership.minimumTerm()))
-            .setProperties(config.toProperties(storage.getDirectory(), corruptionPolicy))
+            .setOption(option)
+            .setProperties(config.toProperties(storage.getDirectory()))
             .setParameters(MessengerRpcType.createParameters(rpc))
             .setStateMachine(stateMachine)
             .build();
+    RatisVoter voter = new RatisVoter(server, server.getDivision(groupId), rpc, storage);
     try {
+      long minimumTerm = option == StartupOption.RECOVER ? membership.minimumTerm() : 0;
+      new RatisInternals(voter.division)
+          .setLogFactory(() -> voter.openLog(stateMachine, config, minimumTerm));
       server.start();
-      RatisVoter voter = new RatisVoter(server, server.getDivision(groupId), rpc);
       voter.verifyLog(expectation.flushIndex());
       storage.syncParents();
+      requireNonNull(voter.voterLog).startWriting();
       rpc.enable(ElectionBackoff.installInto(voter.division));
       return voter;
     } catch (IOException | RuntimeException failure) {
-      server.close();
+      voter.close();
       throw failure;
+    }
+  }
+
+  /** Ratis calls this while it starts, after it has loaded the snapshot. */
+  private VoterLog openLog(
+      ListenerStateMachine stateMachine, RatisConfig config, long minimumTerm) {
+    try {
+      RatisInternals internals = new RatisInternals(division);
+      long snapshotIndex = stateMachine.getSnapshotIndex();
+      LogEntryProto configuration =
+          storage.getConfigurationBackup().recoverConfiguration(snapshotIndex);
+      if (configuration != null) {
+        internals.loadConfiguration(configuration);
+      }
+      VoterLog log = new VoterLog(division, stateMachine, config.segmentBytes(), minimumTerm);
+      log.open(snapshotIndex, internals::loadConfiguration);
+      voterLog = log;
+      return log;
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
     }
   }
 
@@ -164,12 +192,17 @@ final class RatisVoter {
 
   /** Returns the greatest index that a majority has stored without this leader, or -1. */
   long getFollowerMajorityIndex() {
-    long[] indexes = requireNonNullElse(getInfo().getFollowerMatchIndices(), new long[0]);
-    Arrays.sort(indexes);
-    int majorityCount = getPeers().size() / 2 + 1;
-    return indexes.length < majorityCount
-        ? RaftLog.INVALID_LOG_INDEX
-        : indexes[indexes.length - majorityCount];
+    return getInfo().isLeader()
+        ? computeMajorityIndex(getPeers(), rpc::getMatchIndex)
+        : RaftLog.INVALID_LOG_INDEX;
+  }
+
+  /** Returns the greatest index that a majority of {@code voters} has matched, or -1. */
+  static long computeMajorityIndex(
+      Collection<RaftPeer> voters, ToLongFunction<RaftPeerId> getMatchIndex) {
+    long[] indexes =
+        voters.stream().map(RaftPeer::getId).mapToLong(getMatchIndex).sorted().toArray();
+    return indexes.length == 0 ? RaftLog.INVALID_LOG_INDEX : indexes[(indexes.length - 1) / 2];
   }
 
   /**
@@ -305,6 +338,11 @@ final class RatisVoter {
   void close() throws IOException {
     ((ListenerStateMachine) division.getStateMachine()).cancelCaptures();
     server.close();
+    VoterLog log = voterLog;
+    if (log != null) {
+      log.awaitTermination();
+    }
+    storage.retainLockFile();
   }
 
   private RaftGroupId getGroupId() {

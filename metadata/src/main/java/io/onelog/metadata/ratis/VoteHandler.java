@@ -7,6 +7,9 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorageMetadata;
+import org.apache.ratis.util.LifeCycle;
 
 /**
  * Answers vote requests. Raft lets a voter vote for a candidate whose addition it has missed, but
@@ -28,6 +31,16 @@ final class VoteHandler {
   RequestVoteReplyProto handleRequest(RaftServer.Division division, RequestVoteRequestProto request)
       throws IOException {
     RaftServer server = division.getRaftServer();
+    synchronized (division) {
+      if (division.getInfo().getLifeCycleState() == LifeCycle.State.STARTING) {
+        if (division.getRaftConf().getCurrentPeers().stream()
+            .noneMatch(peer -> peer.getId().equals(server.getId()))) {
+          return voteBeforeAdmission(division, request);
+        }
+        // It has restarted during its addition, and may have the only log that can win.
+        new RatisInternals(division).startAsFollower();
+      }
+    }
     if (!isFromAddedVoter(division, request)) {
       return server.requestVote(request);
     }
@@ -39,6 +52,38 @@ final class VoteHandler {
       throw new IOException("this voter was a candidate in term=" + request.getCandidateTerm());
     }
     return reply;
+  }
+
+  /**
+   * Applies Raft's rule for a voter that has missed its own addition, which Ratis leaves without a
+   * vote although the candidate counts it. A voter is added only after it has caught up, so an
+   * empty log has been lost.
+   */
+  private static RequestVoteReplyProto voteBeforeAdmission(
+      RaftServer.Division division, RequestVoteRequestProto request) throws IOException {
+    RaftPeerId candidateId = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
+    long term = request.getCandidateTerm();
+    TermIndex last = RatisVoter.readLastEntry(division);
+    boolean isGranted =
+        last.getIndex() >= RaftLog.LEAST_VALID_LOG_INDEX
+            && TermIndex.valueOf(request.getCandidateLastEntry()).compareTo(last) >= 0
+            && (request.getPreVote() || term > division.getInfo().getCurrentTerm());
+    if (isGranted && !request.getPreVote()) {
+      new RatisInternals(division).setVote(term, candidateId);
+      division.getRaftLog().persistMetadata(RaftStorageMetadata.valueOf(term, candidateId));
+    }
+    RequestVoteReplyProto.Builder reply =
+        RequestVoteReplyProto.newBuilder()
+            .setTerm(division.getInfo().getCurrentTerm())
+            .setLastEntry(last.toProto());
+    reply
+        .getServerReplyBuilder()
+        .setRequestorId(candidateId.toByteString())
+        .setReplyId(division.getId().toByteString())
+        .setRaftGroupId(request.getServerRequest().getRaftGroupId())
+        .setCallId(request.getServerRequest().getCallId())
+        .setSuccess(isGranted);
+    return reply.build();
   }
 
   /**

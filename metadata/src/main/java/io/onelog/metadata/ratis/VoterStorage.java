@@ -2,40 +2,37 @@ package io.onelog.metadata.ratis;
 
 import static java.util.Objects.requireNonNull;
 
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
-import java.util.Properties;
 import java.util.UUID;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.storage.RaftStorage.StartupOption;
 import org.apache.ratis.util.FileUtils;
 
-/**
- * The files of one Ratis server. Ratis 3.2.2 syncs no directory, so a power loss could undo its
- * rename of {@code raft-meta} (the term and vote), or the creation or deletion of a log segment.
- * {@link #syncLog} therefore precedes every output of the server: a request, a reply, or an applied
- * entry. All methods block.
- */
+/** The directory of one Ratis server. All methods but the getters block. */
 final class VoterStorage {
-  private static final String TERM_KEY = "term";
+  /** Ratis writes to this file at each start, and has the JVM delete it at its exit. */
+  private static final String LOCK_NAME = "in_use.lock";
+
+  /** The name under which the lock file keeps its block while no server runs. */
+  private static final String SPARE_LOCK_NAME = "spare-lock";
 
   private final Path directory;
   private final RaftGroupId groupId;
   private final Path groupDirectory;
-  private final DirectorySyncer logSyncer;
+  private final VoterSnapshots snapshots;
   private final ConfigurationBackup configurationBackup;
 
   VoterStorage(Path directory, long clusterId) {
     this.directory = directory.toAbsolutePath();
     this.groupId = RaftGroupId.valueOf(new UUID(clusterId, 0));
     this.groupDirectory = directory.resolve(groupId.getUuid().toString());
-    this.logSyncer = new DirectorySyncer(groupDirectory.resolve("current"));
+    this.snapshots = new VoterSnapshots(groupDirectory);
     this.configurationBackup = new ConfigurationBackup(groupDirectory);
   }
 
@@ -47,22 +44,25 @@ final class VoterStorage {
     return configurationBackup;
   }
 
+  VoterSnapshots getSnapshots() {
+    return snapshots;
+  }
+
   RaftGroupId getGroupId() {
     return groupId;
   }
 
   /**
-   * Makes formatted storage durable with at least {@code minimumTerm}, and empties any other if
-   * {@code mayFormat}.
+   * Makes formatted storage durable, and empties any other if {@code mayFormat}.
    *
    * @throws IOException if a file cannot be read or written, or required storage is missing
    */
-  StartupOption prepareStart(boolean mayFormat, long minimumTerm) throws IOException {
+  StartupOption prepareStart(boolean mayFormat) throws IOException {
     Path metaFile = groupDirectory.resolve("current/raft-meta");
     if (!Files.notExists(metaFile, LinkOption.NOFOLLOW_LINKS)) {
       VoterDirectories.checkAccess(directory);
-      raiseTerm(metaFile, minimumTerm);
-      configurationBackup.repairStaleFile();
+      renameIfPresent(SPARE_LOCK_NAME, LOCK_NAME);
+      Files.createDirectories(groupDirectory.resolve("sm"));
       // Ratis treats what it recovers as durable, but after a crash it may be in the page cache.
       VoterDirectories.syncTree(directory);
       return StartupOption.RECOVER;
@@ -75,15 +75,15 @@ final class VoterStorage {
     return StartupOption.FORMAT;
   }
 
-  /** Ratis has no public class for {@code metaFile} that works without a running server. */
-  private static void raiseTerm(Path metaFile, long minimumTerm) throws IOException {
-    Properties properties = new Properties();
-    properties.load(new StringReader(Files.readString(metaFile)));
-    if (Long.parseLong(properties.getProperty(TERM_KEY)) < minimumTerm) {
-      properties.setProperty(TERM_KEY, Long.toString(minimumTerm));
-      ByteArrayOutputStream output = new ByteArrayOutputStream();
-      properties.store(output, "");
-      VoterDirectories.replaceFile(metaFile, output.toByteArray());
+  /** Keeps the lock file's block for the next start. The server must be closed. */
+  void retainLockFile() throws IOException {
+    renameIfPresent(LOCK_NAME, SPARE_LOCK_NAME);
+  }
+
+  private void renameIfPresent(String sourceName, String targetName) throws IOException {
+    Path source = groupDirectory.resolve(sourceName);
+    if (Files.exists(source)) {
+      Files.move(source, groupDirectory.resolve(targetName), StandardCopyOption.ATOMIC_MOVE);
     }
   }
 
@@ -93,20 +93,5 @@ final class VoterStorage {
     for (Path path : List.of(groupDirectory, directory, root, requireNonNull(root.getParent()))) {
       VoterDirectories.syncPath(path);
     }
-  }
-
-  void syncLog() throws IOException {
-    logSyncer.syncChanges();
-  }
-
-  /** Ratis keeps the files of every snapshot transfer that has failed or was interrupted. */
-  void deleteIncompleteTransfers() throws IOException {
-    FileUtils.deleteFully(groupDirectory.resolve("tmp"));
-  }
-
-  /** Ratis installs a received snapshot by renaming its directory, and syncs none of it. */
-  void syncSnapshots() throws IOException {
-    VoterDirectories.syncTree(groupDirectory.resolve("sm"));
-    VoterDirectories.syncPath(groupDirectory);
   }
 }

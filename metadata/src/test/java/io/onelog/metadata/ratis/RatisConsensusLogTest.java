@@ -153,10 +153,13 @@ class RatisConsensusLogTest extends VoterGroupTestBase {
     waitForConvergence();
   }
 
-  /** A term starts a segment, so the purge ends exactly where the previous leader's log does. */
+  /**
+   * A large entry ends its segment, so the purge ends exactly where the previous leader's log does.
+   */
   @Test
   void shouldCatchUpVoterWhoseLogEndsWhereTheLeadersLogStarts() throws IOException {
-    commitEntries(15);
+    commitEntries(14);
+    commitEntry("x".repeat(1024));
     waitForConvergence();
     int oldLeaderId = waitForLeader();
     TestVoter stopped = stopVoter(oldLeaderId);
@@ -190,7 +193,8 @@ class RatisConsensusLogTest extends VoterGroupTestBase {
 
   @Test
   void shouldDiscardUncommittedEntriesAroundIndexOfInstalledSnapshot() throws IOException {
-    commitEntries(12);
+    commitEntries(11);
+    commitEntry("x".repeat(1024));
     waitForConvergence();
     int oldLeaderId = waitForLeader();
     TestVoter oldLeader = requireNonNull(voters.get(oldLeaderId));

@@ -111,10 +111,10 @@ final class TestVoter implements ConsensusLog.Listener {
     isMuted = true;
   }
 
-  /** Runs {@code action} while holding a monitor that Ratis's log worker takes after each write. */
+  /** Runs {@code action} while holding a monitor that the log's writer takes after each write. */
   void runWithStalledDisk(Runnable action) throws ReflectiveOperationException {
     var division = (RaftServer.Division) readField(readField(log, "voter"), "division");
-    synchronized (readField(readField(division.getRaftLog(), "fileLogWorker"), "writeTasks")) {
+    synchronized (readField(division.getRaftLog(), "flushLock")) {
       action.run();
     }
   }

@@ -147,7 +147,8 @@ class VoterProgressTest extends VoterGroupTestBase {
     startVoter(2, 12, 0);
     startVoter(3, 13, 0);
 
-    expectFailure("joining-voter-withholds-vote", this::waitForLeader);
+    commitEntries(1);
+    waitForConvergence();
   }
 
   @Test
@@ -171,6 +172,23 @@ class VoterProgressTest extends VoterGroupTestBase {
     stopVoter(nodeId);
     assertThat(returned.hasLoadedSnapshot).isTrue();
     assertThat(listFiles(nodeId, "snapshot-")).as("failed transfers").isEmpty();
+  }
+
+  @Test
+  void shouldAdmitVoterWithAllEntriesAlthoughLeadersSnapshotIsTruncated() throws IOException {
+    commitEntries(25);
+    waitForConvergence();
+    int nodeId = (waitForLeader() + 1) % 3;
+    stopVoter(nodeId);
+    for (int runningId : voters.keySet()) {
+      Files.write(listFiles(runningId, "snapshot.").getFirst(), new byte[10]);
+    }
+
+    TestVoter replacement = startVoter(nodeId, 22, 0);
+    waitUntil(() -> getLeader().ensureVoter(nodeId, 22));
+
+    waitForConvergence();
+    assertThat(replacement.hasLoadedSnapshot).isTrue();
   }
 
   @Test

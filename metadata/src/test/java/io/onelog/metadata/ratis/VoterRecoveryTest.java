@@ -111,6 +111,26 @@ class VoterRecoveryTest {
     }
   }
 
+  @Test
+  void shouldKeepTermWhileOneVoteFileIsIntactAndOtherwiseStayStopped() throws IOException {
+    Path voteFile = findOpenSegment().resolveSibling("vote");
+    long term = voter.leaderTerm;
+    voter.stop();
+    Files.write(voteFile, new byte[0]);
+
+    voter = startVoter(voter.state.index());
+    commitEntry("second");
+    assertThat(voter.leaderTerm).isGreaterThan(term);
+
+    voter.stop();
+    Files.write(voteFile, new byte[0]);
+    Files.write(voteFile.resolveSibling("vote-mirror"), new byte[0]);
+    voter = startVoter(voter.state.index());
+
+    VoterGroupTestBase.waitUntil(() -> voter.isDamaged || voter.isOpen);
+    assertThat(voter.isOpen).isFalse();
+  }
+
   private TestVoter startVoter(long minimumIndex) {
     return startVoter(minimumIndex, 0);
   }

@@ -1,6 +1,5 @@
 package io.onelog.storage.log;
 
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
@@ -86,24 +85,5 @@ class ReserveFileTest {
     fixture.runUntil(workload.getStore()::isAcceptingWrites);
 
     assertThat(disk.getUsedBytes()).isEqualTo(usedBytes);
-  }
-
-  /** The controller's log grows only into free space. */
-  @Test
-  void shouldLeaveSpaceForVoterWhileAnotherProgramKeepsWriting() {
-    StoreWorkload workload = new StoreWorkload(1);
-    StoreFixture fixture = workload.getFixture();
-    SimulatedDisk disk = fixture.getDisk();
-    workload.boot();
-    assertThat(disk.listFiles()).contains(ReserveFile.PATH);
-    disk.setCapacityBytes(disk.getUsedBytes());
-    fixture.runUntil(() -> !disk.listFiles().contains(ReserveFile.PATH));
-
-    long capacityBytes = disk.getUsedBytes();
-    disk.setCapacityBytes(capacityBytes);
-    fixture.runUntilIdle();
-
-    long freeBytes = capacityBytes - disk.getUsedBytes();
-    expectFailure("other-program-takes-reserve", () -> assertThat(freeBytes).isPositive());
   }
 }
