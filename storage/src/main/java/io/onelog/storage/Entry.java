@@ -80,15 +80,27 @@ public final class Entry {
         && buffer.getInt(position + CHECKSUM_AT) == computeChecksum(buffer, position, length);
   }
 
-  /** Returns whether the header at {@code position} has a known version and consistent lengths. */
+  /**
+   * Returns whether the header at {@code position} has a known version, type and flags, and
+   * consistent lengths.
+   */
   public static boolean isValidHeader(ByteBuffer buffer, int position) {
-    int length = buffer.getInt(position);
-    int stateLength = buffer.getInt(position + STATE_LENGTH_AT);
     byte version = buffer.get(position + VERSION_AT);
     return (version == FORMAT_VERSION || version == UNTIMED_VERSION)
-        && length >= selectHeaderLength(version)
-        && stateLength >= 0
-        && stateLength <= length - selectHeaderLength(version);
+        && EntryType.isKnownCode(buffer.get(position + TYPE_AT))
+        && (buffer.getShort(position + FLAGS_AT) & ~STARTS_EXPIRY_FLAG) == 0
+        && hasConsistentLengths(buffer, position, selectHeaderLength(version));
+  }
+
+  /** A necessary condition of {@link #isValidHeader} that reads only the two length fields. */
+  public static boolean hasConsistentLengths(ByteBuffer buffer, int position) {
+    return hasConsistentLengths(buffer, position, MIN_HEADER_BYTES);
+  }
+
+  private static boolean hasConsistentLengths(ByteBuffer buffer, int position, int headerLength) {
+    int length = buffer.getInt(position);
+    int stateLength = buffer.getInt(position + STATE_LENGTH_AT);
+    return length >= headerLength && stateLength >= 0 && stateLength <= length - headerLength;
   }
 
   /** Points this view at the entry that starts at {@code position}, and returns this view. */

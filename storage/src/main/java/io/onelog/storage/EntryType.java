@@ -24,6 +24,10 @@ public enum EntryType {
     return code;
   }
 
+  static boolean isKnownCode(byte code) {
+    return code >= DATA.code && code <= LOST.code;
+  }
+
   static EntryType fromCode(byte code) {
     return switch (code) {
       case 1 -> DATA;

@@ -65,15 +65,6 @@ public interface ShardLog {
   void repair(ByteBuffer entries, WriteCallback callback);
 
   /**
-   * Searches the segment of entry {@code index}, which the log must hold, for intact entries that
-   * follow damage and have no index record, and durably makes them readable. The search can take a
-   * part of a payload for an entry, so it is only for entries that would otherwise be given up.
-   *
-   * @param callback runs after the call, with false if the result could not be stored
-   */
-  void recoverIndex(long index, Consumer<Boolean> callback);
-
-  /**
    * Removes the entries after {@code index}, which must be at least {@code getFirstIndex() - 1}.
    *
    * @param endOffset the end offset of entry {@code index}, which the store could otherwise learn

@@ -65,7 +65,8 @@ final class DamagedLogRecovery implements LogRepairer.LossHandler {
 
   @Override
   public void createReplacement(long firstIndex, long lastIndex, Consumer<ByteBuffer> callback) {
-    if (findSegment(firstIndex) == null
+    SegmentSummary segment = findSegment(firstIndex);
+    if (segment == null
         || !inSyncSet.getIntactMembers().isEmpty()
         || !mayGiveUp(
             firstFailureNanosByIndex.computeIfAbsent(firstIndex, _ -> context.getTickNanos()))
@@ -73,17 +74,7 @@ final class DamagedLogRecovery implements LogRepairer.LossHandler {
       callback.accept(NO_ENTRIES);
       return;
     }
-    log.getStoredLog()
-        .recoverIndex(
-            firstIndex,
-            isComplete -> {
-              SegmentSummary segment = isClosed ? null : findSegment(firstIndex);
-              if (isComplete && segment != null) {
-                buildPlaceholders(segment, firstIndex, lastIndex, callback);
-              } else {
-                callback.accept(NO_ENTRIES);
-              }
-            });
+    buildPlaceholders(segment, firstIndex, lastIndex, callback);
   }
 
   private @Nullable SegmentSummary findSegment(long index) {

@@ -167,7 +167,12 @@ final class Checkpointer {
         part.runs().forEach(run -> unwrittenRuns.add(new OwnedRun(part.journal(), run)));
       }
       manifest =
-          new Manifest(cursor, walBytes, parts.stream().anyMatch(CheckpointPart::damaged), images);
+          new Manifest(
+              cursor,
+              walBytes,
+              disk.getSegmentKey(),
+              parts.stream().anyMatch(CheckpointPart::damaged),
+              images);
       runCount = unwrittenRuns.size();
       unwrittenBytes = unwrittenRuns.stream().mapToLong(owned -> owned.run.length()).sum();
     }

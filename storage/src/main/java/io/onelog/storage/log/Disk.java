@@ -9,6 +9,7 @@ import io.onelog.core.loop.Cancellable;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.storage.StorageConfig;
 import io.onelog.storage.WriteCapacity;
+import io.onelog.storage.segment.SegmentKey;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -35,6 +36,7 @@ final class Disk {
 
   private final EventLoop loop;
   private final FileSystem fileSystem;
+  private final SegmentKey segmentKey;
   private final StorageConfig config;
   private final IoExecutor maintenanceExecutor;
   private final ReserveFile reserveFile;
@@ -47,9 +49,11 @@ final class Disk {
   private Cancellable pollTimer = () -> {};
   private boolean polling;
 
-  Disk(Environment environment, FileSystem fileSystem, StorageConfig config) {
+  Disk(
+      Environment environment, FileSystem fileSystem, SegmentKey segmentKey, StorageConfig config) {
     this.loop = environment.loop();
     this.fileSystem = fileSystem;
+    this.segmentKey = segmentKey;
     this.config = config;
     maintenanceExecutor = createExecutor("maintenance");
     reserveFile = new ReserveFile(fileSystem, config.minFreeBytes());
@@ -69,6 +73,10 @@ final class Disk {
 
   FileSystem getFileSystem() {
     return fileSystem;
+  }
+
+  SegmentKey getSegmentKey() {
+    return segmentKey;
   }
 
   ReadMonitor getReadMonitor() {

@@ -116,11 +116,6 @@ final class DiskShardLog implements ShardLog {
   }
 
   @Override
-  public void recoverIndex(long index, Consumer<Boolean> callback) {
-    services.recoverIndex(state, state.getSegments().getByIndex(index), callback);
-  }
-
-  @Override
   public void truncateAfter(long index, long endOffset) {
     if (index >= getLastIndex()) {
       return;

@@ -1,6 +1,7 @@
 package io.onelog.storage.log;
 
 import io.onelog.core.disk.DiskFile;
+import io.onelog.storage.UnsupportedFormatException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -48,8 +49,18 @@ final class FileEnvelope {
     }
   }
 
+  /**
+   * Fails if {@code file} is intact and has a newer version. Otherwise it reads only the header.
+   */
+  static void checkVersion(String path, DiskFile file) throws IOException {
+    ByteBuffer header = ByteBuffer.allocate(PAYLOAD_AT);
+    if (file.read(header, 0) == PAYLOAD_AT && getVersion(header) > FORMAT_VERSION) {
+      readPayload(path, file);
+    }
+  }
+
   /** As {@link #unwrap} for the contents of {@code file}, of which it allocates one copy. */
-  static byte @Nullable [] readPayload(DiskFile file) throws IOException {
+  static byte @Nullable [] readPayload(String path, DiskFile file) throws IOException {
     ByteBuffer header = ByteBuffer.allocate(PAYLOAD_AT);
     if (file.read(header, 0) < PAYLOAD_AT) {
       return null;
@@ -58,20 +69,20 @@ final class FileEnvelope {
     for (long start = 0; start < payload.length; start += MAX_TRANSFER_BYTES) {
       file.read(sliceTransfer(payload, (int) start), PAYLOAD_AT + start);
     }
-    return isIntact(header, ByteBuffer.wrap(payload)) ? payload : null;
+    return isIntact(path, header, ByteBuffer.wrap(payload)) ? payload : null;
   }
 
   /**
    * Returns the payload, or null if the envelope is damaged.
    *
-   * @throws IOException if it is intact but has another version, which must not pass for damage
+   * @throws UnsupportedFormatException if it is intact but has another version
    */
-  static @Nullable ByteBuffer unwrap(ByteBuffer envelope) throws IOException {
+  static @Nullable ByteBuffer unwrap(String path, ByteBuffer envelope) throws IOException {
     if (envelope.limit() < PAYLOAD_AT) {
       return null;
     }
     ByteBuffer payload = envelope.slice(PAYLOAD_AT, envelope.limit() - PAYLOAD_AT);
-    return isIntact(envelope, payload.duplicate()) ? payload : null;
+    return isIntact(path, envelope, payload.duplicate()) ? payload : null;
   }
 
   /** Returns the format version of an intact {@code envelope}. */
@@ -88,19 +99,14 @@ final class FileEnvelope {
     return header.putInt(0, computeChecksum(header, parts.stream().map(ByteBuffer::wrap).toList()));
   }
 
-  private static boolean isIntact(ByteBuffer header, ByteBuffer payload) throws IOException {
+  private static boolean isIntact(String path, ByteBuffer header, ByteBuffer payload)
+      throws IOException {
     if (header.getInt(0) != computeChecksum(header, List.of(payload))) {
       return false;
     }
     int version = header.getInt(VERSION_AT);
     if (version < MIN_VERSION || version > FORMAT_VERSION) {
-      throw new IOException(
-          "storage format version="
-              + version
-              + ", expected "
-              + MIN_VERSION
-              + " to "
-              + FORMAT_VERSION);
+      throw new UnsupportedFormatException(path, version, FORMAT_VERSION);
     }
     return true;
   }

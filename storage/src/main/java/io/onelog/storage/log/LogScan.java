@@ -6,6 +6,7 @@ import io.onelog.storage.StorageConfig;
 import io.onelog.storage.segment.DataPaths;
 import io.onelog.storage.segment.EntryQuery;
 import io.onelog.storage.segment.Segment;
+import io.onelog.storage.segment.SegmentFile;
 import io.onelog.storage.segment.SegmentReader;
 import io.onelog.storage.segment.SpanIndex;
 import io.onelog.storage.wal.WalBuffer;
@@ -69,12 +70,7 @@ final class LogScan {
     long index = segment.getFirstIndex();
     SpanIndex spans;
     try {
-      spans =
-          reader.searchEntries(
-              segment.getFile(),
-              lastIndex,
-              EntryBounds.copyFrom(log, segment.getFile())::allowsEntry,
-              StorageConfig.DEFAULT.indexIntervalBytes());
+      spans = reader.loadIndex(segment.getFile(), StorageConfig.DEFAULT.indexIntervalBytes());
     } catch (NoSuchFileException _) {
       reportDamage(path, index, lastIndex, "the file is missing");
       return;
@@ -96,7 +92,7 @@ final class LogScan {
       }
       SpanIndex part = spans.copySpans(span, Math.min(span + SPANS_PER_READ, spans.getSpanCount()));
       index =
-          switch (readSpans(reader, path, part, index, lastIndex)) {
+          switch (readSpans(reader, segment.getFile(), part, index, lastIndex)) {
             case SegmentReader.Found(ByteBuffer entries) -> visitEntries(entries) + 1;
             case SegmentReader.NoMatch(long endIndex) -> endIndex + 1;
             case SegmentReader.Damaged damage -> {
@@ -114,13 +110,13 @@ final class LogScan {
 
   /** After a read error it reads only the first span, so that a bad sector costs no others. */
   private static SegmentReader.Result readSpans(
-      SegmentReader reader, String path, SpanIndex spans, long firstIndex, long lastIndex) {
+      SegmentReader reader, SegmentFile file, SpanIndex spans, long firstIndex, long lastIndex) {
     EntryQuery query = new EntryQuery(firstIndex, EntryQuery.UNBOUNDED, EntryQuery.UNBOUNDED);
     try {
-      return reader.readSpans(path, spans, query, lastIndex, Integer.MAX_VALUE);
+      return reader.readSpans(file, spans, query, lastIndex, Integer.MAX_VALUE);
     } catch (IOException e) {
       return spans.getSpanCount() > 1
-          ? readSpans(reader, path, spans.copySpans(0, 1), firstIndex, lastIndex)
+          ? readSpans(reader, file, spans.copySpans(0, 1), firstIndex, lastIndex)
           : new SegmentReader.Damaged(firstIndex, spans.getLastIndex(), e.toString());
     }
   }

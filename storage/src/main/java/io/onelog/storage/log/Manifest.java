@@ -11,6 +11,8 @@ import io.onelog.storage.log.LogChange.SetCommitPoint;
 import io.onelog.storage.log.LogChange.SetSnapshot;
 import io.onelog.storage.migration.ManifestV1;
 import io.onelog.storage.segment.DataPaths;
+import io.onelog.storage.segment.SegmentFiles;
+import io.onelog.storage.segment.SegmentKey;
 import io.onelog.storage.wal.WalCursor;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -24,9 +26,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param walBytes the size of the write-ahead log, or {@link #NO_WAL}
  */
-record Manifest(WalCursor cursor, int walBytes, boolean damaged, List<LogImage> logs) {
+record Manifest(
+    WalCursor cursor, int walBytes, SegmentKey segmentKey, boolean damaged, List<LogImage> logs) {
   /** Nothing follows the cursor, and the write-ahead log's file is to be created. */
   static final int NO_WAL = 0;
+
+  /** The first tagged file id of a manifest of version 1. */
+  private static final long NO_TAGGED_FILE = Long.MAX_VALUE;
 
   private static final RecordCodec<Manifest> CODEC = RecordCodec.of(Manifest.class);
 
@@ -61,7 +67,7 @@ record Manifest(WalCursor cursor, int walBytes, boolean damaged, List<LogImage> 
         } catch (IOException failure) {
           readFailure = failure;
         }
-        ByteBuffer payload = FileEnvelope.unwrap(copy);
+        ByteBuffer payload = FileEnvelope.unwrap(DataPaths.MANIFEST, copy);
         if (payload != null) {
           return FileEnvelope.getVersion(copy) == FileEnvelope.MIN_VERSION
               ? migrateManifest(ManifestV1.decode(payload))
@@ -80,6 +86,7 @@ record Manifest(WalCursor cursor, int walBytes, boolean damaged, List<LogImage> 
     return new Manifest(
         old.cursor(),
         old.walBytes(),
+        SegmentKey.generateKey(NO_TAGGED_FILE),
         old.damaged(),
         old.logs().stream().map(Manifest::migrateLog).toList());
   }
@@ -119,8 +126,20 @@ record Manifest(WalCursor cursor, int walBytes, boolean damaged, List<LogImage> 
     return this;
   }
 
+  boolean hasStoredKey() {
+    return segmentKey.firstTaggedFileId() != NO_TAGGED_FILE;
+  }
+
+  /**
+   * Returns this manifest with a new key, for the files of the boots from {@code generation} on.
+   */
+  Manifest withNewKey(int generation) {
+    SegmentKey key = SegmentKey.generateKey(SegmentFiles.getFirstFileId(generation));
+    return new Manifest(cursor, walBytes, key, damaged, logs);
+  }
+
   Manifest withWal(WalCursor newCursor, int newWalBytes) {
-    return new Manifest(newCursor, newWalBytes, damaged, logs);
+    return new Manifest(newCursor, newWalBytes, segmentKey, damaged, logs);
   }
 
   /** Returns the manifest of a store that has lost everything after the cursor. */
@@ -139,6 +158,6 @@ record Manifest(WalCursor cursor, int walBytes, boolean damaged, List<LogImage> 
                         log.snapshot,
                         true))
             .toList();
-    return new Manifest(cursor, NO_WAL, true, damagedLogs);
+    return new Manifest(cursor, NO_WAL, segmentKey, true, damagedLogs);
   }
 }

@@ -58,7 +58,7 @@ public final class OfflineStore {
       throws IOException {
     this.fileSystem = fileSystem;
     StorageConfig config = StorageConfig.DEFAULT;
-    reader = new SegmentReader(fileSystem, config.ioBufferBytes());
+    reader = new SegmentReader(fileSystem, manifest.segmentKey(), config.ioBufferBytes());
     WalFile wal = loadWal(manifest, minPosition);
     if (Manifest.hasDamagedCopy(fileSystem)) {
       storeProblems.add(

@@ -57,48 +57,6 @@ final class ReadQueue {
         });
   }
 
-  /** See {@link io.onelog.storage.ShardLog#recoverIndex}. */
-  void recoverIndex(LogState log, Segment segment, Consumer<Boolean> callback) {
-    SegmentFile file = segment.getFile();
-    EntryBounds bounds = EntryBounds.copyFrom(log, file);
-    long lastStoredIndex =
-        file.getLiveIndex() == null
-            ? segment.getLastIndex()
-            : Math.min(segment.getLastIndex(), file.getLastEvictedIndex());
-    loop.execute(
-        () ->
-            pool.acquireReader(
-                loop, reader -> recoverIndexFile(file, lastStoredIndex, bounds, reader, callback)));
-  }
-
-  private void recoverIndexFile(
-      SegmentFile file,
-      long lastStoredIndex,
-      EntryBounds bounds,
-      Reader reader,
-      Consumer<Boolean> callback) {
-    Consumer<Boolean> onResult =
-        isComplete -> {
-          file.incrementIndexRevision();
-          files.unloadIndex(file);
-          pool.releaseReader(reader);
-          callback.accept(isComplete);
-        };
-    submitRead(
-        reader,
-        () -> {
-          reader
-              .segments()
-              .recoverIndexFile(file, lastStoredIndex, bounds::allowsEntry, indexIntervalBytes);
-          return true;
-        },
-        onResult,
-        cause -> {
-          LOG.warn("Cannot replace {}: {}", file.getIndexPath(), cause.toString());
-          onResult.accept(false);
-        });
-  }
-
   /** Returns false if {@code plan} needs the disk. */
   private boolean serveFromMemory(ReadRequest request, ReadPlanner.Plan plan) {
     switch (plan) {
@@ -129,16 +87,14 @@ final class ReadQueue {
   private void loadIndex(ReadRequest request, Segment segment, Reader reader) {
     SegmentFile file = segment.getFile();
     long lastEvictedIndex = file.getLastEvictedIndex();
-    int indexRevision = file.getIndexRevision();
+
     int revision = request.getLog().getRevision();
     submitRead(
         reader,
         () -> reader.segments().loadIndex(file, indexIntervalBytes),
         index -> {
           // The request goes on at once, before another one can unload its index.
-          if (file.getIndexRevision() == indexRevision) {
-            files.installIndex(file, index, lastEvictedIndex);
-          }
+          files.installIndex(file, index, lastEvictedIndex);
           if (request.getLog().getRevision() == revision) {
             request.getLog().getSegments().refineSize(segment);
           }
@@ -181,8 +137,7 @@ final class ReadQueue {
         () ->
             reader
                 .segments()
-                .readSpans(
-                    file.getPath(), plan.spans(), plan.query(), lastIndex, request.getMaxBytes()),
+                .readSpans(file, plan.spans(), plan.query(), lastIndex, request.getMaxBytes()),
         onResult,
         cause ->
             onResult.accept(

@@ -57,7 +57,8 @@ final class ReaderPool {
       idleReaders.add(
           new Reader(
               disk.createExecutor(name + "-" + i),
-              new SegmentReader(disk.getFileSystem(), config.ioBufferBytes())));
+              new SegmentReader(
+                  disk.getFileSystem(), disk.getSegmentKey(), config.ioBufferBytes())));
     }
     if (pacer != null) {
       Gauge.builder("onelog.storage.read.limit", pacer, ReadPacer::getBytesPerSecond)

@@ -73,6 +73,9 @@ final class SharedJournal implements WriteAheadLog.Listener {
     Recovery recovery = new Recovery(states, getLoopIndex);
     recovery.restoreManifest(manifest);
     wal.replay(recovery);
+    Set<String> usedPaths = new HashSet<>();
+    states.forEach(state -> usedPaths.addAll(state.collectRecoveredPaths()));
+    StoreFiles.checkShardFiles(disk.getFileSystem(), usedPaths);
     if (walDamaged) {
       // Alone in a one-block frame, which cannot overwrite the later frames that prove the damage.
       journals.getFirst().applyChange(Journal.WHOLE_STORE, new SetStoreDamage(true));
@@ -80,9 +83,6 @@ final class SharedJournal implements WriteAheadLog.Listener {
       recovery.setStoreDamaged(true);
     }
     damagedLoopCount.set(states.getFirst().isDamaged() ? states.size() : 0);
-    Set<String> usedPaths = new HashSet<>();
-    states.forEach(state -> usedPaths.addAll(state.collectRecoveredPaths()));
-    StoreFiles.checkPermissions(disk.getFileSystem(), usedPaths);
     StoreFiles.deleteUnusedFiles(disk.getFileSystem(), usedPaths);
     StoreFiles.markMissingSegments(disk.getFileSystem(), states);
     journals.forEach(Journal::completeRecovery);

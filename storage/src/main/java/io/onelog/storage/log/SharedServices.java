@@ -5,7 +5,6 @@ import io.onelog.core.disk.FileSystem;
 import io.onelog.core.disk.IoExecutor;
 import io.onelog.storage.IoClass;
 import io.onelog.storage.StorageConfig;
-import io.onelog.storage.wal.WalFile;
 import java.util.EnumMap;
 import java.util.Map;
 
@@ -24,9 +23,9 @@ record SharedServices(
       FileSystem fileSystem,
       StorageConfig config,
       int loopCount,
-      WalFile walFile) {
-    Disk disk = new Disk(environment, fileSystem, config);
-    SharedJournal journal = new SharedJournal(environment, disk, config, walFile);
+      StoreFiles files) {
+    Disk disk = new Disk(environment, fileSystem, files.manifest().segmentKey(), config);
+    SharedJournal journal = new SharedJournal(environment, disk, config, files.wal());
     Map<IoClass, ReaderPool> readerPools = new EnumMap<>(IoClass.class);
     for (IoClass ioClass : IoClass.values()) {
       readerPools.put(

@@ -134,7 +134,7 @@ public final class SharedStore implements AutoCloseable {
     StoreFiles files =
         StoreFiles.open(fileSystem, config.walBytes(), environment.loop().getRandom());
     SharedServices services =
-        SharedServices.create(environment, fileSystem, config, shardLoops.size(), files.wal());
+        SharedServices.create(environment, fileSystem, config, shardLoops.size(), files);
     SharedStore store =
         new SharedStore(services, files.manifest().cursor().walId(), shardLoops, getLoopIndex);
     WalMark mark = new WalMark(store.getWalId(), store.getDurablePosition());

@@ -101,7 +101,7 @@ final class SnapshotFiles {
 
   static byte[] readFile(FileSystem fileSystem, String path) throws IOException {
     try (DiskFile file = fileSystem.openForReading(path, false)) {
-      byte[] state = FileEnvelope.readPayload(file);
+      byte[] state = FileEnvelope.readPayload(path, file);
       if (state == null) {
         throw new IOException("the file's checksum is wrong");
       }

@@ -5,8 +5,10 @@ import static org.agrona.BitUtil.align;
 import io.onelog.core.disk.DiskFile;
 import io.onelog.core.disk.DiskFullException;
 import io.onelog.core.disk.FileSystem;
+import io.onelog.storage.UnsupportedFormatException;
 import io.onelog.storage.segment.DataPaths;
 import io.onelog.storage.segment.SegmentFile;
+import io.onelog.storage.segment.SegmentKey;
 import io.onelog.storage.wal.WalCursor;
 import io.onelog.storage.wal.WalFile;
 import java.io.IOException;
@@ -30,6 +32,17 @@ record StoreFiles(Manifest manifest, WalFile wal, boolean isWalNew) {
   /** Opens both files. It creates those that are missing, and records any loss in the manifest. */
   static StoreFiles open(FileSystem fileSystem, int walBytes, RandomGenerator random)
       throws IOException {
+    StoreFiles files = openOrCreateFiles(fileSystem, walBytes, random);
+    if (files.manifest.hasStoredKey()) {
+      return files;
+    }
+    // The new manifest also keeps an earlier release from taking new entries for damage.
+    Manifest manifest = files.manifest.withNewKey(files.wal.getNextGeneration()).write(fileSystem);
+    return new StoreFiles(manifest, files.wal, files.isWalNew);
+  }
+
+  private static StoreFiles openOrCreateFiles(
+      FileSystem fileSystem, int walBytes, RandomGenerator random) throws IOException {
     fileSystem.createDirectories(DataPaths.SHARDS);
     // After a process crash, the manifest that is visible may not be the durable one.
     fileSystem.syncDirectory("");
@@ -39,11 +52,10 @@ record StoreFiles(Manifest manifest, WalFile wal, boolean isWalNew) {
       manifest = createEmptyManifest(fileSystem);
     } else if (manifest.walBytes() != Manifest.NO_WAL) {
       if (getWalSize(fileSystem) == manifest.walBytes()) {
+        WalFile wal =
+            WalFile.recover(fileSystem, DataPaths.WAL, manifest.walBytes(), manifest.cursor());
         repairManifest(fileSystem, manifest);
-        return new StoreFiles(
-            manifest,
-            WalFile.recover(fileSystem, DataPaths.WAL, manifest.walBytes(), manifest.cursor()),
-            false);
+        return new StoreFiles(manifest, wal, false);
       }
       LOG.error("{} is missing or has the wrong size; all logs are damaged", DataPaths.WAL);
       manifest = manifest.withLostWal().write(fileSystem);
@@ -61,14 +73,18 @@ record StoreFiles(Manifest manifest, WalFile wal, boolean isWalNew) {
     return new StoreFiles(manifest.withWal(cursor, walBytes).write(fileSystem), wal, true);
   }
 
-  /** Fails if one of {@code paths} exists but may not be read, which must not pass for damage. */
-  static void checkPermissions(FileSystem fileSystem, Set<String> paths)
-      throws AccessDeniedException {
+  /**
+   * Fails if one of {@code paths} exists but may not be read, or is a snapshot of a newer format.
+   * Neither must pass for damage.
+   */
+  static void checkShardFiles(FileSystem fileSystem, Set<String> paths) throws IOException {
     for (String path : new TreeSet<>(paths)) {
-      try {
-        fileSystem.openForReading(path, false).close();
-      } catch (AccessDeniedException denial) {
-        throw denial;
+      try (DiskFile file = fileSystem.openForReading(path, false)) {
+        if (path.endsWith(DataPaths.SNAPSHOT_SUFFIX)) {
+          FileEnvelope.checkVersion(path, file);
+        }
+      } catch (AccessDeniedException | UnsupportedFormatException refusal) {
+        throw refusal;
       } catch (IOException failure) {
         LOG.debug("Cannot open {}, which its first read will report", path, failure);
       }
@@ -115,7 +131,8 @@ record StoreFiles(Manifest manifest, WalFile wal, boolean isWalNew) {
     if (damaged) {
       LOG.error("{} is missing or damaged; all logs are lost", DataPaths.MANIFEST);
     }
-    return new Manifest(new WalCursor(0, 0, 0), Manifest.NO_WAL, damaged, List.of())
+    return new Manifest(
+            new WalCursor(0, 0, 0), Manifest.NO_WAL, SegmentKey.generateKey(0), damaged, List.of())
         .write(fileSystem);
   }
 

@@ -5,10 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.onelog.core.Environment;
 import io.onelog.storage.IoClass;
 import io.onelog.storage.StorageConfig;
-import io.onelog.storage.segment.Segment;
 import java.util.EnumMap;
 import java.util.Map;
-import java.util.function.Consumer;
 
 /** The parts of a store that the logs of one loop share. */
 record StoreServices(
@@ -31,10 +29,6 @@ record StoreServices(
         new BulkWriter(environment, journal, shared.bulkThread()),
         new SnapshotFiles(environment, journal, shared.snapshotExecutor()),
         readQueues);
-  }
-
-  void recoverIndex(LogState log, Segment segment, Consumer<Boolean> callback) {
-    requireNonNull(readQueues.get(IoClass.REDELIVERY)).recoverIndex(log, segment, callback);
   }
 
   void submitRead(IoClass ioClass, ReadRequest request) {

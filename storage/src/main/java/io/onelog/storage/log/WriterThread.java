@@ -8,6 +8,7 @@ import io.onelog.storage.segment.SegmentWriter;
 record WriterThread(IoExecutor executor, SegmentWriter writer) {
   static WriterThread create(Disk disk, String name, StorageConfig config) {
     return new WriterThread(
-        disk.createExecutor(name), new SegmentWriter(disk.getFileSystem(), config.ioBufferBytes()));
+        disk.createExecutor(name),
+        new SegmentWriter(disk.getFileSystem(), disk.getSegmentKey(), config.ioBufferBytes()));
   }
 }

@@ -12,11 +12,12 @@ public final class DataPaths {
   public static final String MANIFEST = ROOT + "/manifest";
   public static final String WAL = ROOT + "/wal";
   public static final String SHARDS = ROOT + "/shards";
+  public static final String SNAPSHOT_SUFFIX = ".snapshot";
 
   private DataPaths() {}
 
   public static String getSnapshotPath(ShardId shardId, long fileId) {
-    return getPath(shardId, fileId, ".snapshot");
+    return getPath(shardId, fileId, SNAPSHOT_SUFFIX);
   }
 
   public static String getScrubPositionPath(int loopIndex) {

@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The bookkeeping of one file of consecutive entries. The file is a series of runs. Each run starts
- * on a block boundary, holds entries back to back and is padded with zeros, so no block is written
- * twice. The file is never truncated, and never appended to by a later boot: which of its entries
- * belong to the log is up to the {@link Segment}s that refer to it.
+ * on a block boundary, holds entries with {@link EntryTags} back to back and is padded with zeros,
+ * so no block is written twice. The file is never truncated, and never appended to by a later boot:
+ * which of its entries belong to the log is up to the {@link Segment}s that refer to it.
  *
  * <p>An entry gets its file position when it is added. It is written later, as part of a run.
  *
@@ -41,7 +41,7 @@ public final class SegmentFile {
   private @Nullable SpanIndex liveIndex;
   private @Nullable SpanIndex loadedIndex;
   private long lastEvictedIndex;
-  private int indexRevision;
+
   private final AtomicInteger referenceCount = new AtomicInteger();
   private boolean isUnverifiedRepair;
   private boolean isMissing;
@@ -60,6 +60,10 @@ public final class SegmentFile {
     this.id = id;
     this.source = source;
     this.liveIndex = source == null ? null : new SpanIndex();
+  }
+
+  ShardId getShardId() {
+    return shardId;
   }
 
   public long getId() {
@@ -93,15 +97,6 @@ public final class SegmentFile {
   /** Returns the last entry whose span has left the live index, or 0. */
   public long getLastEvictedIndex() {
     return lastEvictedIndex;
-  }
-
-  /** Returns a number that changes whenever the index file may have been replaced. */
-  public int getIndexRevision() {
-    return indexRevision;
-  }
-
-  public void incrementIndexRevision() {
-    indexRevision++;
   }
 
   /** Points {@code target} at entry {@code entryIndex} and returns true if it is in the cache. */
@@ -234,7 +229,7 @@ public final class SegmentFile {
     SpanIndex spans = requireNonNull(liveIndex);
     spans.closeSpan();
     int firstSpan = writtenSpanCount;
-    // Only index records locate the entries after a damaged one, so every run writes its own.
+
     writtenSpanCount = firstLiveSpan + spans.getSpanCount();
     SegmentRun run =
         new SegmentRun(

@@ -57,7 +57,11 @@ public final class SegmentFiles {
    * write-ahead log.
    */
   public static LongSupplier createFileIds(int generation) {
-    return new AtomicLong((long) generation << Integer.SIZE)::getAndIncrement;
+    return new AtomicLong(getFirstFileId(generation))::getAndIncrement;
+  }
+
+  public static long getFirstFileId(int generation) {
+    return (long) generation << Integer.SIZE;
   }
 
   public long allocateFileId() {

@@ -7,8 +7,7 @@ import io.onelog.core.disk.FileSystem;
 import io.onelog.storage.Entry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.function.Function;
-import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Reads and verifies segment files with direct I/O, so that cold reads evict nothing. It blocks,
@@ -27,14 +26,18 @@ public final class SegmentReader {
   /** A match cannot be looked for in these entries. */
   public record Damaged(long firstIndex, long lastIndex, String reason) implements Result {}
 
+  private static final String MISMATCH = "checksum or index mismatch";
+
   private final FileSystem fileSystem;
+  private final EntryTags tags;
   private final int blockSize;
   private final int bufferBytes;
   private final Entry entry = new Entry();
   private ByteBuffer buffer = ByteBuffer.allocate(0);
   private long bufferStart;
 
-  public SegmentReader(FileSystem fileSystem, int bufferBytes) {
+  public SegmentReader(FileSystem fileSystem, SegmentKey key, int bufferBytes) {
+    tags = new EntryTags(key);
     this.fileSystem = fileSystem;
     this.blockSize = fileSystem.getBlockSize();
     this.bufferBytes = bufferBytes;
@@ -46,9 +49,9 @@ public final class SegmentReader {
    * precedes the first match.
    */
   public Result readSpans(
-      String path, SpanIndex spans, EntryQuery query, long lastIndex, int maxBytes)
+      SegmentFile segmentFile, SpanIndex spans, EntryQuery query, long lastIndex, int maxBytes)
       throws IOException {
-    try (DiskFile file = fileSystem.openForReading(path, true)) {
+    try (DiskFile file = fileSystem.openForReading(segmentFile.getPath(), true)) {
       fillBuffer(file, spans.getStart(0), spans.getEnd(spans.getSpanCount() - 1));
     }
     int outputStart = 0;
@@ -56,15 +59,26 @@ public final class SegmentReader {
     int span = 0;
     int at = (int) (spans.getStart(0) - bufferStart);
     long endIndex = Math.min(lastIndex, spans.getLastIndex());
-    for (long index = spans.getFirstIndex(0); index <= endIndex; index++) {
+    long index = spans.getFirstIndex(0);
+    while (index <= endIndex) {
       if (index > spans.getLastIndex(span)) {
         at = (int) (spans.getStart(++span) - bufferStart);
       }
-      if (!isEntryAt(at, index)) {
+      if (!decodeEntry(segmentFile, at, index, index)) {
         if (outputLength > 0) {
           break;
         }
-        return new Damaged(index, findDamageEnd(spans, span), "checksum or index mismatch");
+        at = findEntryAfterDamage(segmentFile, spans, at, index, endIndex);
+        if (at < 0) {
+          return new Damaged(index, endIndex, MISMATCH);
+        }
+        if (query.isReachedBy(entry.getIndex() - 1, entry.getBaseOffset())) {
+          return new Damaged(index, entry.getIndex() - 1, MISMATCH);
+        }
+        index = entry.getIndex();
+        while (index > spans.getLastIndex(span)) {
+          span++;
+        }
       }
       int length = entry.getLength();
       if (outputLength == 0 && query.matches(entry)) {
@@ -81,6 +95,7 @@ public final class SegmentReader {
         outputLength += length;
       }
       at += length;
+      index++;
     }
     return outputLength == 0
         ? new NoMatch(endIndex)
@@ -89,72 +104,17 @@ public final class SegmentReader {
 
   /**
    * Returns a file's index: the intact records of its index file, completed by scanning the entries
-   * that they lack. Entries from damage up to the next record get a span without bytes.
+   * that they lack. Damaged entries among those get a span without bytes.
    */
   public SpanIndex loadIndex(SegmentFile segmentFile, int intervalBytes) throws IOException {
     SpanIndex records = SpanIndex.decode(readIndexFile(segmentFile.getIndexPath()));
-    return runScan(segmentFile, intervalBytes, scanner -> scanner.completeIndex(records));
-  }
-
-  /**
-   * Like {@link #loadIndex}, but includes the entries that an {@link EntrySearch} finds.
-   *
-   * @param lastStoredIndex the last entry to search for, which must have been written completely
-   * @param headerFilter whether a header is consistent with the log's metadata
-   */
-  public SpanIndex searchEntries(
-      SegmentFile segmentFile,
-      long lastStoredIndex,
-      Predicate<Entry> headerFilter,
-      int intervalBytes)
-      throws IOException {
-    SpanIndex index = loadIndex(segmentFile, intervalBytes);
-    return runScan(
-        segmentFile,
-        intervalBytes,
-        scanner ->
-            scanner.completeIndex(
-                EntrySearch.recoverRecords(scanner, index, lastStoredIndex, headerFilter)));
-  }
-
-  /**
-   * Durably adds the entries that only {@link #searchEntries} finds to the index file.
-   *
-   * @throws IOException if the index file cannot be replaced
-   */
-  public void recoverIndexFile(
-      SegmentFile segmentFile,
-      long lastStoredIndex,
-      Predicate<Entry> headerFilter,
-      int intervalBytes)
-      throws IOException {
-    SpanIndex index;
-    SpanIndex records;
-    try {
-      index = loadIndex(segmentFile, intervalBytes);
-      records =
-          runScan(
-              segmentFile,
-              intervalBytes,
-              scanner -> EntrySearch.recoverRecords(scanner, index, lastStoredIndex, headerFilter));
-    } catch (IOException missingOrUnreadable) {
-      return;
-    }
-    if (records.computeIndexedBytes() > index.computeIndexedBytes()) {
-      fileSystem.replaceFile(segmentFile.getIndexPath(), records.encode());
-    }
-  }
-
-  private SpanIndex runScan(
-      SegmentFile segmentFile, int intervalBytes, Function<SegmentScanner, SpanIndex> scan)
-      throws IOException {
     try (DiskFile file = fileSystem.openForReading(segmentFile.getPath(), true)) {
       int scanBytes = align(bufferBytes, blockSize);
       ensureCapacity(scanBytes);
+      ByteBuffer scanBuffer = buffer.clear().slice(0, scanBytes);
       SpanIndex index =
-          scan.apply(
-              new SegmentScanner(
-                  file, buffer.clear().slice(0, scanBytes), blockSize, intervalBytes));
+          new SegmentScanner(segmentFile, tags, file, scanBuffer, blockSize, intervalBytes)
+              .completeIndex(records);
       index.trimToSize();
       return index;
     }
@@ -170,14 +130,45 @@ public final class SegmentReader {
     }
   }
 
-  /** Extends damage in {@code span} over the next spans that start with damage, for one repair. */
-  private long findDamageEnd(SpanIndex spans, int span) {
-    int next = span + 1;
-    while (next < spans.getSpanCount()
-        && !isEntryAt((int) (spans.getStart(next) - bufferStart), spans.getFirstIndex(next))) {
-      next++;
+  /**
+   * Decodes the first intact entry after {@code damagedIndex}, up to {@code maxIndex}, and returns
+   * its index in the buffer or -1.
+   */
+  private int findEntryAfterDamage(
+      SegmentFile file, SpanIndex spans, int damagedAt, long damagedIndex, long maxIndex) {
+    // Without tags, a payload can imitate an entry anywhere but at the start of a span.
+    IntStream candidates =
+        tags.isTagged(file)
+            ? IntStream.range(damagedAt, buffer.limit())
+            : IntStream.range(0, spans.getSpanCount())
+                .map(span -> (int) (spans.getStart(span) - bufferStart));
+    return candidates
+        .filter(at -> at > damagedAt && decodeEntry(file, at, damagedIndex + 1, maxIndex))
+        .findFirst()
+        .orElse(-1);
+  }
+
+  /**
+   * Removes the tag of the entry at {@code at} and points {@code entry} at it, if it is intact and
+   * its index is in the given range. Otherwise leaves the buffer unchanged.
+   */
+  private boolean decodeEntry(SegmentFile file, int at, long minIndex, long maxIndex) {
+    int availableBytes = buffer.limit() - at;
+    if (availableBytes < Entry.MIN_HEADER_BYTES
+        || buffer.getInt(at) > availableBytes
+        || !Entry.hasConsistentLengths(buffer, at)) {
+      return false;
     }
-    return spans.getLastIndex(next - 1);
+    long index = entry.wrap(buffer, at).getIndex();
+    if (index < minIndex || index > maxIndex) {
+      return false;
+    }
+    tags.toggleTag(file, bufferStart + at, buffer, at);
+    boolean isIntact = Entry.isValid(buffer, at);
+    if (!isIntact) {
+      tags.toggleTag(file, bufferStart + at, buffer, at);
+    }
+    return isIntact;
   }
 
   private void ensureCapacity(int length) {
@@ -192,9 +183,5 @@ public final class SegmentReader {
     ensureCapacity(length);
     file.read(buffer.clear().limit(length), bufferStart);
     buffer.flip();
-  }
-
-  private boolean isEntryAt(int at, long index) {
-    return Entry.isValid(buffer, at) && entry.wrap(buffer, at).getIndex() == index;
   }
 }

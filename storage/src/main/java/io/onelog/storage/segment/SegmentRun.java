@@ -6,7 +6,7 @@ import java.util.function.IntFunction;
 /**
  * One write to the end of a segment file, for a {@link SegmentWriter}. It can be repeated.
  *
- * @param file the target, of which the writer uses only the paths
+ * @param file the target, of which the writer uses only the ids and paths
  * @param chunks the contents, by chunk number from 0 to {@code chunkCount - 1}
  * @param spans the records to write to the index file, from record number {@code firstSpan}
  */

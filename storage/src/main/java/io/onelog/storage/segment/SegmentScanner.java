@@ -7,7 +7,6 @@ import io.onelog.storage.Entry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
-import java.util.function.ObjLongConsumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -15,10 +14,15 @@ import org.jspecify.annotations.Nullable;
  * One scan of the entries that a segment file's index records lack. It uses a fixed buffer, because
  * a length field may be damaged.
  *
- * <p>A payload may contain encoded entries, so the scan never searches for a header and never
- * trusts the length of a damaged entry. After damage it continues at the next index record.
+ * <p>After damage it tries every position, and accepts exactly the entries whose tag and checksum
+ * are right. In a file without tags it continues only at an index record.
  */
 final class SegmentScanner {
+  private static final int MAX_SKIPPED_BLOCKS = 256;
+  private static final long NO_POSITION = -1;
+
+  private final SegmentFile segmentFile;
+  private final EntryTags tags;
   private final DiskFile file;
   private final long fileSize;
   private final int blockSize;
@@ -26,6 +30,10 @@ final class SegmentScanner {
   private final ByteBuffer buffer;
   private final ByteBuffer headerBytes = ByteBuffer.allocate(Entry.MIN_HEADER_BYTES);
   private final Entry header = new Entry().wrap(headerBytes, 0);
+
+  /** One block, and the rest of any header that starts in it. */
+  private final ByteBuffer window;
+
   private long bufferStart;
 
   /** Reads before this position take one block each, to isolate a read error. */
@@ -34,97 +42,123 @@ final class SegmentScanner {
   private @Nullable IOException readFailure;
 
   /** {@code buffer} is aligned, and its capacity is a multiple of {@code blockSize}. */
-  SegmentScanner(DiskFile file, ByteBuffer buffer, int blockSize, int intervalBytes)
+  SegmentScanner(
+      SegmentFile segmentFile,
+      EntryTags tags,
+      DiskFile file,
+      ByteBuffer buffer,
+      int blockSize,
+      int intervalBytes)
       throws IOException {
+    this.segmentFile = segmentFile;
+    this.tags = tags;
     this.file = file;
     this.fileSize = file.getSize();
     this.buffer = buffer.limit(0);
     this.blockSize = blockSize;
     this.intervalBytes = intervalBytes;
+    window = ByteBuffer.allocate(blockSize + Entry.MIN_HEADER_BYTES - 1);
   }
 
   /** Returns the spans of {@code records}, and those of the entries between and after them. */
   SpanIndex completeIndex(SpanIndex records) {
     SpanIndex index = new SpanIndex();
-    boolean endsAtDamage = false;
+    long scannedEnd = 0;
     for (int span = 0; span < records.getSpanCount(); span++) {
       long start = records.getStart(span);
-      if (start < index.getEnd()) {
-        // A run that was written during the recovery of the index file has its records twice.
+      if (start < scannedEnd) {
+        // An earlier release could write the records of a run twice.
         continue;
       }
-      if (!endsAtDamage && !isNextSpan(index, records, span)) {
-        addIntactEntries(index, start, (_, _) -> {});
-        endsAtDamage = !isNextSpan(index, records, span);
+      if (!isNextSpan(index, records, span)) {
+        addIntactEntries(index, scannedEnd, start);
       }
-      // A gap needs the base offset of the entry after it, which no record holds.
-      if (endsAtDamage && readEntry(start, records.getEnd(span))) {
-        index.addGap(header);
-        endsAtDamage = false;
-      }
-      if (!endsAtDamage) {
+      if (isNextSpan(index, records, span)) {
         index.addCopy(records, span);
+      } else {
+        // A gap needs the base offset of the entry after it, which no record holds.
+        addIntactEntries(index, start, records.getEnd(span));
       }
+      scannedEnd = records.getEnd(span);
     }
-    if (!endsAtDamage) {
-      addIntactEntries(index, fileSize, (_, _) -> {});
-    }
+    addIntactEntries(index, scannedEnd, fileSize);
     if (readFailure != null) {
       index.setScanFailure(readFailure.toString());
     }
     return index;
   }
 
-  /** Returns the view of the header that was read last. */
-  Entry getHeader() {
-    return header;
-  }
-
-  int getBlockSize() {
-    return blockSize;
-  }
-
-  long getFileSize() {
-    return fileSize;
-  }
-
-  /**
-   * Returns the spans of the entry at {@code position}, which has just been verified, and of the
-   * consecutive entries after it that end at or before {@code limit}. Passes each header to {@code
-   * headerConsumer}.
-   */
-  SpanIndex scanFragment(long position, long limit, ObjLongConsumer<Entry> headerConsumer) {
-    SpanIndex fragment = new SpanIndex();
-    fragment.addEntry(position, header, intervalBytes);
-    headerConsumer.accept(header, position);
-    addIntactEntries(fragment, limit, headerConsumer);
-    return fragment;
-  }
-
   private static boolean isNextSpan(SpanIndex index, SpanIndex records, int span) {
     return records.getStart(span) == 0 || records.getFirstIndex(span) == index.getLastIndex() + 1;
   }
 
-  /** Adds the consecutive entries after {@code index} that end at or before {@code limit}. */
-  private void addIntactEntries(
-      SpanIndex index, long limit, ObjLongConsumer<Entry> headerConsumer) {
-    while (true) {
-      long position = index.getEnd();
-      if (!readEntry(position, limit)) {
-        long nextRun = align(position, blockSize);
-        if (nextRun == position || !readEntry(nextRun, limit) || !isPadding(position, nextRun)) {
+  /**
+   * Adds the intact entries between the entry boundaries {@code start} and {@code end}, and a gap
+   * before each one that follows damage.
+   */
+  private void addIntactEntries(SpanIndex index, long start, long end) {
+    long limit = Math.min(end, fileSize);
+    for (long position = findEntry(index, start, limit);
+        position != NO_POSITION;
+        position = findEntry(index, index.getEnd(), limit)) {
+      if (position > 0 && !isNextEntry(index)) {
+        if (position == index.getEnd() || header.getIndex() <= index.getLastIndex() + 1) {
           return;
         }
-        position = nextRun;
-      }
-      if (position > 0
-          && (header.getIndex() != index.getLastIndex() + 1
-              || header.getBaseOffset() != index.getEndOffset(index.getSpanCount() - 1))) {
-        return;
+        index.addGap(header);
       }
       index.addEntry(position, header, intervalBytes);
-      headerConsumer.accept(header, position);
     }
+  }
+
+  /** Returns whether {@code header} continues the indexes and offsets of {@code index}. */
+  private boolean isNextEntry(SpanIndex index) {
+    return index.getSpanCount() > 0
+        && header.getIndex() == index.getLastIndex() + 1
+        && header.getBaseOffset() == index.getEndOffset(index.getSpanCount() - 1);
+  }
+
+  /**
+   * Points {@code header} at the first intact entry from {@code start} on, and returns its
+   * position.
+   */
+  private long findEntry(SpanIndex index, long start, long limit) {
+    if (readEntry(start, limit)) {
+      return start;
+    }
+    if (tags.isTagged(segmentFile)) {
+      return searchTaggedEntry(start + 1, limit);
+    }
+    // Without tags, a payload can imitate an entry anywhere but after the padding of a run.
+    long nextRun = align(start, blockSize);
+    return readEntry(nextRun, limit) && isNextEntry(index) && isZeroed(start, nextRun)
+        ? nextRun
+        : NO_POSITION;
+  }
+
+  private long searchTaggedEntry(long start, long limit) {
+    long position = start;
+    long unreadableBlockCount = 0;
+    while (position < limit) {
+      long blockStart = position - position % blockSize;
+      readRange(blockStart, Math.min(blockStart + window.capacity(), limit), window.clear()::put);
+      window.flip();
+      for (int at = (int) (position - blockStart);
+          at + Entry.MIN_HEADER_BYTES <= window.limit();
+          at++) {
+        if (Entry.hasConsistentLengths(window, at)
+            && window.getInt(at) <= limit - blockStart - at
+            && readEntry(blockStart + at, limit)) {
+          return blockStart + at;
+        }
+      }
+      // A failed read can take seconds, so the step grows in a long unreadable range.
+      long step =
+          window.hasRemaining() ? 1 : Math.clamp(unreadableBlockCount / 2, 1, MAX_SKIPPED_BLOCKS);
+      unreadableBlockCount = window.hasRemaining() ? 0 : unreadableBlockCount + step;
+      position = blockStart + step * blockSize;
+    }
+    return NO_POSITION;
   }
 
   /**
@@ -132,21 +166,12 @@ final class SegmentScanner {
    * ends at or before {@code limit}.
    */
   private boolean readEntry(long position, long limit) {
-    return readHeader(position, limit) && verifyEntry(position, limit);
-  }
-
-  /**
-   * Reads the header at {@code position}, and returns whether it is valid and within {@code limit}.
-   */
-  boolean readHeader(long position, long limit) {
-    return position + Entry.MIN_HEADER_BYTES <= Math.min(limit, fileSize)
-        && readRange(position, position + Entry.MIN_HEADER_BYTES, headerBytes.clear()::put)
-        && Entry.isValidHeader(headerBytes, 0);
-  }
-
-  /** Like {@link #readEntry}, for an entry whose header has just been read. */
-  boolean verifyEntry(long position, long limit) {
-    if (position + header.getLength() > Math.min(limit, fileSize)) {
+    if (position + Entry.MIN_HEADER_BYTES > limit
+        || !readRange(position, position + Entry.MIN_HEADER_BYTES, headerBytes.clear()::put)) {
+      return false;
+    }
+    tags.toggleTag(segmentFile, position, headerBytes, 0);
+    if (!Entry.isValidHeader(headerBytes, 0) || position + header.getLength() > limit) {
       return false;
     }
     CRC32C checksum = header.startChecksum();
@@ -155,15 +180,14 @@ final class SegmentScanner {
         && (int) checksum.getValue() == header.getChecksum();
   }
 
-  /** Other bytes than zeros belong to a damaged entry, whose payload continues at {@code end}. */
-  boolean isPadding(long start, long end) {
+  private boolean isZeroed(long start, long end) {
     ByteBuffer bytes = ByteBuffer.allocate((int) (end - start));
     return readRange(start, end, bytes::put)
         && bytes.flip().equals(ByteBuffer.allocate(bytes.limit()));
   }
 
   /** Returns false if a block of the range is unreadable. */
-  boolean readRange(long start, long end, Consumer<ByteBuffer> chunkConsumer) {
+  private boolean readRange(long start, long end, Consumer<ByteBuffer> chunkConsumer) {
     long position = start;
     while (position < end) {
       boolean isBuffered = position >= bufferStart && position < bufferStart + buffer.limit();

@@ -4,6 +4,7 @@ import static org.agrona.BitUtil.align;
 
 import io.onelog.core.disk.DiskFile;
 import io.onelog.core.disk.FileSystem;
+import io.onelog.storage.Entry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -13,8 +14,11 @@ import java.util.List;
 public final class SegmentWriter {
   private final FileSystem fileSystem;
   private final ByteBuffer staging;
+  private final EntryTags tags;
+  private final ByteBuffer taggedHeader = ByteBuffer.allocate(Entry.MIN_HEADER_BYTES);
 
-  public SegmentWriter(FileSystem fileSystem, int bufferBytes) {
+  public SegmentWriter(FileSystem fileSystem, SegmentKey key, int bufferBytes) {
+    tags = new EntryTags(key);
     this.fileSystem = fileSystem;
     staging = fileSystem.allocateAligned(align(bufferBytes, fileSystem.getBlockSize()));
   }
@@ -50,19 +54,36 @@ public final class SegmentWriter {
     staging.clear();
     for (int chunkNumber = 0; chunkNumber < run.chunkCount(); chunkNumber++) {
       ByteBuffer chunk = run.chunks().apply(chunkNumber);
-      while (chunk.hasRemaining()) {
-        int length = Math.min(chunk.remaining(), staging.remaining());
-        staging.put(staging.position(), chunk, chunk.position(), length);
-        staging.position(staging.position() + length);
-        chunk.position(chunk.position() + length);
-        if (!staging.hasRemaining()) {
-          position += flushStaging(file, position);
-        }
+      for (int at = chunk.position(); at < chunk.limit(); at += chunk.getInt(at)) {
+        taggedHeader.put(0, chunk, at, Entry.MIN_HEADER_BYTES);
+        tags.toggleTag(run.file(), position + staging.position(), taggedHeader, 0);
+        position = stageBytes(taggedHeader, 0, Entry.MIN_HEADER_BYTES, file, position);
+        position =
+            stageBytes(chunk, at + Entry.MIN_HEADER_BYTES, at + chunk.getInt(at), file, position);
       }
     }
     staging.put(
         new byte[align(staging.position(), fileSystem.getBlockSize()) - staging.position()]);
     return position + flushStaging(file, position) - run.position();
+  }
+
+  /**
+   * Stages bytes {@code start} to {@code end} of {@code source}, and returns the new {@code
+   * stagingPosition}, which is the file position of the staging buffer.
+   */
+  private long stageBytes(
+      ByteBuffer source, int start, int end, DiskFile file, long stagingPosition)
+      throws IOException {
+    long position = stagingPosition;
+    for (int at = start; at < end; ) {
+      int length = Math.min(end - at, staging.remaining());
+      staging.put(staging.position(), source, at, length).position(staging.position() + length);
+      at += length;
+      if (!staging.hasRemaining()) {
+        position += flushStaging(file, position);
+      }
+    }
+    return position;
   }
 
   private int flushStaging(DiskFile file, long position) throws IOException {

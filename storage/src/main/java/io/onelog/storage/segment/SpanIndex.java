@@ -146,15 +146,6 @@ public final class SpanIndex {
     return sizeBytes + unmeasuredCount * Entry.HEADER_BYTES;
   }
 
-  /** Returns the total length of the indexed entries. */
-  long computeIndexedBytes() {
-    long sizeBytes = 0;
-    for (int span = 0; span < spanCount; span++) {
-      sizeBytes += getEnd(span) - getStart(span);
-    }
-    return sizeBytes;
-  }
-
   long getMemoryBytes() {
     return (long) fields.length * Long.BYTES;
   }

@@ -1,5 +1,6 @@
 package io.onelog.storage.wal;
 
+import io.onelog.storage.UnsupportedFormatException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -31,11 +32,15 @@ record FrameHeader(
   private static final int RECORDS_CHECKSUM_AT = 48;
 
   /** Returns the intact header of log {@code walId} at {@code ringIndex}, or null. */
-  static @Nullable FrameHeader read(ByteBuffer ring, int ringIndex, long walId) {
+  static @Nullable FrameHeader read(String path, ByteBuffer ring, int ringIndex, long walId)
+      throws UnsupportedFormatException {
     if (ring.getLong(ringIndex + WAL_ID_AT) != walId
-        || ring.getInt(ringIndex + VERSION_AT) != FORMAT_VERSION
         || ring.getInt(ringIndex) != computeChecksum(ring, ringIndex, VERSION_AT, BYTES)) {
       return null;
+    }
+    int version = ring.getInt(ringIndex + VERSION_AT);
+    if (version != FORMAT_VERSION) {
+      throw new UnsupportedFormatException(path, version, FORMAT_VERSION);
     }
     ByteBuffer fields = ring.slice(ringIndex, BYTES).position(WAL_ID_AT);
     FrameHeader header =

@@ -144,7 +144,7 @@ public final class WalFile {
     NavigableMap<Integer, IOException> failures = readRing();
     scanBlocks(followFrames());
     for (int ringIndex : List.of((int) (recoveredEnd % ring.capacity()), 0)) {
-      FrameHeader next = FrameHeader.read(ring, ringIndex, start.walId());
+      FrameHeader next = FrameHeader.read(path, ring, ringIndex, start.walId());
       int length = next != null && next.previousEnd() == recoveredEnd ? next.length() : 1;
       Map.Entry<Integer, IOException> failure = failures.ceilingEntry(ringIndex);
       if (failure != null && failure.getKey() < ringIndex + length) {
@@ -177,7 +177,7 @@ public final class WalFile {
   }
 
   /** Follows the chain of intact frames, and returns the generation of the last one. */
-  private int followFrames() {
+  private int followFrames() throws IOException {
     int generation = start.generation();
     while (true) {
       FrameHeader frame = readSuccessor((int) (recoveredEnd % ring.capacity()), generation);
@@ -194,8 +194,8 @@ public final class WalFile {
   }
 
   /** A lower generation marks a frame that an earlier boot left behind a tail that was cut. */
-  private @Nullable FrameHeader readSuccessor(int ringIndex, int minGeneration) {
-    FrameHeader frame = FrameHeader.read(ring, ringIndex, start.walId());
+  private @Nullable FrameHeader readSuccessor(int ringIndex, int minGeneration) throws IOException {
+    FrameHeader frame = FrameHeader.read(path, ring, ringIndex, start.walId());
     return frame != null
             && frame.previousEnd() == recoveredEnd
             && frame.generation() >= minGeneration
@@ -205,9 +205,9 @@ public final class WalFile {
   }
 
   /** Tells damage from a torn tail: no frame says that a torn one had become durable. */
-  private void scanBlocks(int lastGeneration) {
+  private void scanBlocks(int lastGeneration) throws IOException {
     for (int ringIndex = 0; ringIndex < ring.capacity(); ringIndex += blockSize) {
-      FrameHeader frame = FrameHeader.read(ring, ringIndex, start.walId());
+      FrameHeader frame = FrameHeader.read(path, ring, ringIndex, start.walId());
       if (frame != null) {
         nextGeneration = Math.max(nextGeneration, frame.generation() + 1);
         damaged |= frame.generation() >= lastGeneration && frame.durablePosition() > recoveredEnd;

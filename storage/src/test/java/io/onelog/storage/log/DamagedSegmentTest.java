@@ -2,7 +2,6 @@ package io.onelog.storage.log;
 
 import static io.onelog.storage.TestCallbacks.adaptRead;
 import static io.onelog.storage.TestCallbacks.adaptWrite;
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
@@ -120,7 +119,7 @@ class DamagedSegmentTest {
 
     writeZeros(getPosition(firstIndex), ENTRY_BYTES + Entry.HEADER_BYTES);
 
-    assertThat(listDamagedIndexes()).startsWith(firstIndex, carrierIndex);
+    assertThat(listDamagedIndexes()).containsExactly(firstIndex, carrierIndex);
   }
 
   @ParameterizedTest
@@ -151,14 +150,7 @@ class DamagedSegmentTest {
     embedEntry(50, 50, getPosition(51) - EMBEDDED_BYTES);
     writeUnindexedSegment();
     writeZeros(getPosition(49), ENTRY_BYTES + Entry.HEADER_BYTES + BATCH_HEADER_BYTES);
-    assertThat(readEntries(50, 0)).isInstanceOf(Damaged.class);
-
-    assertThat(recoverIndex()).isTrue();
-    ReadResult result = readEntries(50, 0);
-
-    expectFailure(
-        "accept-loss-recovers-embedded-entry",
-        () -> assertThat(result).isInstanceOf(Damaged.class));
+    verifyUnindexedDamage(List.of(49L, 50L));
   }
 
   @ParameterizedTest(name = "{0}")
@@ -182,14 +174,7 @@ class DamagedSegmentTest {
   void shouldNotRecoverMisdirectedBlockWithConsistentHeaders() throws IOException {
     writeUnindexedSegment();
     writeMisdirectedBlock(1, 11, 0);
-    assertThat(readEntries(12, 0)).isInstanceOf(Damaged.class);
-
-    assertThat(recoverIndex()).isTrue();
-    ReadResult result = readEntries(12, 0);
-
-    expectFailure(
-        "accept-loss-recovers-embedded-entry",
-        () -> assertThat(result).isInstanceOf(Damaged.class));
+    verifyUnindexedDamage(LongStream.rangeClosed(11, 21).boxed().toList());
   }
 
   @Test
@@ -231,7 +216,6 @@ class DamagedSegmentTest {
   void shouldKeepRecoveredEntriesAfterPowerLoss() throws IOException {
     writeUnindexedSegment();
     writeZeros(0, 3 * ENTRY_BYTES);
-    assertThat(recoverIndex()).isTrue();
 
     restartStore();
 
@@ -246,7 +230,7 @@ class DamagedSegmentTest {
 
     writeZeros(getPosition(11), Entry.HEADER_BYTES);
 
-    assertThat(listDamagedIndexes()).startsWith(11L);
+    assertThat(listDamagedIndexes()).containsExactly(11L);
   }
 
   @Test
@@ -255,10 +239,33 @@ class DamagedSegmentTest {
     writeUnindexedSegment();
 
     writeZeros(getPosition(11), 4096 - (int) getPosition(11));
-    ReadResult result = readEntries(11, 0);
+    verifyUnindexedDamage(List.of(11L));
+  }
 
-    expectFailure(
-        "zeroed-entry-passes-as-padding", () -> assertThat(result).isInstanceOf(Damaged.class));
+  @Test
+  void shouldNotServeMisdirectedEntryInIndexedSpan() throws IOException {
+    writeIndexedSegment(ENTRY_COUNT);
+
+    writeMisdirectedBlock(1, 11, 0);
+
+    assertThat(listDamagedIndexes()).isEqualTo(LongStream.rangeClosed(11, 21).boxed().toList());
+  }
+
+  @Test
+  void shouldNotServeBlockOfAnotherShardWithSameKeyAndPosition() throws IOException {
+    writeSegment();
+    fixture.losePower();
+    fixture
+        .start(StorageConfig.SMALL)
+        .openLog(new ShardId(1, 1))
+        .appendBulk(entries.duplicate(), adaptWrite(_ -> {}));
+    fixture.runUntilIdle();
+    restartStore();
+    byte[] otherFile = disk.copyImage().files().get(fixture.listFiles(".segment").getLast());
+
+    writeBytes(0, ByteBuffer.wrap(otherFile, 0, 10 * ENTRY_BYTES));
+
+    assertThat(listDamagedIndexes()).isEqualTo(LongStream.rangeClosed(1, 10).boxed().toList());
   }
 
   /** The file stays open, and has only 4 spans. */
@@ -268,7 +275,8 @@ class DamagedSegmentTest {
 
     writeZeros(0, Entry.HEADER_BYTES);
 
-    assertThat(readEntries(1, 0)).isEqualTo(new Damaged(1, 3));
+    assertThat(readEntries(1, 0)).isEqualTo(new Damaged(1, 1));
+    assertThat(disk.getFileSize(fixture.listFiles(".index").getFirst())).isEqualTo(4 * 56);
     assertThat(readEntries(4, 0))
         .isEqualTo(new Entries(entries.slice(3 * ENTRY_BYTES, ENTRY_BYTES)));
   }
@@ -284,9 +292,6 @@ class DamagedSegmentTest {
     disk.flipBit(fixture.listFiles(".index").getFirst(), 8 * 56 * span);
     writeZeros(getPosition(index), Entry.HEADER_BYTES);
 
-    assertThat(listDamagedIndexes())
-        .isEqualTo(LongStream.rangeClosed(index, 3 * span + 3).boxed().toList());
-    assertThat(recoverIndex()).isTrue();
     assertThat(listDamagedIndexes()).containsExactly(index);
   }
 
@@ -297,8 +302,6 @@ class DamagedSegmentTest {
     disk.flipBit(fixture.listFiles(".index").getFirst(), 8 * 56);
     writeZeros(getPosition(6), 2 * ENTRY_BYTES);
 
-    assertThat(listDamagedIndexes()).containsExactly(6L, 7L, 8L, 9L);
-    assertThat(recoverIndex()).isTrue();
     assertThat(listDamagedIndexes()).containsExactly(6L, 7L);
   }
 
@@ -314,18 +317,11 @@ class DamagedSegmentTest {
             Damaged.class, damage -> assertThat(damage.lastIndex()).isGreaterThan(30));
   }
 
-  /** No wrong entry is served, and after a recovery only {@code expectedIndexes} are damaged. */
+  /** No wrong entry is served, and only {@code expectedIndexes} are damaged. */
   private void verifyUnindexedDamage(List<Long> expectedIndexes) {
     fixture.listFiles(".index").forEach(fixture::deleteFile);
-    assertThat(listDamagedIndexes())
-        .startsWith(expectedIndexes.getFirst())
-        .containsAll(expectedIndexes);
-    assertThat(recoverIndex()).isTrue();
-    assertThat(listDamagedIndexes()).isEqualTo(expectedIndexes);
-  }
 
-  private boolean recoverIndex() {
-    return fixture.<Boolean>awaitResult(done -> log.recoverIndex(1, done));
+    assertThat(listDamagedIndexes()).isEqualTo(expectedIndexes);
   }
 
   /** Gives entry {@code carrierIndex} a payload with an entry at {@code filePosition}. */
@@ -382,6 +378,7 @@ class DamagedSegmentTest {
   private void writeBytes(long position, ByteBuffer bytes) throws IOException {
     try (DiskFile file = fixture.getProcess().getFileSystem().open(path, false)) {
       file.write(bytes, position);
+      file.sync();
     }
   }
 

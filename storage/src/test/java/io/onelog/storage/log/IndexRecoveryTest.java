@@ -47,6 +47,7 @@ class IndexRecoveryTest {
   void shouldRecoverEveryIntactEntry(long seed) throws IOException {
     SplittableRandom random = new SplittableRandom(seed);
     writeUnindexedSegment(random);
+    ByteBuffer original = ByteBuffer.wrap(disk.copyImage().files().get(path).clone());
     for (int count = random.nextInt(1, 8); count > 0; count--) {
       damageSegment(random);
     }
@@ -54,7 +55,10 @@ class IndexRecoveryTest {
     List<Long> expectedIndexes =
         storedEntries.stream()
             .filter(
-                entry -> entry.bytes.equals(contents.slice(entry.position, entry.bytes.limit())))
+                entry ->
+                    original
+                        .slice(entry.position, entry.bytes.limit())
+                        .equals(contents.slice(entry.position, entry.bytes.limit())))
             .map(StoredEntry::index)
             .toList();
 
@@ -62,8 +66,7 @@ class IndexRecoveryTest {
     fixture.losePower();
     OfflineStore.load(fixture.startProcess().getFileSystem(), 0)
         .scanLog(SHARD, 0, entry -> exportedIndexes.add(entry.getIndex()));
-    restartStore();
-    assertThat(recoverIndex()).isTrue();
+
     restartStore();
 
     assertThat(listReadableIndexes()).isEqualTo(expectedIndexes);
@@ -71,15 +74,12 @@ class IndexRecoveryTest {
   }
 
   @Test
-  void shouldReportFailureWhileDiskIsFull() {
+  void shouldRecoverEntriesWhileDiskIsFull() {
     writeUnindexedSegment(new SplittableRandom(1));
     disk.flipBit(path, 0);
 
     disk.setCapacityBytes(disk.getUsedBytes());
-    assertThat(recoverIndex()).isFalse();
 
-    disk.setCapacityBytes(2 * disk.getUsedBytes());
-    assertThat(recoverIndex()).isTrue();
     assertThat(listReadableIndexes()).hasSize(storedEntries.size() - 1);
   }
 
@@ -125,10 +125,6 @@ class IndexRecoveryTest {
       file.write(ByteBuffer.wrap(sector), position - position % sector.length);
       file.sync();
     }
-  }
-
-  private boolean recoverIndex() {
-    return fixture.<Boolean>awaitResult(done -> log.recoverIndex(1, done));
   }
 
   private void restartStore() {

@@ -22,8 +22,7 @@ class SuccessorFramesTest {
     StoreFiles files =
         StoreFiles.open(process.getFileSystem(), CONFIG.walBytes(), process.getRandom());
     SharedServices services =
-        SharedServices.create(
-            process.getEnvironment(), process.getFileSystem(), CONFIG, 1, files.wal());
+        SharedServices.create(process.getEnvironment(), process.getFileSystem(), CONFIG, 1, files);
     SharedJournal shared = services.journal();
     StoreLoop loop = new StoreLoop(process, services.disk());
     shared.addJournal(new Journal(loop, shared, CONFIG, Long.MAX_VALUE, _ -> {}));

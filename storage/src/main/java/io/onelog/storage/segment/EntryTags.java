@@ -1,0 +1,65 @@
+package io.onelog.storage.segment;
+
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import javax.crypto.Cipher;
+import javax.crypto.spec.IvParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
+
+/**
+ * Authenticates the entries of segment files. It belongs to one executor.
+ *
+ * <p>An entry's tag is 64 bits of the AES-CBC-MAC of its shard, file id, position and length. The
+ * file holds it XORed into bytes 4 to 11 of the entry: the checksum, version, type and flags. Fewer
+ * than 32 values of those bytes are valid for given other bytes, so anything that the store did not
+ * write at that position passes with a probability below 2^-59. That includes entries in a payload
+ * and in a misdirected block. The tag takes no space, so a reader removes it without moving the
+ * entry.
+ */
+final class EntryTags {
+  private static final int TAG_AT = 4;
+  private static final int CIPHER_BLOCK_BYTES = 16;
+
+  /** CBC-MAC is secure only for inputs of one length. */
+  private static final int INPUT_BYTES = 2 * CIPHER_BLOCK_BYTES;
+
+  private final long firstTaggedFileId;
+  private final Cipher cipher;
+  private final ByteBuffer input = ByteBuffer.allocate(INPUT_BYTES);
+  private final ByteBuffer output = ByteBuffer.allocate(INPUT_BYTES);
+
+  EntryTags(SegmentKey key) {
+    firstTaggedFileId = key.firstTaggedFileId();
+    try {
+      cipher = Cipher.getInstance("AES/CBC/NoPadding");
+      cipher.init(
+          Cipher.ENCRYPT_MODE,
+          new SecretKeySpec(key.secret(), "AES"),
+          new IvParameterSpec(new byte[CIPHER_BLOCK_BYTES]));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("cannot initialize AES for entry tags", e);
+    }
+  }
+
+  boolean isTagged(SegmentFile file) {
+    return file.getId() >= firstTaggedFileId;
+  }
+
+  /**
+   * Adds or removes the tag of the header at index {@code at} of {@code buffer}, which has {@code
+   * position} in {@code file}.
+   */
+  void toggleTag(SegmentFile file, long position, ByteBuffer buffer, int at) {
+    if (!isTagged(file)) {
+      return;
+    }
+    input.clear().putLong(file.getShardId().toLong()).putLong(file.getId());
+    input.putLong(position).putLong(buffer.getInt(at));
+    try {
+      cipher.doFinal(input.array(), 0, INPUT_BYTES, output.array());
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("cannot compute the entry tag at position=" + position, e);
+    }
+    buffer.putLong(at + TAG_AT, buffer.getLong(at + TAG_AT) ^ output.getLong(CIPHER_BLOCK_BYTES));
+  }
+}
