@@ -17,6 +17,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,6 +27,7 @@ import picocli.CommandLine;
 
 /** Runs the command with real sockets and processes, against a broker that only acknowledges. */
 @Timeout(120)
+@Tag("slow")
 class BenchCommandTest {
   private static final String SMALL_FLEET =
       "fleet --devices=40 --rate=400 --warmup=0 --duration=1 --groups=0 --command-rate=0"

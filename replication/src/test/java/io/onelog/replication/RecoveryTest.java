@@ -14,9 +14,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Replicas that return with an old, empty or damaged disk. */
+@Tag("slow")
 class RecoveryTest {
   /** Enough data to push the first segments out of the tail cache. */
   private static final int COLD_BATCH_COUNT = 300;

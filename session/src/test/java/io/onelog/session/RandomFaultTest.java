@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * order of its shard. QoS 1 devices stay on gateway 0, which never fails, so they too may see no
  * duplicate; QoS 2 devices also reconnect and lose their gateway.
  */
+@Tag("slow")
 class RandomFaultTest {
   private static final int KEY_COUNT = 4;
   private static final int STEP_COUNT = 400;

@@ -9,11 +9,13 @@ import io.onelog.simulation.client.mqtt.ExpiryProbe;
 import io.onelog.simulation.cluster.ClusterShape;
 import io.onelog.simulation.cluster.SimulatedNode;
 import java.time.Duration;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Steps each node's clock in turn. The checkers judge every timestamp, expiry and deletion. */
+@Tag("slow")
 class ClockStepTest {
   @ParameterizedTest
   @ValueSource(strings = {"P40D", "-P40D"})

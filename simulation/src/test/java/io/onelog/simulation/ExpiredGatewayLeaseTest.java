@@ -21,11 +21,13 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The voters store no shard, so every shard still commits without a controller majority. */
+@Tag("slow")
 class ExpiredGatewayLeaseTest implements ConnectionHandler {
   /** An MQTT 3.1.1 CONNECT of the client id "r", without keep-alive. */
   private static final String CONNECT_HEX = "100d00044d51545404020000000172";

@@ -17,12 +17,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One fault at a time on whole nodes. Every checker runs throughout each test. */
+@Tag("slow")
 class FaultScenariosTest {
   private static final Duration ONE_SECOND = Duration.ofSeconds(1);
   private static final int PACKET_ID_COUNT = 65_535;

@@ -12,6 +12,7 @@ import io.onelog.simulation.history.ObservedSubscription;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * time. Every packet, node-to-node message and disk write begins an instant.
  */
 @Execution(ExecutionMode.CONCURRENT)
+@Tag("slow")
 class InterruptedExchangeTest {
   private static final Duration STEP_TIMEOUT = Duration.ofSeconds(1);
 

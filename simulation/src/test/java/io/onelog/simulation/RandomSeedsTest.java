@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.onelog.simulation.fault.Fault;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class RandomSeedsTest {
   private static final int SEED_COUNT = 1_000;
   private static final int MAX_THREAD_COUNT = 8;

@@ -22,9 +22,11 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs three real Ratis voters, with threads, sockets and files. */
+@Tag("slow")
 abstract class VoterGroupTestBase {
   static final Map<Integer, Long> FOUNDERS = Map.of(0, 10L, 1, 11L, 2, 12L);
   private static final Duration TIMEOUT = Duration.ofSeconds(60);

@@ -26,11 +26,13 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Submits commands from every node under seeded faults, then checks results and convergence. */
+@Tag("slow")
 class RandomFaultTest {
   private static final int NODE_COUNT = 4;
   private static final int STEP_COUNT = 60;
