@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.regex.Pattern;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -167,14 +168,23 @@ class DamagedCompactionPassTest extends CompactedTopicFixture {
   }
 
   private void damageEntry(SimulatedDisk disk, String change, boolean isSnapshotDamaged) {
-    // An entry's header ends with the length of its state bytes.
-    String pattern =
-        ISO_8859_1.decode(ByteBuffer.allocate(Integer.BYTES).putInt(0, change.length())) + change;
+    // An entry's header ends with the length of its state bytes, and two times.
+    String stateLength =
+        ISO_8859_1.decode(ByteBuffer.allocate(Integer.BYTES).putInt(0, change.length())).toString();
+    Pattern pattern =
+        Pattern.compile(
+            Pattern.quote(stateLength) + ".{16}" + Pattern.quote(change), Pattern.DOTALL);
     int damagedCount = 0;
     for (Map.Entry<String, byte[]> file : disk.copyImage().files().entrySet()) {
-      int position = new String(file.getValue(), ISO_8859_1).lastIndexOf(pattern);
+      int position =
+          pattern
+              .matcher(new String(file.getValue(), ISO_8859_1))
+              .results()
+              .mapToInt(match -> match.end() - change.length())
+              .max()
+              .orElse(-1);
       if (position >= 0 && file.getKey().endsWith(".segment")) {
-        disk.flipBit(file.getKey(), (long) Byte.SIZE * (position + Integer.BYTES));
+        disk.flipBit(file.getKey(), (long) Byte.SIZE * position);
         damagedCount++;
       } else if (isSnapshotDamaged && file.getKey().matches(".*/" + shardId + "-.*snapshot")) {
         disk.flipBit(file.getKey(), 0);
