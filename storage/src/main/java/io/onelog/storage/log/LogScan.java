@@ -22,7 +22,6 @@ import java.util.function.Predicate;
 final class LogScan {
   private static final int SPANS_PER_READ = 64;
 
-  private final LogState log;
   private final ShardId shardId;
   private final long firstOffset;
   private final Predicate<Entry> visitor;
@@ -36,7 +35,7 @@ final class LogScan {
   private int previousEpoch;
 
   LogScan(LogState log, long firstOffset, Predicate<Entry> visitor) {
-    this.log = log;
+
     this.shardId = log.getShardId();
     this.firstOffset = firstOffset;
     this.visitor = visitor;
