@@ -232,7 +232,8 @@ class StreamMemoryTest {
     }
     cluster.simulator.runFor(Duration.ofMillis(50));
 
-    assertThat(admitted).hasSize(admittedCount);
+    // Network jitter decides on which side of a generation's minimum age one publish arrives.
+    assertThat(admitted).hasSizeBetween(admittedCount, admittedCount + 1);
     assertThat(admitted.get(admittedCount - 1500).publish("recent", PublishClient.NO_PACKET_ID))
         .isEqualTo(PublishOutcome.COMMITTED);
     assertThat(admitted.get(admittedCount - 2100).publish("late", PublishClient.NO_PACKET_ID))

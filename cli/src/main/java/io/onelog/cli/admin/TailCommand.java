@@ -8,6 +8,7 @@ import io.onelog.cli.client.CommandException;
 import io.onelog.cli.client.ExitCodes;
 import io.onelog.cli.client.Output;
 import io.onelog.cli.client.Quantities;
+import io.onelog.server.admin.ReadPosition;
 import io.onelog.server.api.Bytes;
 import io.onelog.server.api.ReadRoutes.Page;
 import io.onelog.server.api.ReadRoutes.ReadRequest;
@@ -63,7 +64,8 @@ public final class TailCommand extends ApiCommand {
   @Override
   protected int runCommand(ApiClient client, Output output) throws InterruptedException {
     long startOffset = getStartOffset();
-    Map<Integer, Long> offsets = shardIndex == null ? null : Map.of(shardIndex, startOffset);
+    Map<Integer, ReadPosition> offsets =
+        shardIndex == null ? null : Map.of(shardIndex, ReadPosition.ofOffset(startOffset));
     Page page = readPage(client, offsets, startOffset);
     int streamId = page.streamId();
     long remainingCount = maxCount;
@@ -118,7 +120,8 @@ public final class TailCommand extends ApiCommand {
     return isFromStart ? 0 : -1 - requireNonNullElse(lastCount, 0L);
   }
 
-  private Page readPage(ApiClient client, @Nullable Map<Integer, Long> offsets, long startOffset) {
+  private Page readPage(
+      ApiClient client, @Nullable Map<Integer, ReadPosition> offsets, long startOffset) {
     if (topicFilter != null && !TopicFilter.isValid(topicFilter)) {
       throw new CommandException(ExitCodes.USAGE, "--topic is not an MQTT topic filter");
     }

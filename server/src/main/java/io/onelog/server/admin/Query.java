@@ -38,15 +38,14 @@ public sealed interface Query {
   /**
    * Answered with {@link QueryResult.Records} by the leader of the shards.
    *
-   * @param offsets by shard index, where to start. A negative value counts from the end: -1 is the
-   *     end itself, and -2 is the last record.
+   * @param offsets by shard index, where to start
    * @param topicFilter an MQTT filter that the records must match
    * @param key the key that the records must have
    */
   @TypeId(4)
   record ReadRecords(
       int streamId,
-      Map<Integer, Long> offsets,
+      Map<Integer, ReadPosition> offsets,
       @Nullable String topicFilter,
       byte @Nullable [] key,
       int maxRecordCount)

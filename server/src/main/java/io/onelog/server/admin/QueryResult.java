@@ -80,7 +80,8 @@ public sealed interface QueryResult {
 
   /** Records in log order per shard, and by shard index the offset at which to continue. */
   @TypeId(7)
-  record Records(List<StoredRecord> records, Map<Integer, Long> nextOffsets, boolean isAtEnd)
+  record Records(
+      List<StoredRecord> records, Map<Integer, ReadPosition> nextOffsets, boolean isAtEnd)
       implements QueryResult {}
 
   /** A committed record; {@code topic} is null if it has no MQTT topic. */

@@ -51,7 +51,6 @@ public final class QueryServer {
   private final @Nullable StorageAccess storage;
   private final @Nullable RetentionMonitor retention;
   private final LoadSampler loadSampler;
-  private final SuspendedSearches searches = new SuspendedSearches();
   private final List<Consumer<QueryResult>> reportCallbacks = new ArrayList<>();
 
   /**
@@ -139,7 +138,7 @@ public final class QueryServer {
         if (stream == null || stream.isInternal()) {
           callback.accept(new QueryResult.Unavailable("the leader does not know the stream"));
         } else {
-          new RecordScan(storage, searches, stream, read, loopCallback).readNextShard();
+          new RecordScan(storage, stream, read, loopCallback).readNextShard();
         }
       }
       case Query.ReportNode _ -> throw new IllegalArgumentException("query=" + query);

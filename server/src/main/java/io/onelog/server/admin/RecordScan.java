@@ -47,13 +47,12 @@ final class RecordScan implements ReadListener {
   private static final int MAX_HEADER_COUNT = 1024;
 
   private final StorageAccess storage;
-  private final SuspendedSearches searches;
   private final StreamInfo stream;
   private final Query.ReadRecords query;
   private final Consumer<QueryResult> callback;
   private final RecordReader reader = new RecordReader(new KafkaDecompressor());
   private final Iterator<Integer> remainingShards;
-  private final Map<Integer, Long> nextOffsets = new TreeMap<>();
+  private final Map<Integer, ReadPosition> nextOffsets = new TreeMap<>();
   private final List<QueryResult.StoredRecord> records = new ArrayList<>();
   private long readBytes;
   private long scannedBytes;
@@ -73,13 +72,11 @@ final class RecordScan implements ReadListener {
 
   RecordScan(
       StorageAccess storage,
-      SuspendedSearches searches,
       StreamInfo stream,
       Query.ReadRecords query,
       Consumer<QueryResult> callback) {
 
     this.storage = storage;
-    this.searches = searches;
     this.stream = stream;
     this.query = query;
     this.callback = callback;
@@ -113,52 +110,47 @@ final class RecordScan implements ReadListener {
   /** Only a leader that {@code isConfirmed} knows the end of the log. */
   private void readReplica(ShardLoopAccess owner, boolean isConfirmed) {
     Replica replica = owner.replicas().getReplica(new ShardId(stream.id(), shardIndex));
-    long requested = requireNonNull(query.offsets().get(shardIndex));
+    ReadPosition position = requireNonNull(query.offsets().get(shardIndex));
+    long requested = position.offset();
+    boolean needsSearch = position.search() != null || requested < -1;
     isAtEnd &= isConfirmed;
     if (replica == null
         || !replica.canServeReads()
         || !replica.isStateCurrent()
-        || !(isConfirmed || (requested >= 0 && requested < replica.getCommitOffset()))) {
+        || !(isConfirmed
+            || (!needsSearch && requested >= 0 && requested < replica.getCommitOffset()))) {
       readNextShard();
       return;
     }
 
     RecordSource source = replica.getStateMachine().extendRecords(replica);
     commitOffset = source.getCommitOffset();
-    if (requested >= -1) {
-      readFromOffset(source, requested == -1 ? commitOffset : requested);
-    } else if (searchedBytes < TailOffsetSearch.MAX_SCANNED_BYTES
-        && searchReadCount < MAX_SEARCH_READ_COUNT) {
-      searchStartOffset(source, requested);
+    if (needsSearch) {
+      searchStartOffset(source, position);
     } else {
-      deferSearch(requested);
+      readFromOffset(source, requested == -1 ? commitOffset : requested);
     }
   }
 
-  private void searchStartOffset(RecordSource source, long requested) {
+  private void searchStartOffset(RecordSource source, ReadPosition requested) {
     nextOffset = commitOffset;
-    ShardId shardId = new ShardId(stream.id(), shardIndex);
-    new TailOffsetSearch(
-            source,
-            reader,
-            result -> {
-              searchedBytes += result.scannedBytes();
-              searchReadCount += result.readCount();
-              if (result.progress() == null) {
-                readFromOffset(source, result.startOffset());
-              } else {
-                deferSearch(
-                    searches.saveProgress(shardId, result.startOffset(), result.progress()));
-              }
-            },
-            this::onReadFailed)
-        .startSearch(requested, searches.removeProgress(shardId, requested));
-  }
-
-  private void deferSearch(long resumeOffset) {
-    nextOffsets.put(shardIndex, resumeOffset);
-    isAtEnd = false;
-    readNextShard();
+    Consumer<TailOffsetSearch.Result> onResult =
+        result -> {
+          searchedBytes += result.scannedBytes();
+          searchReadCount += result.readCount();
+          if (result.position().search() == null) {
+            readFromOffset(source, result.position().offset());
+          } else {
+            nextOffsets.put(shardIndex, result.position());
+            isAtEnd = false;
+            readNextShard();
+          }
+        };
+    boolean mayRead =
+        searchedBytes < TailOffsetSearch.MAX_SCANNED_BYTES
+            && searchReadCount < MAX_SEARCH_READ_COUNT;
+    new TailOffsetSearch(source, reader, onResult, this::onReadFailed)
+        .startSearch(requested, mayRead);
   }
 
   private void readFromOffset(RecordSource source, long offset) {
@@ -197,7 +189,7 @@ final class RecordScan implements ReadListener {
   @Override
   public void onReadCompleted(long endOffset) {
     long resumeOffset = isStoppedEarly ? nextOffset : Math.max(nextOffset, endOffset);
-    nextOffsets.put(shardIndex, resumeOffset);
+    nextOffsets.put(shardIndex, ReadPosition.ofOffset(resumeOffset));
     isAtEnd &= resumeOffset >= commitOffset;
     readNextShard();
   }

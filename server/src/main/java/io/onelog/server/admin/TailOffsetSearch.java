@@ -25,26 +25,14 @@ final class TailOffsetSearch implements ReadListener {
   /** Bounds the time on the loop when batches are compressed. */
   private static final int MAX_SCANNED_BYTES_PER_READ = 8 * MAX_READ_BYTES;
 
-  /**
-   * The offset that was found, and the cost of the search in this page.
-   *
-   * @param progress if not null, the search is suspended and {@code startOffset} is not final
-   */
-  record Result(long startOffset, long scannedBytes, int readCount, @Nullable Progress progress) {}
-
-  /** The state from which a suspended search resumes. */
-  record Progress(
-      boolean hasOvershot,
-      long remainingCount,
-      long windowStartOffset,
-      long windowEndOffset,
-      long windowRecordCount,
-      long nextOffset) {}
+  /** The offset that was found or the suspended search, and the cost of the search in this page. */
+  record Result(ReadPosition position, long scannedBytes, int readCount) {}
 
   private final RecordSource source;
   private final RecordReader reader;
   private final Consumer<Result> callback;
   private final Runnable failureCallback;
+  private boolean mayRead;
   private long scannedBytes;
   private long scannedBytesBeforeRead;
   private int readCount;
@@ -72,20 +60,16 @@ final class TailOffsetSearch implements ReadListener {
   }
 
   /**
-   * Starts or resumes the search.
+   * Starts the search for an offset below -1, or resumes one.
    *
-   * @param requested an offset below -1, or a token of {@link SuspendedSearches}
-   * @param progress the token's progress, if this node has it
+   * @param mayRead if false, the search only fixes the end from which it counts
    */
-  void startSearch(long requested, @Nullable Progress progress) {
-    if (progress != null) {
-      resumeSearch(progress);
-    } else if (SuspendedSearches.isToken(requested)) {
-      // A new search would count from the current end, which may have advanced.
-      windowEndOffset = SuspendedSearches.decodeStartOffset(requested);
-      finishSearch(null);
+  void startSearch(ReadPosition requested, boolean mayRead) {
+    this.mayRead = mayRead;
+    if (requested.search() != null) {
+      resumeSearch(requested.search());
     } else {
-      remainingCount = -1 - requested;
+      remainingCount = -1 - requested.offset();
       windowSize = remainingCount;
       windowEndOffset = source.getCommitOffset();
       startProbe();
@@ -104,7 +88,7 @@ final class TailOffsetSearch implements ReadListener {
     readEntries();
   }
 
-  private void resumeSearch(Progress progress) {
+  private void resumeSearch(ReadPosition.Search progress) {
     hasOvershot = progress.hasOvershot();
     remainingCount = progress.remainingCount();
     windowStartOffset = progress.windowStartOffset();
@@ -112,7 +96,9 @@ final class TailOffsetSearch implements ReadListener {
     windowSize = windowEndOffset - windowStartOffset;
     windowRecordCount = progress.windowRecordCount();
     nextOffset = progress.nextOffset();
-    if (nextOffset < source.getLogStartOffset()) {
+    if (nextOffset < source.getLogStartOffset() || windowEndOffset > source.getCommitOffset()) {
+      // Only a token of another log, such as a deleted stream's, can exceed the end.
+      windowEndOffset = Math.min(windowEndOffset, source.getCommitOffset());
       startProbe();
     } else {
       readEntries();
@@ -162,9 +148,9 @@ final class TailOffsetSearch implements ReadListener {
   }
 
   private void readEntries() {
-    if (scannedBytes >= MAX_SCANNED_BYTES || readCount >= MAX_READ_COUNT) {
+    if (!mayRead || scannedBytes >= MAX_SCANNED_BYTES || readCount >= MAX_READ_COUNT) {
       finishSearch(
-          new Progress(
+          new ReadPosition.Search(
               hasOvershot,
               remainingCount,
               windowStartOffset,
@@ -188,8 +174,12 @@ final class TailOffsetSearch implements ReadListener {
     }
   }
 
-  private void finishSearch(@Nullable Progress progress) {
+  private void finishSearch(ReadPosition.@Nullable Search progress) {
     long startOffset = Math.max(source.getLogStartOffset(), windowEndOffset - remainingCount);
-    callback.accept(new Result(startOffset, scannedBytes, readCount, progress));
+    callback.accept(
+        new Result(
+            progress == null ? ReadPosition.ofOffset(startOffset) : ReadPosition.ofSearch(progress),
+            scannedBytes,
+            readCount));
   }
 }

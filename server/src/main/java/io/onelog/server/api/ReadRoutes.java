@@ -4,6 +4,7 @@ import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.server.admin.Query;
 import io.onelog.server.admin.QueryResult;
+import io.onelog.server.admin.ReadPosition;
 import io.onelog.server.http.ApiException;
 import io.onelog.server.http.ApiException.Code;
 import io.onelog.server.http.ApiRequest;
@@ -42,7 +43,7 @@ public final class ReadRoutes {
    * @param key the key that the records must have
    */
   public record ReadRequest(
-      @Nullable Map<Integer, Long> offsets,
+      @Nullable Map<Integer, ReadPosition> offsets,
       long defaultOffset,
       @Nullable String topicFilter,
       @Nullable Bytes key) {
@@ -67,7 +68,7 @@ public final class ReadRoutes {
   public record Page(
       int streamId,
       List<RecordView> records,
-      Map<Integer, Long> nextOffsets,
+      Map<Integer, ReadPosition> nextOffsets,
       boolean isAtEnd,
       List<Integer> unavailableShards) {}
 
@@ -89,13 +90,13 @@ public final class ReadRoutes {
     String name = request.getAuthorizedName("name", Permission.READ_STREAM);
     ReadRequest read = request.readBody(ReadRequest.class);
     StreamInfo stream = StreamNames.requireStream(context.mainLoop().getMetadata(), name);
-    Map<Integer, Long> offsets = resolveOffsets(stream, read);
+    Map<Integer, ReadPosition> offsets = resolveOffsets(stream, read);
     Set<Integer> unavailableShards = new TreeSet<>(offsets.keySet());
     List<QueryResult.StoredRecord> records = new ArrayList<>();
     boolean isAtEnd = true;
     Set<Integer> failedNodeIds = new HashSet<>(Set.of(ShardInfo.NO_NODE));
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && !unavailableShards.isEmpty(); attempt++) {
-      Map<Integer, Long> unreadOffsets = new TreeMap<>(offsets);
+      Map<Integer, ReadPosition> unreadOffsets = new TreeMap<>(offsets);
       unreadOffsets.keySet().retainAll(unavailableShards);
       Map<Integer, Query> queries = createQueries(stream, unreadOffsets, read, attempt);
       queries.keySet().removeAll(failedNodeIds);
@@ -119,11 +120,11 @@ public final class ReadRoutes {
         List.copyOf(unavailableShards));
   }
 
-  private static Map<Integer, Long> resolveOffsets(StreamInfo stream, ReadRequest read) {
-    Map<Integer, Long> offsets = new TreeMap<>();
+  private static Map<Integer, ReadPosition> resolveOffsets(StreamInfo stream, ReadRequest read) {
+    Map<Integer, ReadPosition> offsets = new TreeMap<>();
     if (read.offsets() == null) {
       for (int index = 0; index < stream.getShardCount(); index++) {
-        offsets.put(index, read.defaultOffset());
+        offsets.put(index, ReadPosition.ofOffset(read.defaultOffset()));
       }
     } else {
       offsets.putAll(read.offsets());
@@ -138,8 +139,8 @@ public final class ReadRoutes {
   }
 
   private static Map<Integer, Query> createQueries(
-      StreamInfo stream, Map<Integer, Long> offsets, ReadRequest read, int attempt) {
-    Map<Integer, Map<Integer, Long>> offsetsByNode = new TreeMap<>();
+      StreamInfo stream, Map<Integer, ReadPosition> offsets, ReadRequest read, int attempt) {
+    Map<Integer, Map<Integer, ReadPosition>> offsetsByNode = new TreeMap<>();
     offsets.forEach(
         (index, offset) ->
             offsetsByNode

@@ -7,6 +7,7 @@ import io.onelog.metadata.StreamInfo;
 import io.onelog.security.Principal;
 import io.onelog.server.admin.Query;
 import io.onelog.server.admin.QueryResult;
+import io.onelog.server.admin.ReadPosition;
 import io.onelog.server.http.ApiException;
 import io.onelog.server.http.ApiException.Code;
 import io.onelog.server.http.ApiRequest;
@@ -145,7 +146,11 @@ final class SessionRoutes {
     ShardId source = delivery.source();
     Query query =
         new Query.ReadRecords(
-            source.streamId(), Map.of(source.index(), delivery.offset()), null, null, 1);
+            source.streamId(),
+            Map.of(source.index(), ReadPosition.ofOffset(delivery.offset())),
+            null,
+            null,
+            1);
     return context.queries().queryNodes(Map.of(leaderId, query)).get(leaderId);
   }
 }

@@ -1,14 +1,15 @@
 package io.onelog.server.admin;
 
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.onelog.core.ShardId;
+import com.fasterxml.jackson.core.JsonProcessingException;
 import io.onelog.core.time.AppendTime;
 import io.onelog.kafka.KafkaDecompressor;
 import io.onelog.replication.EntryVisitor;
 import io.onelog.replication.ReadListener;
 import io.onelog.replication.RecordSource;
+import io.onelog.server.http.Json;
 import io.onelog.storage.Entry;
 import io.onelog.storage.EntryType;
 import io.onelog.storage.IoClass;
@@ -27,11 +28,11 @@ import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TailOffsetSearchTest {
-  private static final ShardId SHARD_ID = new ShardId(1, 0);
 
-  private final SuspendedSearches searches = new SuspendedSearches();
   private final NavigableSet<Long> offsets = new TreeSet<>();
   private final Queue<Runnable> pendingReads = new ArrayDeque<>();
   private int valueBytes = 1;
@@ -42,8 +43,8 @@ class TailOffsetSearchTest {
     LongStream.range(0, 1000).forEach(offsets::add);
     long commitOffset = 1L << 40;
 
-    assertThat(searchOffset(commitOffset, 5).startOffset()).isEqualTo(995);
-    assertThat(searchOffset(commitOffset, Long.MAX_VALUE).startOffset()).isZero();
+    assertThat(searchOffset(commitOffset, 5)).isEqualTo(995);
+    assertThat(searchOffset(commitOffset, Long.MAX_VALUE)).isZero();
   }
 
   @Test
@@ -59,7 +60,7 @@ class TailOffsetSearchTest {
       }
       int recordCount = 1 + random.nextInt(70);
 
-      assertThat(offsets.tailSet(searchOffset(commitOffset, recordCount).startOffset()))
+      assertThat(offsets.tailSet(searchOffset(commitOffset, recordCount)))
           .hasSize(Math.min(recordCount, offsets.size()));
     }
   }
@@ -69,10 +70,7 @@ class TailOffsetSearchTest {
     valueBytes = 1 << 20;
     LongStream.range(0, 1000).forEach(offsets::add);
 
-    TailOffsetSearch.Result result = searchOffset(1000, 900);
-
-    assertThat(result.startOffset()).isEqualTo(100);
-    assertThat(result.scannedBytes()).isLessThan(2L * TailOffsetSearch.MAX_SCANNED_BYTES);
+    assertThat(searchOffset(1000, 900)).isEqualTo(100);
   }
 
   @Test
@@ -80,76 +78,86 @@ class TailOffsetSearchTest {
     valueBytes = 1 << 20;
     LongStream.concat(LongStream.range(0, 50), LongStream.range(950, 1000)).forEach(offsets::add);
 
-    long startOffset = searchOffset(1000, 60).startOffset();
+    long startOffset = searchOffset(1000, 60);
 
     assertThat(startOffset).isEqualTo(40);
   }
 
-  @Test
-  void shouldDecodeStartOffsetOfTokenWithoutItsProgress() {
-    var progress = new TailOffsetSearch.Progress(false, 1, 2, 3, 0, 2);
-
-    long token = searches.saveProgress(SHARD_ID, 60, progress);
-
-    assertThat(token).isBetween(-(1L << 53), -2L);
-    assertThat(searches.saveProgress(SHARD_ID, 60, progress)).isNotEqualTo(token);
-    assertThat(searches.removeProgress(SHARD_ID, -61)).isNull();
-    assertThat(SuspendedSearches.decodeStartOffset(token)).isEqualTo(60);
-    assertThat(searches.saveProgress(SHARD_ID, 1L << 46, progress)).isEqualTo(1L << 46);
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1.5",
+        "true",
+        "{}",
+        "\"\"",
+        "\"s0.1\"",
+        "\"s0.1.5.5.0.5\"",
+        "\"s0.1.0.5.2.0\"",
+        "\"s0.zzzzzzzzzzzzz.0.5.0.0\""
+      })
+  void shouldRefuseMalformedPosition(String json) {
+    assertThatThrownBy(() -> Json.MAPPER.readValue(json, ReadPosition.class))
+        .isInstanceOf(JsonProcessingException.class);
   }
 
-  @Test
-  void shouldCountFromOriginalEndIfProgressIsLost() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldCountFromEndOfFirstPage(boolean mayReadInFirstPage) {
     valueBytes = 500_000;
     LongStream.range(0, 100).forEach(offsets::add);
-    long token = suspendAndRemoveProgress(100, 60);
+    ReadPosition token = searchPage(100, ReadPosition.ofOffset(-61), mayReadInFirstPage);
     LongStream.range(100, 170).forEach(offsets::add);
 
-    TailOffsetSearch.Result result = searchPage(170, token);
-
-    assertThat(result.startOffset()).isEqualTo(40);
-    assertThat(result.progress()).isNull();
+    assertThat(token.search()).isNotNull();
+    assertThat(finishSearch(170, token)).isEqualTo(40);
   }
 
   @Test
-  void shouldFindRecordsBeforeGapIfProgressIsLost() {
+  void shouldFindRecordsBeforeGapFromTokenAlone() {
     valueBytes = 500_000;
     LongStream.concat(LongStream.range(0, 50), LongStream.range(950, 1000)).forEach(offsets::add);
 
-    long startOffset = searchPage(1000, suspendAndRemoveProgress(1000, 60)).startOffset();
+    ReadPosition token = searchPage(1000, ReadPosition.ofOffset(-61), true);
 
-    expectFailure("interrupted-tail-counts-offsets", () -> assertThat(startOffset).isEqualTo(40));
+    assertThat(token.search()).isNotNull();
+    assertThat(finishSearch(1000, token)).isEqualTo(40);
+    assertThat(finishSearch(1000, token)).isEqualTo(40);
   }
 
-  private long suspendAndRemoveProgress(long commitOffset, long recordCount) {
-    long token = saveProgress(searchPage(commitOffset, -1 - recordCount));
-    assertThat(searches.removeProgress(SHARD_ID, token)).isNotNull();
-    return token;
+  @Test
+  void shouldEndSearchWhoseTokenExceedsTheLog() {
+    LongStream.range(0, 100).forEach(offsets::add);
+
+    assertThat(finishSearch(100, searchPage(1000, ReadPosition.ofOffset(-11), false)))
+        .isEqualTo(90);
   }
 
-  private long saveProgress(TailOffsetSearch.Result result) {
-    return searches.saveProgress(SHARD_ID, result.startOffset(), result.progress());
+  private long searchOffset(long commitOffset, long recordCount) {
+    return finishSearch(commitOffset, ReadPosition.ofOffset(-1 - recordCount));
   }
 
-  private TailOffsetSearch.Result searchOffset(long commitOffset, long recordCount) {
-    TailOffsetSearch.Result result = searchPage(commitOffset, -1 - recordCount);
-    while (result.progress() != null) {
-      assertThat(result.scannedBytes()).isLessThan(2L * TailOffsetSearch.MAX_SCANNED_BYTES);
-      result = searchPage(commitOffset, saveProgress(result));
-    }
-    return result;
+  private long finishSearch(long commitOffset, ReadPosition requested) {
+    ReadPosition position = requested;
+    do {
+      position = searchPage(commitOffset, position, true);
+    } while (position.search() != null);
+    return position.offset();
   }
 
-  private TailOffsetSearch.Result searchPage(long commitOffset, long requested) {
+  /** Returns the next position as a client would send it back. */
+  private ReadPosition searchPage(long commitOffset, ReadPosition requested, boolean mayRead) {
     List<TailOffsetSearch.Result> results = new ArrayList<>();
     RecordReader reader = new RecordReader(new KafkaDecompressor());
     new TailOffsetSearch(new FakeSource(commitOffset), reader, results::add, () -> {})
-        .startSearch(requested, searches.removeProgress(SHARD_ID, requested));
+        .startSearch(requested, mayRead);
     while (!pendingReads.isEmpty()) {
       pendingReads.remove().run();
     }
     assertThat(results).hasSize(1);
-    return results.getFirst();
+    assertThat(results.getFirst().scannedBytes())
+        .isLessThan(2L * TailOffsetSearch.MAX_SCANNED_BYTES);
+    return Json.MAPPER.convertValue(
+        Json.MAPPER.valueToTree(results.getFirst().position()), ReadPosition.class);
   }
 
   /** Has one entry for each of {@link #offsets}, and visits up to three per read. */

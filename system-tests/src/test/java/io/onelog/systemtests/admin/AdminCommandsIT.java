@@ -109,6 +109,38 @@ class AdminCommandsIT {
   }
 
   @Test
+  void shouldCountFromTheEndsOfTheFirstPageInASearchThatSpansPages() throws Exception {
+    cli.readOutput("stream", "create", "long", "--shards=1");
+    try (var producer = new KafkaClients(CLUSTER).createProducer("none")) {
+      for (int index = 0; index < 100; index++) {
+        producer
+            .send(
+                new ProducerRecord<>(
+                    "long",
+                    index % 2 == 0 ? "small" : "large",
+                    index % 2 == 0 ? "v" : "x".repeat(500_000)))
+            .get();
+      }
+      JsonNode tokens =
+          api.sendRequest("POST /v1/streams/long/read", "{'default_offset': -91}")
+              .parseJson()
+              .get("next_offsets");
+      assertThat(tokens.get("0").isTextual()).isTrue();
+      assertThat(
+              cli.readOutput("tail", "long", "--last=90", "--key=small", "--exit-at-end").lines())
+          .hasSize(45);
+      producer.send(new ProducerRecord<>("long", "small", "later")).get();
+
+      for (int attempt = 0; attempt < 2; attempt++) {
+        JsonNode page =
+            api.sendRequest("POST /v1/streams/long/read", "{'offsets': " + tokens + "}")
+                .parseJson();
+        assertThat(page.at("/records/0/offset").asInt()).isEqualTo(10);
+      }
+    }
+  }
+
+  @Test
   void shouldTailLastRecordsOfCompactedStream() throws Exception {
     KafkaClients kafka = new KafkaClients(CLUSTER);
     Map<String, String> settings =
@@ -288,6 +320,7 @@ class AdminCommandsIT {
           POST /v1/streams/__sessions/read  | {}                        | 404 | does not exist
           POST /v1/streams/mqtt/read        | {'offsets': {'99': 0}}    | 404 | no shard 99
           POST /v1/streams/mqtt/read        | {'offsets': {'0': null}}  | 400 | null
+          POST /v1/streams/mqtt/read        | {'offsets': {'0': 's0'}}  | 400 | token
           POST /v1/streams/mqtt/read        | {'topic_filter': '#/a'}   | 400 | topic filter
           POST /v1/messages                 | {'topic': 'a'}            | 400 | 'value' is required
           POST /v1/messages | {'topic': 'a/#', 'value': {'text': ''}}   | 400 | neither +
