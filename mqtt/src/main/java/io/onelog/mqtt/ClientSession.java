@@ -169,7 +169,7 @@ final class ClientSession implements SessionListener {
     if (cause == CloseCause.SHUTDOWN) {
       handle.release();
     } else {
-      handle.disconnect(true, SessionHandle.KEEP_EXPIRY);
+      handle.abort(cause.toEndReason());
     }
   }
 

@@ -2,6 +2,7 @@ package io.onelog.mqtt;
 
 import io.onelog.mqtt.codec.ReasonCode;
 import io.onelog.session.CloseReason;
+import io.onelog.session.EndReason;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +74,21 @@ enum CloseCause {
       case WILL_NOT_AUTHORIZED -> WILL_NOT_AUTHORIZED;
       case FOREIGN_CLIENT_ID -> FOREIGN_CLIENT_ID;
       case ACCESS_CHANGED -> ACCESS_CHANGED;
+    };
+  }
+
+  /**
+   * Returns what the session shard logs for a connection that the gateway ends without a
+   * DISCONNECT.
+   */
+  EndReason toEndReason() {
+    return switch (this) {
+      case SOCKET_CLOSED -> EndReason.SOCKET_CLOSED;
+      case KEEP_ALIVE_TIMEOUT -> EndReason.KEEP_ALIVE_TIMEOUT;
+      case PROTOCOL_VIOLATION -> EndReason.PROTOCOL_VIOLATION;
+      case REVOKED -> EndReason.REVOKED;
+      case ACCESS_CHANGED -> EndReason.ACCESS_CHANGED;
+      default -> EndReason.CLOSED_BY_GATEWAY;
     };
   }
 

@@ -4,6 +4,7 @@ import io.onelog.core.ShardId;
 import io.onelog.session.ClientState;
 import io.onelog.session.ConnectOptions;
 import io.onelog.session.Delivery;
+import io.onelog.session.EndReason;
 import io.onelog.session.SessionHandle;
 import io.onelog.session.SessionInfo;
 import io.onelog.session.SessionListener;
@@ -162,6 +163,11 @@ final class FakeSession implements SessionHandle {
       isDisconnected = true;
       calls.add("disconnect will=" + publishWill + " expiry=" + expirySeconds);
     }
+  }
+
+  @Override
+  public void abort(EndReason reason) {
+    disconnect(true, KEEP_EXPIRY);
   }
 
   @Override

@@ -50,16 +50,6 @@ public interface Replica extends RecordSource {
   boolean isAvailableForWrites();
 
   /**
-   * Returns the time since the shard's last change of leader epoch, or since the end of the last
-   * second in which this leader stalled or was not {@link #isAvailableForWrites}. It is 0 during an
-   * outage, and {@link Long#MAX_VALUE} if the shard has had none.
-   */
-  long getNanosSinceOutage();
-
-  /** Returns whether this leader or a responsive follower would write into its disk reserve. */
-  boolean isUsingDiskReserve();
-
-  /**
    * Returns whether an operator's removal of state should be accepted. Unlike {@link #isWritable}
    * it holds on full disks, for which a removal is the remedy: its entry needs only the
    * preallocated write-ahead log, whose last part is kept for retention.

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.replication.context.ReplicationEvent;
 import io.onelog.replication.testing.SimulatedReplicationCluster.Options;
-import io.onelog.storage.StorageConfig;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -107,24 +106,6 @@ class CommitTest {
     cluster.runFor(Duration.ofSeconds(5));
 
     assertThat(leader.getWritableBytes()).isGreaterThan(90 << 20);
-  }
-
-  @Test
-  void shouldReportUseOfDiskReserveByAnyReplica() {
-    TestCluster cluster = new TestCluster(Options.DEFAULT);
-    cluster.waitForWritableLeader();
-    for (int nodeId : new int[] {cluster.getFollowerIds().getFirst(), cluster.getLeaderId()}) {
-      var disk = cluster.getHost(nodeId).getDisk();
-      Replica leader = cluster.waitForWritableLeader();
-      assertThat(leader.isUsingDiskReserve()).isFalse();
-
-      disk.setCapacityBytes(disk.getUsedBytes() + StorageConfig.SMALL.minFreeBytes() - 1);
-      cluster.runUntil(leader::isUsingDiskReserve);
-
-      disk.setCapacityBytes(Long.MAX_VALUE);
-      cluster.runFor(Duration.ofSeconds(5));
-    }
-    assertThat(cluster.waitForWritableLeader().isUsingDiskReserve()).isFalse();
   }
 
   @Test

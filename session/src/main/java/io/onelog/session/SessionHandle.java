@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * One connection's access to its session. Only {@link #disconnect} may be called before {@link
+ * One connection's access to its session. Only the methods that end it may be called before {@link
  * SessionListener#onConnected}. After {@link #disconnect} or {@link SessionListener#onClosed}, no
  * method sends a request and no callback runs, except that {@link #disconnect} can still discard
  * the will after a takeover.
@@ -97,12 +97,15 @@ public interface SessionHandle {
   List<String> getDueWillTopics();
 
   /**
-   * Ends the connection, or cancels it if it has not been established.
+   * Ends the connection after a DISCONNECT.
    *
    * @param publishWill false after a normal DISCONNECT, which discards the will
    * @param expirySeconds the new session expiry interval, or {@link #KEEP_EXPIRY}
    */
   void disconnect(boolean publishWill, long expirySeconds);
+
+  /** Ends the connection without a DISCONNECT, so that its will applies, even before CONNACK. */
+  void abort(EndReason reason);
 
   /**
    * Ends the connection because the gateway is stopping. A will is treated as after the loss of the

@@ -2,7 +2,6 @@ package io.onelog.session;
 
 import static io.onelog.session.testing.SessionCluster.STORAGE_NODE_COUNT;
 import static io.onelog.session.testing.SessionCluster.createMessage;
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.session.testing.Device;
@@ -253,11 +252,11 @@ class LostGatewayTest {
 
   @ParameterizedTest
   @CsvSource({"0, 3600", "60, 0"})
-  void shouldDiscardUndelayedWillAtDisconnectReportedAfterGracePeriod(
+  void shouldPublishUndelayedWillIfDisconnectIsReportedAfterGracePeriod(
       int delaySeconds, int expirySeconds) {
     disconnectDuringPartition(delaySeconds, expirySeconds, 22);
 
-    expectFailure("isolated-disconnect-publishes-will", () -> assertThat(wills).isEmpty());
+    assertThat(wills).hasSize(1);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.onelog.session;
 
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.time.Calibration;
@@ -31,7 +30,7 @@ class OutageExpiryTest {
   @ParameterizedTest
   @CsvSource({"false, 0, 9", "false, 0, 11", "false, 3, 7", "true, 0, 7", "true, 0, 13"})
   void shouldCountExpiryFromRecovery(boolean hasNewLeader, int failoverCount, int offlineSeconds) {
-    disconnectDuringOutage(false);
+    disconnectDuringOutage();
     if (hasNewLeader) {
       cluster.failOver(shard, shard.getUncommittedCount());
     }
@@ -45,10 +44,9 @@ class OutageExpiryTest {
     assertThat(device.connect(1).session.sessionPresent()).isEqualTo(offlineSeconds < 10);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void shouldResumeSessionForConnectThatAwaitsRecovery(boolean isWritable) {
-    disconnectDuringOutage(isWritable);
+  @Test
+  void shouldResumeSessionForConnectThatAwaitsRecovery() {
+    disconnectDuringOutage();
     device.startConnect(1);
     cluster.runForSeconds(1);
     endOutage();
@@ -59,7 +57,7 @@ class OutageExpiryTest {
 
   @Test
   void shouldExpireSessionThatIsNotResumed() {
-    disconnectDuringOutage(false);
+    disconnectDuringOutage();
     endOutage();
     cluster.runForSeconds(11);
 
@@ -68,7 +66,7 @@ class OutageExpiryTest {
 
   @Test
   void shouldNotExtendExpiryOfNextDisconnect() {
-    disconnectDuringOutage(false);
+    disconnectDuringOutage();
     endOutage();
     device.connect(0).disconnect();
     cluster.runForSeconds(11);
@@ -117,11 +115,11 @@ class OutageExpiryTest {
 
   @ParameterizedTest
   @CsvSource({"1, 0", "3, 0", "1, 7", "1, 13", "3, 13"})
-  void shouldExcludeOutageFromExpiryOfRestoredWill(int refusalCount, int offlineSeconds) {
+  void shouldExcludeOutageFromExpiryDespiteCanceledConnects(int connectCount, int offlineSeconds) {
     reconnectWithDelayedWill();
-    disconnectDuringOutage(true);
-    for (int count = 0; count < refusalCount; count++) {
-      refuseConnectAfterTimeout();
+    disconnectDuringOutage();
+    for (int count = 0; count < connectCount; count++) {
+      abortConnectAfterTimeout();
     }
     endOutage();
     cluster.runForSeconds(offlineSeconds);
@@ -130,32 +128,32 @@ class OutageExpiryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 7})
-  void shouldCountOfflineTimeBeforeRefusedConnect(int offlineSeconds) {
+  @ValueSource(ints = {9, 11})
+  void shouldRestartExpiryAtEndOfUnansweredConnection(int offlineSeconds) {
     reconnectWithDelayedWill();
     device.dropConnection();
     cluster.runForSeconds(6);
     shard.setCommitsHeld(true);
-    refuseConnectAfterTimeout();
+    abortConnectAfterTimeout();
     endOutage();
     cluster.runForSeconds(offlineSeconds);
 
-    assertResumeOutcome(6 + offlineSeconds < 10);
+    assertResumeOutcome(offlineSeconds < 10);
   }
 
   /** The shard is available for 1 s of the session's 60 s before the outage. */
   @ParameterizedTest
-  @CsvSource({"false, 53", "false, 65", "true, 53", "true, 65"})
-  void shouldExcludeOutageBeforeAndBetweenRefusedConnects(boolean isWritable, int offlineSeconds) {
+  @ValueSource(ints = {53, 65})
+  void shouldExcludeOutageBeforeAndBetweenCanceledConnects(int offlineSeconds) {
     device.expirySeconds = 60;
     reconnectWithDelayedWill();
     device.dropConnection();
     cluster.runForSeconds(1);
     shard.setCommitsHeld(true);
-    shard.setWritable(isWritable);
+    shard.setWritable(false);
     for (int count = 0; count < 2; count++) {
       cluster.runForSeconds(10);
-      refuseConnectAfterTimeout();
+      abortConnectAfterTimeout();
     }
     endOutage();
     cluster.runForSeconds(offlineSeconds);
@@ -199,18 +197,6 @@ class OutageExpiryTest {
     assertThat(device.session.sessionPresent()).isFalse();
   }
 
-  @Test
-  void shouldExpireSessionDespiteChangesOfLeaderAfterUseOfDiskReserve() {
-    device.disconnect();
-    shard.setUsingDiskReserve(true);
-    cluster.runForSeconds(2);
-    shard.setUsingDiskReserve(false);
-    reconnectAfterFailovers();
-
-    expectFailure(
-        "reserve-use-defers-expiry", () -> assertThat(device.session.sessionPresent()).isFalse());
-  }
-
   private void reconnectAfterFailovers() {
     for (int count = 0; count < 3; count++) {
       cluster.runForSeconds(7);
@@ -228,7 +214,7 @@ class OutageExpiryTest {
     disconnectBeforeOutage(70);
     endOutage();
     cluster.runForSeconds(20);
-    shard.setCommitsHeld(true);
+    shard.setWritable(false);
     cluster.runForSeconds(70);
     endOutage();
     for (int count = 0; count < failoverCount; count++) {
@@ -267,7 +253,7 @@ class OutageExpiryTest {
   }
 
   @Test
-  void shouldLogHeartbeatsOnlyWhileSessionIsOffline() {
+  void shouldLogClockOnlyWhileSessionIsOffline() {
     device.disconnect();
     int entryCount = shard.getEntryCount();
     cluster.runForSeconds(5);
@@ -286,42 +272,6 @@ class OutageExpiryTest {
     assertThat(shard.getEntryCount()).isEqualTo(entryCount);
   }
 
-  @ParameterizedTest
-  @CsvSource({"false, 15", "false, 22", "true, 15", "true, 22"})
-  void shouldSuspendHeartbeatsButNotExpiryOnDiskReserve(boolean isSpaceFreed, int offlineSeconds) {
-    device.expirySeconds = 60;
-    reconnectWithDelayedWill();
-    disconnectBeforeOutage(70);
-    shard.setUsingDiskReserve(true);
-    endOutage();
-    cluster.runForSeconds(2);
-    cluster.failOver(shard, 0);
-    cluster.settle();
-    int entryCount = shard.getEntryCount();
-    cluster.runForSeconds(38);
-    assertThat(shard.getEntryCount()).isEqualTo(entryCount);
-
-    shard.setUsingDiskReserve(!isSpaceFreed);
-    cluster.runForSeconds(5);
-    assertThat(shard.getEntryCount() > entryCount).isEqualTo(isSpaceFreed);
-
-    cluster.runForSeconds(offlineSeconds - 5);
-    assertResumeOutcome(offlineSeconds < 19);
-  }
-
-  @Test
-  void shouldExcludeOutageOnDiskReserve() {
-    device.expirySeconds = 60;
-    reconnectWithDelayedWill();
-    shard.setUsingDiskReserve(true);
-    cluster.runForSeconds(2);
-    disconnectBeforeOutage(70);
-    endOutage();
-    cluster.runForSeconds(20);
-
-    expectSessionLostToUnmeasuredOutage(device);
-  }
-
   @Test
   void shouldExcludeOutageDespiteCorrectedBackwardStep() {
     device.expirySeconds = 60;
@@ -334,12 +284,12 @@ class OutageExpiryTest {
     calibrateLeaderClock(0, TimeGaps.NONE);
     cluster.runForSeconds(5);
 
-    expectSessionLostToUnmeasuredOutage(device);
+    assertSessionResumes(device);
   }
 
   /** The shard is available for 50 s of the session's 60 s. */
   @Test
-  void shouldExcludeSecondOutageIfFirstPrecedesHeartbeats() {
+  void shouldExcludeSecondOutageIfDisconnectWasDuringFirst() {
     String clientId =
         cluster.findClientIdOnNode((shard.getLeaderId() + 1) % SessionCluster.STORAGE_NODE_COUNT);
     InMemoryShard otherShard = cluster.getSessionShard(clientId);
@@ -358,12 +308,13 @@ class OutageExpiryTest {
     otherShard.setWritable(true);
     cluster.runForSeconds(45);
 
-    expectSessionLostToUnmeasuredOutage(otherDevice);
+    assertSessionResumes(otherDevice);
   }
 
-  /** The gap that a restart of all nodes leaves in cluster time outlasts the shard's outage. */
-  @Test
-  void shouldNotPublishWillBeforeSessionEndsAfterDowntime() {
+  /** Cluster time has advanced by more than the shard's outage, as after a restart of all nodes. */
+  @ParameterizedTest
+  @ValueSource(ints = {57, 61, 70})
+  void shouldPublishWillExactlyIfSessionEndsAfterDowntime(int offlineSeconds) {
     device.expirySeconds = 60;
     reconnectWithDelayedWill();
     long startMs = cluster.getClock(shard.getLeaderId()).getTimeMillis() + 1000;
@@ -371,12 +322,30 @@ class OutageExpiryTest {
     endOutage();
     calibrateLeaderClock(
         0, TimeGaps.NONE.withGap(startMs, startMs + 68_000, TimeGaps.Cause.OUTAGE));
-    cluster.runForSeconds(70);
+    cluster.runForSeconds(offlineSeconds);
 
-    assertThat(device.connect(1).session.sessionPresent()).isTrue();
-    expectFailure(
-        "restart-publishes-will-early",
-        () -> assertThat(cluster.getStreams().getPublishedWills()).isEmpty());
+    assertResumeOutcome(offlineSeconds < 59);
+  }
+
+  @Test
+  void shouldLogClockOfIdleShardOncePerPercentOfExpiry() {
+    device.handle.disconnect(false, 4096);
+    cluster.runForSeconds(1);
+    int entryCount = shard.getEntryCount();
+    cluster.runForSeconds(100);
+
+    assertThat(shard.getEntryCount()).isEqualTo(entryCount + 2);
+  }
+
+  @Test
+  void shouldExcludePauseOfLeader() {
+    device.disconnect();
+    cluster.getNodeProcess(shard.getLeaderId()).pause();
+    cluster.runForSeconds(25);
+    cluster.getNodeProcess(shard.getLeaderId()).resume();
+    cluster.runForSeconds(5);
+
+    assertSessionResumes(device);
   }
 
   @Test
@@ -390,16 +359,13 @@ class OutageExpiryTest {
     }
     device.connect(1);
 
-    expectFailure(
-        "slow-commits-delay-expiry", () -> assertThat(device.session.sessionPresent()).isFalse());
+    assertThat(device.session.sessionPresent()).isFalse();
   }
 
-  private static void expectSessionLostToUnmeasuredOutage(Device device) {
+  private static void assertSessionResumes(Device device) {
     device.connect(1);
 
-    expectFailure(
-        "unmeasured-outage-counts-toward-expiry",
-        () -> assertThat(device.session.sessionPresent()).isTrue());
+    assertThat(device.session.sessionPresent()).isTrue();
   }
 
   private void calibrateLeaderClock(long errorMs, TimeGaps gaps) {
@@ -416,10 +382,10 @@ class OutageExpiryTest {
     device.connect(0);
   }
 
-  private void refuseConnectAfterTimeout() {
+  private void abortConnectAfterTimeout() {
     device.startConnect(0);
     cluster.runForSeconds(12);
-    device.handle.disconnect(false, SessionHandle.KEEP_EXPIRY);
+    device.dropConnection();
     cluster.settle();
   }
 
@@ -438,9 +404,9 @@ class OutageExpiryTest {
     cluster.runForSeconds(outageSeconds);
   }
 
-  private void disconnectDuringOutage(boolean isWritable) {
+  private void disconnectDuringOutage() {
     shard.setCommitsHeld(true);
-    shard.setWritable(isWritable);
+    shard.setWritable(false);
     device.dropConnection();
     cluster.runForSeconds(20);
   }

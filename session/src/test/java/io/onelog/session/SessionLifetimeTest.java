@@ -2,10 +2,11 @@ package io.onelog.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.onelog.core.time.Calibration;
-import io.onelog.core.time.ClusterClock;
+import io.onelog.core.ShardId;
 import io.onelog.session.SessionConfig.Timeouts;
+import io.onelog.session.server.state.SessionOperation;
 import io.onelog.session.testing.Device;
+import io.onelog.session.testing.InMemoryShard;
 import io.onelog.session.testing.SessionCluster;
 import java.time.Duration;
 import java.util.List;
@@ -28,7 +29,7 @@ class SessionLifetimeTest {
     cluster.publish("tariffs", 1, "pending");
     cluster.runForSeconds(2);
 
-    advanceClusterTime(cluster, Duration.ofDays(offlineDays));
+    advanceSessionClocks(cluster, Duration.ofDays(offlineDays));
 
     assertThat(cluster.getCount("onelog.session.expired")).isEqualTo(isKept ? 0 : devices.size());
     for (Device device : devices) {
@@ -38,14 +39,14 @@ class SessionLifetimeTest {
     }
   }
 
-  /** Records no time gap, so {@code duration} counts as elapsed and not as a clock step. */
-  private static void advanceClusterTime(SessionCluster cluster, Duration duration) {
-    for (int nodeId = 0; nodeId < SessionCluster.STORAGE_NODE_COUNT; nodeId++) {
-      ClusterClock clock = cluster.getClock(nodeId);
-      long offsetMillis = clock.getHostMillis() - clock.getMonotonicMillis() + duration.toMillis();
-      clock.setCalibration(new Calibration(offsetMillis, 0, 0, 0, Long.MAX_VALUE, 0, true, false));
+  /** Has a new leader continue a log in which the shard was writable for {@code duration}. */
+  private static void advanceSessionClocks(SessionCluster cluster, Duration duration) {
+    for (int index = 0; index < SessionCluster.SHARD_COUNT; index++) {
+      InMemoryShard shard = cluster.getShard(new ShardId(0, index));
+      shard.appendReleasedOperation(new SessionOperation.AdvanceClock(duration.toMillis()));
+      cluster.failOver(shard, shard.getUncommittedCount());
     }
-    cluster.runForSeconds(5);
+    cluster.runForSeconds(20);
   }
 
   private static SessionConfig createConfig(Duration maxSessionExpiry) {

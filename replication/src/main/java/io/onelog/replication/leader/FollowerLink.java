@@ -141,13 +141,6 @@ final class FollowerLink {
     return responsive && channel.getWriteCapacity() == WriteCapacity.RETENTION_ONLY;
   }
 
-  boolean isUsingDiskReserve() {
-    return responsive
-        && channel.getWriteCapacity() != WriteCapacity.NORMAL
-        && channel.getWriteCapacity().admitsWrite(true)
-        && getWritableBytes() == 0;
-  }
-
   boolean hasDiskSpace() {
     return channel.getWriteCapacity().admitsWrite(leaderState.mayUseReserve());
   }

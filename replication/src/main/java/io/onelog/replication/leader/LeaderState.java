@@ -46,7 +46,6 @@ public final class LeaderState {
   private final LeaderTransfer leaderTransfer;
   private final LostOffsetSearch lostOffsetSearch;
   private final DamagedLogRecovery damagedLogRecovery;
-  private final OutageTracker outages;
   private final WaiterQueue confirmations = new WaiterQueue();
   private final WaiterQueue commitWaiters = new WaiterQueue();
   private final Entry encodedEntry = new Entry();
@@ -93,7 +92,6 @@ public final class LeaderState {
     this.leaderTransfer = new LeaderTransfer(context, storedLog, links, inSyncSet);
     this.lostOffsetSearch = new LostOffsetSearch(context, this, guard);
     this.damagedLogRecovery = new DamagedLogRecovery(context, log, links, inSyncSet);
-    this.outages = new OutageTracker(context.getLoop().getCycleNanos(), epochStartIndex > 1);
     links.forEach(FollowerLink::restartProbing);
   }
 
@@ -113,11 +111,6 @@ public final class LeaderState {
     return ready && !leaderTransfer.isHandingOver() && hasInSyncFollower() && hasDiskSpace();
   }
 
-  /** See {@link io.onelog.replication.Replica#getNanosSinceOutage}. */
-  public long getNanosSinceOutage() {
-    return outages.getNanosSinceOutage(context.getLoop().getCycleNanos());
-  }
-
   /** See {@link io.onelog.replication.Replica#isAvailableForRemovals}. */
   public boolean isAvailableForRemovals() {
     return ready
@@ -126,12 +119,6 @@ public final class LeaderState {
         && context.getStore().getWriteCapacity() != WriteCapacity.RETENTION_ONLY
         && hasResponsiveMember()
         && links.stream().noneMatch(link -> link.isRetentionOnly() && isRequiredForCommit(link));
-  }
-
-  /** See {@link io.onelog.replication.Replica#isUsingDiskReserve}. */
-  public boolean isUsingDiskReserve() {
-    return context.getStore().getWritableBytes() == 0
-        || links.stream().anyMatch(FollowerLink::isUsingDiskReserve);
   }
 
   /** See {@link io.onelog.replication.Replica#getWritableBytes}. */
@@ -317,7 +304,6 @@ public final class LeaderState {
     damagedLogRecovery.onTick();
     leaderTransfer.onTick(hasDiskSpace(), !ready && !log.getDriver().isCurrent());
     advanceCommit();
-    outages.recordAvailability(isAvailableForWrites(), context.getLoop().getCycleNanos());
     int failedCount = confirmations.failExpired(context::isResponseOverdue);
     context.countEvents(ReplicationEvent.CONFIRMATION_FAILURES, failedCount);
   }

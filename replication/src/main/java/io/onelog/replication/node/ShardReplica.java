@@ -128,18 +128,6 @@ final class ShardReplica implements Replica {
   }
 
   @Override
-  public boolean isUsingDiskReserve() {
-    LeaderState leaderState = role.getLeadership();
-    return leaderState != null && leaderState.isUsingDiskReserve();
-  }
-
-  @Override
-  public long getNanosSinceOutage() {
-    LeaderState leaderState = role.getLeadership();
-    return leaderState == null ? 0 : leaderState.getNanosSinceOutage();
-  }
-
-  @Override
   public long getWritableBytes() {
     LeaderState leaderState = role.getLeadership();
     return leaderState == null ? 0 : leaderState.getWritableBytes();

@@ -198,6 +198,11 @@ final class ClientChannel {
     return !connections.containsKey(connection.getConnectionId());
   }
 
+  /** Replays {@code connection} on later channels, until its next {@link SessionEvent.Closed}. */
+  void retainConnection(SessionConnection connection) {
+    connections.put(connection.getConnectionId(), connection);
+  }
+
   void sendRequest(SessionRequest request) {
     if (isOpen()) {
       requestFlush();
@@ -299,6 +304,9 @@ final class ClientChannel {
       connection = drainingConnections.get(event.connectionId());
     }
     if (connection == null) {
+      if (event instanceof SessionEvent.QueryDrain query) {
+        sendRequest(new SessionRequest.Drain(query.connectionId(), query.clientId(), true));
+      }
       return;
     }
     if (event instanceof SessionEvent.Closed) {

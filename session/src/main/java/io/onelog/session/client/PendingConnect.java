@@ -22,17 +22,10 @@ final class PendingConnect {
   /** How often a request is repeated because its round-trip time left the order undetermined. */
   private static final int MAX_ORDER_RETRY_COUNT = 3;
 
-  /**
-   * How long a closed client's request waits for the end of an established connection below its
-   * limit.
-   */
-  private static final long MAX_BLOCKED_NANOS = Duration.ofSeconds(1).toNanos();
-
   private final long turnStartNanos;
   private long epochLimit;
   private long limitSetAtNanos;
   private long requestedAtNanos;
-  private long blockedSinceNanos;
   private long sentAtNanos;
   private int orderRetryCount;
   private boolean isAwaitingAnswer;
@@ -43,7 +36,6 @@ final class PendingConnect {
     this.turnStartNanos = turnStartNanos;
     this.limitSetAtNanos = turnStartNanos;
     this.requestedAtNanos = nowNanos;
-    this.blockedSinceNanos = nowNanos;
   }
 
   long getWaitNanos(long nowNanos) {
@@ -78,13 +70,6 @@ final class PendingConnect {
     if (state == ClientState.UNDETERMINED) {
       return true;
     }
-    if (conflict.connectionEpoch() < epochLimit) {
-      if (conflict.isOwnerPending()) {
-        blockedSinceNanos = nowNanos;
-      }
-      // The conflict proves a block at sentAtNanos, however late it is handled.
-      return state != ClientState.CLOSED || sentAtNanos - blockedSinceNanos <= MAX_BLOCKED_NANOS;
-    }
     if (!canRaiseLimit(conflict, state, nowNanos)) {
       // The leader measured orderAgeNanos between sentAtNanos and nowNanos.
       orderRetryCount++;
@@ -95,7 +80,6 @@ final class PendingConnect {
     epochLimit = conflict.connectionEpoch() + 1;
     limitSetAtNanos = nowNanos;
     requestedAtNanos = nowNanos;
-    blockedSinceNanos = nowNanos;
     orderRetryCount = 0;
     return true;
   }

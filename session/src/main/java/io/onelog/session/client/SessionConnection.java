@@ -5,6 +5,7 @@ import io.onelog.core.loop.EventLoop;
 import io.onelog.session.ClientState;
 import io.onelog.session.CloseReason;
 import io.onelog.session.ConnectOptions;
+import io.onelog.session.EndReason;
 import io.onelog.session.PublishReceipts;
 import io.onelog.session.SessionHandle;
 import io.onelog.session.SessionListener;
@@ -201,41 +202,53 @@ final class SessionConnection implements SessionHandle {
 
   @Override
   public void disconnect(boolean publishWill, long expirySeconds) {
+    reportEnd(
+        established ? EndReason.CLIENT_DISCONNECT : EndReason.UNANSWERED,
+        publishWill,
+        expirySeconds);
+  }
+
+  @Override
+  public void abort(EndReason reason) {
+    reportEnd(established ? reason : EndReason.UNANSWERED, true, KEEP_EXPIRY);
+  }
+
+  private void reportEnd(EndReason reason, boolean publishWill, long expirySeconds) {
     if (listener == null) {
       if (canDiscardDueWill && !publishWill) {
         canDiscardDueWill = false;
-        channel.sendRequest(createDisconnect(false, expirySeconds));
+        disconnectRequest = createDisconnect(reason, false, expirySeconds);
+        channel.retainConnection(this);
+        channel.sendRequest(disconnectRequest);
       }
       return;
     }
     endConnection();
     options = options.withoutWill();
     if (!channel.cancelUnsentConnect(this)) {
-      disconnectRequest = createDisconnect(publishWill, expirySeconds);
+      disconnectRequest = createDisconnect(reason, publishWill, expirySeconds);
       channel.sendRequest(disconnectRequest);
     }
   }
 
-  private SessionRequest createDisconnect(boolean publishWill, long expirySeconds) {
+  private SessionRequest createDisconnect(
+      EndReason reason, boolean publishWill, long expirySeconds) {
     return new SessionRequest.Disconnect(
         connectionId,
         options.clientId(),
         publishWill,
         expirySeconds,
         loop.getMonotonicNanos(),
-        !established,
+        reason,
         getDeliveryPosition());
   }
 
   @Override
   public void release() {
-    if (listener != null && established && hasWill) {
-      endConnection();
-      disconnectRequest = new SessionRequest.Release(connectionId, getDeliveryPosition());
-      channel.sendRequest(disconnectRequest);
-    } else if (listener != null) {
-      disconnect(false, KEEP_EXPIRY);
-    }
+    reportEnd(
+        established || hasWill ? EndReason.GATEWAY_STOPPED : EndReason.UNANSWERED,
+        true,
+        KEEP_EXPIRY);
   }
 
   @Override
@@ -264,6 +277,7 @@ final class SessionConnection implements SessionHandle {
   void handleEvent(SessionEvent event) {
     switch (event) {
       case SessionEvent.Closed closed -> handleClosed(closed.reason());
+      case SessionEvent.QueryDrain _ -> handleClosed(CloseReason.TAKEN_OVER);
       case SessionEvent.ResumePublishes resume -> resumePublishes(resume.dueWillTopics());
       default -> notifyListener(event);
     }
@@ -283,9 +297,6 @@ final class SessionConnection implements SessionHandle {
       case SessionEvent.Connected connected -> {
         if (receiver.refuseIfPaused()) {
           return;
-        }
-        if (connected.needsConfirmation()) {
-          channel.sendRequest(new SessionRequest.ConfirmConnect(connectionId));
         }
         established = true;
         options = options.withoutWill();
@@ -327,7 +338,7 @@ final class SessionConnection implements SessionHandle {
     if (listener != null) {
       // The listener goes first, because it may hold the client's own DISCONNECT.
       listener.onClosed(CloseReason.CONNECTION_LOST);
-      disconnect(true, KEEP_EXPIRY);
+      abort(EndReason.CLOSED_BY_GATEWAY);
     }
   }
 
@@ -351,6 +362,10 @@ final class SessionConnection implements SessionHandle {
   }
 
   private void handleClosed(CloseReason reason) {
+    if (reason == CloseReason.TAKEN_OVER && disconnectRequest != null) {
+      // The request may discard the due will, so it is replayed until its own answer.
+      channel.retainConnection(this);
+    }
     canDiscardDueWill |= hasWill && listener != null && reason == CloseReason.TAKEN_OVER;
     // The refusal of a replay says nothing about the earlier transmission.
     boolean isInDoubt = pendingConnect != null && pendingConnect.mayHaveBeenAccepted();
@@ -457,9 +472,9 @@ final class SessionConnection implements SessionHandle {
     ClientState state = receiver.pollClientState();
     if (!pending.resolveConflict(conflict, state, loop.getMonotonicNanos())) {
       channel.countStaleConnect();
-      disconnect(true, KEEP_EXPIRY);
+      abort(EndReason.CLOSED_BY_GATEWAY);
       receiver.onClosed(CloseReason.SERVER_BUSY);
-    } else if (state == ClientState.WAITING && !conflict.isOwnerPending()) {
+    } else if (state == ClientState.WAITING) {
       sendConnect();
     } else {
       scheduleConnect(pending);

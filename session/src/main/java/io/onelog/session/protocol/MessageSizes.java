@@ -45,7 +45,6 @@ public final class MessageSizes {
                       * Long.BYTES;
           case SessionRequest.Disconnect disconnect ->
               disconnect.clientId().length() + estimateBytes(disconnect.position());
-          case SessionRequest.Release release -> estimateBytes(release.position());
           case SessionRequest.AllowTakeover allow -> estimateBytes(allow.position());
           case SessionRequest.ReportReceipts report ->
               report.clientId().length() + report.receipts().estimateBytes();

@@ -17,15 +17,14 @@ public sealed interface SessionEvent {
 
   /**
    * The connection has got its session. If {@code arePublishesHeld}, {@link ResumePublishes}
-   * follows. If {@code needsConfirmation}, the gateway sends {@link SessionRequest.ConfirmConnect}.
+   * follows.
    */
   @TypeId(1)
   record Connected(
       long connectionId,
       SessionInfo session,
       boolean hasNoLocalSubscription,
-      boolean arePublishesHeld,
-      boolean needsConfirmation)
+      boolean arePublishesHeld)
       implements SessionEvent {}
 
   /** The connection does not own a session, and never will. */
@@ -87,20 +86,14 @@ public sealed interface SessionEvent {
 
   /**
    * The {@link SessionRequest.Connect} had no effect, because of the client id's connection {@code
-   * connectionEpoch} or an earlier CONNECT. Unless the client id {@code hasSession}, that epoch is
-   * only an upper bound. The gateway repeats or cancels the request.
+   * connectionEpoch}. Unless the client id {@code hasSession}, that epoch is only an upper bound.
+   * The gateway repeats or cancels the request.
    *
    * @param orderAgeNanos no connection of the client id supersedes a CONNECT of at most this age
-   * @param isOwnerPending whether the session's connection has yet to get its CONNACK or to answer
-   *     {@link PrepareTakeover}
    */
   @TypeId(8)
   record ConnectConflict(
-      long connectionId,
-      long connectionEpoch,
-      boolean hasSession,
-      long orderAgeNanos,
-      boolean isOwnerPending)
+      long connectionId, long connectionEpoch, boolean hasSession, long orderAgeNanos)
       implements SessionEvent {}
 
   /**
@@ -109,6 +102,13 @@ public sealed interface SessionEvent {
    */
   @TypeId(42)
   record PrepareTakeover(long connectionId) implements SessionEvent {}
+
+  /**
+   * The connection has a logged drain, whose end an earlier channel may have lost. Unless the
+   * gateway has ended the connection, it was taken over. Answered by {@link SessionRequest.Drain}.
+   */
+  @TypeId(1000)
+  record QueryDrain(long connectionId, String clientId) implements SessionEvent {}
 
   /** The shard did not keep the unanswered connect or call while it was not writable. */
   @TypeId(43)

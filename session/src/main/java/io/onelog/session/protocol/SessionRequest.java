@@ -4,6 +4,7 @@ import io.onelog.core.ShardId;
 import io.onelog.core.codec.TypeId;
 import io.onelog.session.ClientState;
 import io.onelog.session.ConnectOptions;
+import io.onelog.session.EndReason;
 import io.onelog.session.InFlightLimits;
 import io.onelog.session.PublishReceipts;
 import io.onelog.session.Subscription;
@@ -36,6 +37,11 @@ public sealed interface SessionRequest {
       implements SessionRequest {
     /** Within this, a client that does not wait for CONNACK has no order between gateways. */
     public static final long UNORDERED_WINDOW_NANOS = Duration.ofMillis(250).toNanos();
+
+    public Connect withoutWill() {
+      return new Connect(
+          connectionId, options.withoutWill(), epochLimit, clientState, arrivalNanos);
+    }
   }
 
   /**
@@ -57,7 +63,6 @@ public sealed interface SessionRequest {
    * Ends a connection, established or not. Answered by {@link SessionEvent.Closed}.
    *
    * @param endedAtNanos in the gateway's monotonic time
-   * @param isRefused whether the gateway has refused the CONNECT, which the shard may have accepted
    * @param position the final position of the connection
    */
   @TypeId(3)
@@ -67,17 +72,9 @@ public sealed interface SessionRequest {
       boolean publishWill,
       long expirySeconds,
       long endedAtNanos,
-      boolean isRefused,
+      EndReason reason,
       DeliveryPosition position)
       implements SessionRequest {}
-
-  /**
-   * Ends an established connection, and defers its will. Answered by {@link SessionEvent.Closed}.
-   *
-   * @param position as in {@link Disconnect}
-   */
-  @TypeId(30)
-  record Release(long connectionId, DeliveryPosition position) implements SessionRequest {}
 
   /**
    * Answered by {@link SessionEvent.Subscribed}. {@code callNumber} rises with each SUBSCRIBE and
@@ -117,20 +114,13 @@ public sealed interface SessionRequest {
 
   /**
    * Reports whether the publishes of an ending connection are committed. Unless they are, it
-   * precedes {@link Disconnect} and {@link Release}, and is repeated. It also answers a takeover.
+   * precedes {@link Disconnect}. It also answers a takeover and {@link SessionEvent.QueryDrain}.
    */
   @TypeId(40)
   record Drain(long connectionId, String clientId, boolean isComplete) implements SessionRequest {
     /** The longest time between two reports on one connection. */
     public static final Duration MAX_INTERVAL = Duration.ofMillis(50);
   }
-
-  /**
-   * Reports the CONNACK if {@link SessionEvent.Connected} asks for it. An {@link Attach} implies
-   * it.
-   */
-  @TypeId(71)
-  record ConfirmConnect(long connectionId) implements SessionRequest {}
 
   /** Precedes the last report of an ended connection. It is neither answered nor replayed. */
   @TypeId(70)

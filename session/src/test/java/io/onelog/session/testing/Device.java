@@ -7,6 +7,7 @@ import io.onelog.session.ClientState;
 import io.onelog.session.CloseReason;
 import io.onelog.session.ConnectOptions;
 import io.onelog.session.Delivery;
+import io.onelog.session.EndReason;
 import io.onelog.session.InFlightLimits;
 import io.onelog.session.Login;
 import io.onelog.session.PublishReceipts;
@@ -125,7 +126,7 @@ public final class Device {
 
   /** Loses the connection, which the gateway notices at once. */
   public void dropConnection() {
-    handle.disconnect(true, SessionHandle.KEEP_EXPIRY);
+    handle.abort(EndReason.SOCKET_CLOSED);
   }
 
   private final class Connection implements SessionListener {
@@ -180,7 +181,7 @@ public final class Device {
     @Override
     public boolean refuseIfPaused() {
       if (isGatewayPaused) {
-        handle.disconnect(false, SessionHandle.KEEP_EXPIRY);
+        handle.abort(EndReason.CLOSED_BY_GATEWAY);
       }
       return isGatewayPaused;
     }

@@ -27,8 +27,6 @@ final class InMemoryReplica implements Replica {
   private final InMemoryRetainedShard retainedShard;
   private int appliedIndex;
   private boolean leader;
-  private boolean hasOutage;
-  private long outageEndNanos;
 
   InMemoryReplica(InMemoryShard shard, ShardLoop owner) {
     this.shard = shard;
@@ -54,9 +52,6 @@ final class InMemoryReplica implements Replica {
 
   void acquireLeadership() {
     leader = true;
-    if (shard.leaderEpoch > 1) {
-      recordOutageEnd();
-    }
     if (stateMachine != null) {
       stateMachine.onLeadershipAcquired();
     }
@@ -69,11 +64,6 @@ final class InMemoryReplica implements Replica {
       stateMachine.onLeadershipLost();
     }
     leader = false;
-  }
-
-  void recordOutageEnd() {
-    hasOutage = true;
-    outageEndNanos = owner.loop.getMonotonicNanos();
   }
 
   void notifyWritable() {
@@ -124,19 +114,6 @@ final class InMemoryReplica implements Replica {
   @Override
   public boolean isAvailableForWrites() {
     return isWritable();
-  }
-
-  @Override
-  public boolean isUsingDiskReserve() {
-    return shard.usingDiskReserve;
-  }
-
-  @Override
-  public long getNanosSinceOutage() {
-    if (!isWritable()) {
-      return 0;
-    }
-    return hasOutage ? owner.loop.getMonotonicNanos() - outageEndNanos : Long.MAX_VALUE;
   }
 
   @Override

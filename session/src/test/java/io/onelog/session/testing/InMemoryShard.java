@@ -42,7 +42,6 @@ public final class InMemoryShard {
   long logStartOffset;
   boolean cached = true;
   boolean writable = true;
-  boolean usingDiskReserve;
   boolean leaderAvailable = true;
   boolean readable = true;
 
@@ -127,14 +126,7 @@ public final class InMemoryShard {
     this.readable = readable;
   }
 
-  public void setUsingDiskReserve(boolean usingDiskReserve) {
-    this.usingDiskReserve = usingDiskReserve;
-  }
-
   public void setWritable(boolean writable) {
-    if (writable && !this.writable) {
-      replicas.get(leaderId).recordOutageEnd();
-    }
     this.writable = writable;
     if (writable) {
       replicas.get(leaderId).notifyWritable();

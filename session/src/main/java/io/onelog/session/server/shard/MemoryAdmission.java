@@ -11,7 +11,6 @@ import io.onelog.session.server.state.FilterQueues;
 import io.onelog.session.server.state.Session;
 import io.onelog.session.server.state.SessionShardState;
 import io.onelog.session.server.state.StateSize;
-import io.onelog.session.server.state.SuspendedWill;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -111,7 +110,7 @@ public final class MemoryAdmission {
   }
 
   private static long getUnchargedWillBytes(SessionShardState state, StateBudget.Account account) {
-    long willBytes = state.getUnreservedWillBytes();
+    long willBytes = state.getEndedConnections().getUnreservedWillBytes();
     return willBytes == 0 ? 0 : Math.min(willBytes, getWillAllowanceBytes(account));
   }
 
@@ -160,12 +159,6 @@ public final class MemoryAdmission {
   /** Receipts leave the room above the limit for new sessions to more important state. */
   public boolean hasRoomForReceipts(PublishReceipts receipts) {
     return account.hasRoom(receipts.estimateBytes(), NEW_SESSION_PERCENT);
-  }
-
-  /** A suspended will has the same limit as receipts. */
-  public boolean hasRoomForSuspendedWill(SuspendedWill will) {
-    updateAccount(context, state, account);
-    return account.hasRoom(will.estimateBytes(), NEW_SESSION_PERCENT);
   }
 
   /** Decides on the first credential of a client id. */
@@ -266,7 +259,7 @@ public final class MemoryAdmission {
    */
   public boolean exceedsDueWillAllowance(ConnectOptions options) {
     int willBytes = StateSize.estimateWillBytes(options.will());
-    long dueBytes = state.getUnreservedWillBytes();
+    long dueBytes = state.getEndedConnections().getUnreservedWillBytes();
     return willBytes > MAX_ESSENTIAL_WILL_BYTES
         && dueBytes > 0
         && dueBytes + willBytes > getWillAllowanceBytes(account)

@@ -19,12 +19,12 @@ import java.util.Queue;
  * An entry holds no records, and its state part is:
  *
  * <pre>
- * int8       version, 2
+ * int8       version, 3
  * Operation  in RecordCodec encoding, repeated to the end
  * </pre>
  */
 public final class OperationLog {
-  private static final byte VERSION = 2;
+  private static final byte VERSION = 3;
   private static final int TARGET_ENTRY_BYTES = 256 << 10;
   private static final RecordCodec<SessionOperation> CODEC = RecordCodec.of(SessionOperation.class);
 
@@ -37,6 +37,7 @@ public final class OperationLog {
 
   private final Replica replica;
   private final SessionShardState state;
+  private final SessionClock clock;
   private final WireWriter buffer = new WireWriter();
 
   private final Queue<Waiter> waiters = new ArrayDeque<>();
@@ -49,7 +50,13 @@ public final class OperationLog {
 
   private boolean closed;
 
-  OperationLog(EventLoop loop, Replica replica, SessionShardState state, int sessionShardCount) {
+  OperationLog(
+      EventLoop loop,
+      Replica replica,
+      SessionShardState state,
+      SessionClock clock,
+      int sessionShardCount) {
+    this.clock = clock;
     idleFlushTickCount =
         Math.clamp(sessionShardCount / IDLE_FLUSHES_PER_TICK, 1, MAX_IDLE_FLUSH_TICK_COUNT);
     workBudget = loop.getWorkBudget();
@@ -138,13 +145,23 @@ public final class OperationLog {
    * Writes the operations that no other one has taken along. With many shards, they wait longer.
    */
   void onTick() {
-    if (buffer.getSize() > 0 && ++bufferedTickCount >= idleFlushTickCount) {
+    clock.setRunning(replica.isWritable());
+    if (clock.isLoggingDue()) {
+      logClock();
+      replica.requestDeferredFlush(Long.MAX_VALUE);
+    } else if (buffer.getSize() > 0 && ++bufferedTickCount >= idleFlushTickCount) {
       replica.requestDeferredFlush(Long.MAX_VALUE);
     }
   }
 
   void flush() {
+    // A handover stops writes and then flushes, so its successor loses no time.
+    if (clock.hasUnloggedTime() && !replica.isAvailableForWrites()) {
+      clock.setRunning(false);
+      logClock();
+    }
     if (buffer.getSize() > 0) {
+      logClock();
       replica.appendState(buffer.getView());
       buffer.clear();
       bufferedTickCount = 0;
@@ -160,6 +177,10 @@ public final class OperationLog {
     return closed;
   }
 
+  public SessionClock getClock() {
+    return clock;
+  }
+
   void close() {
     closed = true;
   }
@@ -170,5 +191,12 @@ public final class OperationLog {
     }
     waiters.remove().action().run();
     return true;
+  }
+
+  private void logClock() {
+    long clockMs = clock.getMillis();
+    if (clockMs > state.getEndedConnections().getClockMillis()) {
+      bufferOperation(new SessionOperation.AdvanceClock(clockMs));
+    }
   }
 }

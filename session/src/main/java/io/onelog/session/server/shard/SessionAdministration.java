@@ -1,7 +1,7 @@
 package io.onelog.session.server.shard;
 
 import io.onelog.replication.Replica;
-import io.onelog.session.CloseReason;
+import io.onelog.session.EndReason;
 import io.onelog.session.server.shard.connection.Attachment;
 import io.onelog.session.server.shard.connection.AttachmentTable;
 import io.onelog.session.server.shard.connection.ConnectHandler;
@@ -100,11 +100,10 @@ public final class SessionAdministration {
             : SessionDescription.describeSession(
                 session, attachment.channel.getGateway(), attachment.sendSequence);
     if (action != Action.DESCRIBE && session.isConnected()) {
-      connects.endConnection(session, CloseReason.ADMINISTRATIVE_ACTION, true);
+      connects.endConnection(session, EndReason.ADMINISTRATIVE_ACTION);
     }
     if (action == Action.DELETE) {
-      // A clean start that no connection follows.
-      lifecycle.prepareResume(session, true, 0);
+      lifecycle.deleteSession(session);
     }
     return description;
   }

@@ -13,6 +13,7 @@ public final class SessionMetrics {
   public final Counter resumedSessions;
   public final Counter expiredSessions;
   public final Counter takeovers;
+  public final Counter staleConnects;
 
   public final Counter lostConnections;
   public final Counter rolledBackConnections;
@@ -47,6 +48,7 @@ public final class SessionMetrics {
     expiredSessions = registry.counter("onelog.session.expired");
     takeovers = registry.counter("onelog.session.takeovers");
 
+    staleConnects = registry.counter("onelog.session.connects.stale");
     lostConnections = registry.counter("onelog.session.connections.lost");
     rolledBackConnections = registry.counter("onelog.session.connections.rolled.back");
     refusedSubscriptions = registry.counter("onelog.session.subscriptions.refused");

@@ -6,6 +6,7 @@ import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.replication.Replica;
 import io.onelog.replication.ShardStateMachine;
 import io.onelog.replication.SlicedTask;
+import io.onelog.session.server.migration.SessionMigration;
 import io.onelog.session.server.protocol.UnreadOffsetsQuery;
 import io.onelog.session.server.shard.delivery.InboxPolicy;
 import io.onelog.session.server.shard.retention.HoldReporter;
@@ -13,6 +14,7 @@ import io.onelog.session.server.state.SessionShardSnapshot;
 import io.onelog.session.server.state.SessionShardState;
 import io.onelog.storage.Entry;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,9 @@ public final class SessionShard implements ShardStateMachine {
   private final StateBudget.Account inboxAccount;
   private SessionShardState state;
   private @Nullable ShardLeader leader;
+
+  /** Set while the state ends with the data of an earlier release. */
+  private @Nullable SessionMigration migration;
 
   /** Creates an empty shard, which lists itself in {@code leaders} while it leads. */
   public SessionShard(
@@ -60,7 +65,12 @@ public final class SessionShard implements ShardStateMachine {
 
   @Override
   public void apply(Entry entry) {
-    OperationLog.applyEntry(entry, state);
+    if (SessionMigration.isEarlierEntry(entry.sliceState())) {
+      getOrStartMigration().applyEntry(entry.sliceState());
+    } else {
+      migration = null;
+      OperationLog.applyEntry(entry, state);
+    }
     updateAccounts();
   }
 
@@ -85,8 +95,8 @@ public final class SessionShard implements ShardStateMachine {
   public SlicedTask beginRestore(@Nullable ByteBuffer snapshot) {
     state.close();
     state = new SessionShardState(shardIndex, context.subscriptionIndex());
-    SlicedTask restore =
-        snapshot == null ? SlicedTask.COMPLETE : SessionShardSnapshot.beginRestore(snapshot, state);
+    migration = null;
+    SlicedTask restore = snapshot == null ? SlicedTask.COMPLETE : beginDecoding(snapshot);
     return sliceBytes -> {
       boolean isComplete =
           context
@@ -112,7 +122,8 @@ public final class SessionShard implements ShardStateMachine {
     MemoryAdmission memory = new MemoryAdmission(context, state, sessionAccount);
     leader = new ShardLeader(context, replica, state, memory, inboxAccount);
     leaders.put(shardIndex, leader);
-    leader.start();
+    leader.start(migration == null ? List.of() : migration.listFinalOperations());
+    migration = null;
   }
 
   @Override
@@ -153,5 +164,18 @@ public final class SessionShard implements ShardStateMachine {
     inboxAccount.setUsedBytes(
         (state.getReferenceCount() + state.getQueues().getRecordCount())
             * InboxPolicy.REFERENCE_BYTES);
+  }
+
+  private SlicedTask beginDecoding(ByteBuffer snapshot) {
+    return SessionMigration.isEarlierSnapshot(snapshot)
+        ? getOrStartMigration().beginRestore(snapshot)
+        : SessionShardSnapshot.beginRestore(snapshot, state);
+  }
+
+  private SessionMigration getOrStartMigration() {
+    if (migration == null) {
+      migration = new SessionMigration(state);
+    }
+    return migration;
   }
 }

@@ -5,8 +5,8 @@ import io.onelog.core.loop.BudgetedJob;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.replication.Replica;
-import io.onelog.session.CloseReason;
 import io.onelog.session.CredentialChange;
+import io.onelog.session.EndReason;
 import io.onelog.session.protocol.ChannelHeartbeat;
 import io.onelog.session.protocol.CredentialRequest;
 import io.onelog.session.protocol.GatewayFrame;
@@ -14,12 +14,14 @@ import io.onelog.session.protocol.SessionRequest;
 import io.onelog.session.server.protocol.UnreadOffsetsQuery;
 import io.onelog.session.server.shard.connection.Attachment;
 import io.onelog.session.server.shard.connection.AttachmentTable;
-import io.onelog.session.server.shard.connection.ClientTaskQueue;
+import io.onelog.session.server.shard.connection.ConnectArbiter;
 import io.onelog.session.server.shard.connection.ConnectHandler;
 import io.onelog.session.server.shard.connection.CredentialHandler;
 import io.onelog.session.server.shard.connection.DeferredRequests;
 import io.onelog.session.server.shard.connection.GatewayChannel;
 import io.onelog.session.server.shard.connection.OwnershipConfirmer;
+import io.onelog.session.server.shard.connection.Predecessors;
+import io.onelog.session.server.shard.connection.PublishDrains;
 import io.onelog.session.server.shard.connection.SessionLifecycle;
 import io.onelog.session.server.shard.connection.SilenceTimer;
 import io.onelog.session.server.shard.connection.UsedShardManager;
@@ -42,6 +44,7 @@ import io.onelog.session.server.state.SessionShardState;
 import io.onelog.stream.client.FenceClient;
 import io.onelog.stream.protocol.ConnectionEpochs;
 import io.onelog.transport.Endpoint;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -61,6 +64,8 @@ public final class ShardLeader {
   private final WillPublisher wills;
   private final UsedShardManager usedShards;
   private final SessionLifecycle lifecycle;
+  private final ConnectArbiter arbiter;
+  private final PublishDrains drains;
   private final ConnectHandler connects;
   private final OwnershipConfirmer ownership;
   private final SubscribeHandler subscribes;
@@ -87,7 +92,15 @@ public final class ShardLeader {
     this.replica = replica;
     this.state = state;
     leaderEpoch = replica.getLeaderEpoch();
-    log = new OperationLog(context.loop(), replica, state, context.router().getSessionShardCount());
+    SessionClock clock =
+        new SessionClock(
+            context.loop().getClock(),
+            state.getEndedConnections(),
+            context.config().timeouts().tickInterval(),
+            replica.isWritable());
+    log =
+        new OperationLog(
+            context.loop(), replica, state, clock, context.router().getSessionShardCount());
     cache = new MessageCache(context.cacheCapacity());
     AttachmentTable attachments = new AttachmentTable(cache);
     InboxPolicy policy = new InboxPolicy(context, state, inboxAccount, memory, attachments);
@@ -120,12 +133,14 @@ public final class ShardLeader {
             context, replica, state, log, cursors, policy, memory, attachments, dispatcher, groups);
     FenceClient fences =
         context.fenceClients().createFenceClient(state.getShardIndex(), leaderEpoch);
-    ClientTaskQueue clientTasks = new ClientTaskQueue();
-    usedShards = new UsedShardManager(state, log, fences, clientTasks);
+    Predecessors predecessors = new Predecessors();
+    usedShards = new UsedShardManager(state, log, fences, predecessors);
     ownership = new OwnershipConfirmer(state, log);
-    wills = new WillPublisher(context, state, log, fences, usedShards, clientTasks);
+    wills = new WillPublisher(context, state, log, fences, usedShards, predecessors);
+    drains = new PublishDrains(context, state, log, predecessors, wills, usedShards);
+    arbiter = new ConnectArbiter(context, state, attachments, this::admitRequest);
     lifecycle =
-        new SessionLifecycle(context, replica, state, log, attachments, wills, usedShards, members);
+        new SessionLifecycle(context, state, log, attachments, arbiter, wills, usedShards, members);
     connects =
         new ConnectHandler(
             context,
@@ -134,8 +149,10 @@ public final class ShardLeader {
             memory,
             log,
             attachments,
+            arbiter,
             lifecycle,
-            clientTasks,
+            predecessors,
+            drains,
             dispatcher,
             members);
     credentials = new CredentialHandler(context, state, memory, log, lifecycle, connects);
@@ -183,8 +200,10 @@ public final class ShardLeader {
     if (batch.sequence() == 0 && batch.leaderEpoch() == leaderEpoch) {
       closeChannel(gateway);
 
-      channels.put(
-          gateway, new GatewayChannel(gateway, gatewayId, batch, context, state, silenceTimer));
+      GatewayChannel opened =
+          new GatewayChannel(gateway, gatewayId, batch, context, state, silenceTimer);
+      channels.put(gateway, opened);
+      drains.onChannelOpened(opened);
     }
     GatewayChannel channel = channels.get(gateway);
     if (channel == null || channel.getChannelId() != batch.channelId()) {
@@ -221,7 +240,7 @@ public final class ShardLeader {
     GatewayChannel channel = channels.get(gateway);
     if (channel != null) {
       closeChannel(gateway);
-      connects.completeDrains(channel);
+      drains.completeDrains(channel.getGatewayId());
     }
   }
 
@@ -252,9 +271,10 @@ public final class ShardLeader {
     silenceTimer
         .countTick(channels.values())
         .forEach(channel -> closeChannel(channel.getGateway()));
-    lifecycle.checkGatewayLeases();
+    drains.onTick(silenceTimer);
+    arbiter.onTick();
+    lifecycle.onTick();
     if (replica.isWritable()) {
-      lifecycle.onTick();
       lifecycleJob.runSteps();
       cursors.onTick();
       dispatcher.resumeRefills();
@@ -280,11 +300,12 @@ public final class ShardLeader {
     return groups;
   }
 
-  void start() {
+  /** Starts the term, whose log begins with {@code firstOperations}. */
+  void start(List<SessionOperation> firstOperations) {
+    firstOperations.forEach(log::appendOperation);
     skipIdsOfLostEntries();
     cursors.reconcileStreams();
     context.router().addTarget(state.getShardIndex(), inboxRouter);
-    connects.holdInheritedWills();
     usedShards.closeEndedSessions();
     wills.publishDueWills();
   }
@@ -313,7 +334,6 @@ public final class ShardLeader {
     members.close();
     groups.close();
     cursors.close();
-    connects.close();
     wills.close();
     usedShards.close();
   }
@@ -342,7 +362,7 @@ public final class ShardLeader {
   }
 
   private void evictConnection(Session session) {
-    connects.endConnection(session, CloseReason.ACCESS_CHANGED, true);
+    connects.endConnection(session, EndReason.ACCESS_CHANGED);
   }
 
   private void reportToGroups(Session session) {
@@ -354,8 +374,8 @@ public final class ShardLeader {
     if (DeferredRequests.isDeferrable(request)
         && (deferred.hasPredecessor(request) || !replica.isWritable())) {
       // A conflict is reported at once, while the gateway may still raise the epoch limit.
-      if (!(request instanceof SessionRequest.Connect connect
-          && connects.reportConflict(channel, connect))) {
+      if (!(request instanceof SessionRequest.Connect connect)
+          || arbiter.admitConnect(channel, connect)) {
         deferred.addRequest(request);
       }
       return;
@@ -370,13 +390,12 @@ public final class ShardLeader {
     switch (request) {
       case SessionRequest.Connect connect -> connects.handleConnect(channel, connect);
       case SessionRequest.AnnounceConnect announcement ->
-          lifecycle.getConnectOrder().handleAnnouncement(channel, announcement);
+          arbiter.handleAnnouncement(channel, announcement);
       case SessionRequest.Attach attach -> connects.handleAttach(channel, attach);
       case SessionRequest.Disconnect disconnect -> connects.handleDisconnect(channel, disconnect);
-      case SessionRequest.Drain drain -> connects.handleDrain(channel, drain);
+      case SessionRequest.Drain drain -> drains.handleReport(channel, drain);
       case SessionRequest.ReportReceipts report -> connects.handleReceipts(report);
       case SessionRequest.ConfirmOwnership _ -> ownership.addRequest(channel);
-      case SessionRequest.Release release -> connects.handleRelease(channel, release);
       default -> {
         // Without an attachment the connection has lost its session, and is about to be told.
         Attachment attachment = channel.findAttachment(request.connectionId());
@@ -399,12 +418,11 @@ public final class ShardLeader {
       case SessionRequest.Unsubscribe unsubscribe ->
           subscribes.handleUnsubscribe(attachment, unsubscribe);
       case SessionRequest.AwaitPredecessors _ -> connects.handleAwaitPredecessors(attachment);
-      case SessionRequest.ConfirmConnect _ -> lifecycle.discardSuspendedWill(attachment.session);
       case SessionRequest.AllowTakeover allow -> {
         lifecycle.recordSentEntries(attachment.session, allow.position());
-        attachment.isPreparingTakeover = false;
+        arbiter.handleTakeoverAnswer(attachment, true);
       }
-      case SessionRequest.DelayTakeover _ -> attachment.isDelayingTakeover = true;
+      case SessionRequest.DelayTakeover _ -> arbiter.handleTakeoverAnswer(attachment, false);
       case SessionRequest.ReopenShards _ -> usedShards.reopenShards(attachment.session);
       case SessionRequest.UseShard use -> handleUseShard(attachment, use.shard());
       default -> throw new IllegalArgumentException("request=" + request + " needs no attachment");
@@ -415,7 +433,7 @@ public final class ShardLeader {
     if (memory.admitUsedShard(attachment.session, shard)) {
       usedShards.handleUseShard(attachment, shard);
     } else {
-      connects.endConnection(attachment.session, CloseReason.MEMORY_LIMIT, true);
+      connects.endConnection(attachment.session, EndReason.MEMORY_LIMIT);
     }
   }
 }

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.ShardId;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,31 +25,28 @@ public record CursorImage(
       long endOffset,
       RetainedScan.@Nullable DeferredStart deferredStart) {}
 
-  /** A cursor that names its filters, as snapshots did before version 5. */
-  public record Named(
-      ShardId source, long offset, Map<String, Long> startOffsets, List<RetainedScan> scans) {
+  static List<CursorImage> listImages(
+      Collection<BacklogCursor> cursors, List<ActiveSubscription> subscriptions) {
+    Map<String, Integer> indexesByFilter = new HashMap<>();
+    subscriptions.forEach(each -> indexesByFilter.put(each.getFilter(), indexesByFilter.size()));
+    return cursors.stream().map(cursor -> createImage(cursor, indexesByFilter)).toList();
+  }
 
-    static Named of(BacklogCursor cursor) {
-      return new Named(
-          cursor.source(),
-          cursor.offset(),
-          cursor.startOffsets(),
-          List.copyOf(cursor.retainedScans().values()));
+  private static CursorImage createImage(
+      BacklogCursor cursor, Map<String, Integer> indexesByFilter) {
+    Map<Integer, Long> indexedOffsets = new LinkedHashMap<>();
+    cursor
+        .startOffsets()
+        .forEach(
+            (filter, start) ->
+                indexedOffsets.put(requireNonNull(indexesByFilter.get(filter)), start));
+    List<Scan> indexedScans = new ArrayList<>();
+    for (RetainedScan scan : cursor.retainedScans().values()) {
+      int filterIndex = requireNonNull(indexesByFilter.get(scan.filter()));
+      indexedScans.add(
+          new Scan(filterIndex, scan.afterTopic(), scan.endOffset(), scan.deferredStart()));
     }
-
-    CursorImage indexFilters(Map<String, Integer> indexesByFilter) {
-      Map<Integer, Long> indexedOffsets = new LinkedHashMap<>();
-      startOffsets.forEach(
-          (filter, start) ->
-              indexedOffsets.put(requireNonNull(indexesByFilter.get(filter)), start));
-      List<Scan> indexedScans = new ArrayList<>();
-      for (RetainedScan scan : scans) {
-        int filterIndex = requireNonNull(indexesByFilter.get(scan.filter()));
-        indexedScans.add(
-            new Scan(filterIndex, scan.afterTopic(), scan.endOffset(), scan.deferredStart()));
-      }
-      return new CursorImage(source, offset, indexedOffsets, indexedScans);
-    }
+    return new CursorImage(cursor.source(), cursor.offset(), indexedOffsets, indexedScans);
   }
 
   BacklogCursor restoreCursor(List<ActiveSubscription> subscriptions) {

@@ -6,8 +6,8 @@ import io.onelog.stream.mapping.MqttMessage;
 /**
  * A will that must be published, whatever happens to its session.
  *
- * @param isUnconfirmed whether its gateway was silent at a takeover and may hold a DISCONNECT, so
- *     that a new leader discards it instead
+ * @param isUnconfirmed whether its gateway was silent at a takeover and may hold a DISCONNECT. It
+ *     is discarded unless that gateway reports during the drain.
  */
 public record DueWill(
     long sessionId,

@@ -2,7 +2,6 @@ package io.onelog.session.server.state;
 
 import static java.util.Objects.requireNonNull;
 
-import io.onelog.core.codec.AddedIn;
 import io.onelog.session.protocol.PacketIds;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -294,6 +293,6 @@ public final class Inbox {
       long endSequence,
       long[] sequences,
       List<InboxEntry> entries,
-      @AddedIn(formatVersion = 7) long[] sentSequences,
-      @AddedIn(formatVersion = 7) List<FormerExpiry> formerExpiries) {}
+      long[] sentSequences,
+      List<FormerExpiry> formerExpiries) {}
 }

@@ -1,7 +1,6 @@
 package io.onelog.session.server.state;
 
 import io.onelog.core.ShardId;
-import io.onelog.core.codec.AddedIn;
 import io.onelog.security.Principal;
 import io.onelog.session.PublishReceipts;
 import io.onelog.session.SharedFilter;
@@ -9,13 +8,11 @@ import io.onelog.session.Subscription;
 import io.onelog.session.Will;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * millions, so every part that most sessions lack is null or a shared empty value.
  */
 public final class Session {
-  private static final long CONNECTED = -1;
 
   private final String clientId;
   private final long sessionId;
@@ -37,11 +33,9 @@ public final class Session {
   private long gatewayId;
   private long connectionId;
   private long requestedAtMs;
-  private long disconnectedAtMs;
+  private ConnectionState connectionState = ConnectionState.CONNECTED;
 
   private long expirySeconds;
-  private long expiryExtensionSeconds;
-  private boolean isSocketPossiblyOpen;
 
   /** No connection before the latest one was sent an inbox entry from this sequence on. */
   private long earlierEndSequence;
@@ -53,8 +47,6 @@ public final class Session {
 
   private long retainedCallNumber;
   private @Nullable Will will;
-  private @Nullable SuspendedWill suspendedWill;
-  private @Nullable SuspendedWill fallbackWill;
   private @Nullable PublishReceipts receipts;
 
   /** The connection's latest UNSUBSCRIBE that removed a subscription. */
@@ -93,7 +85,7 @@ public final class Session {
   }
 
   public boolean isConnected() {
-    return disconnectedAtMs == CONNECTED;
+    return connectionState instanceof ConnectionState.Connected;
   }
 
   /** Returns whether the session is connected through exactly this connection. */
@@ -116,9 +108,16 @@ public final class Session {
     return requestedAtMs;
   }
 
-  /** Returns when the latest connection ended. The session must not be connected. */
-  public long getDisconnectedAtMs() {
-    return disconnectedAtMs;
+  public ConnectionState getConnectionState() {
+    return connectionState;
+  }
+
+  void startTimers(ConnectionState.Offline next) {
+    connectionState = next;
+  }
+
+  void setExpirySeconds(long seconds) {
+    expirySeconds = seconds;
   }
 
   public long getExpirySeconds() {
@@ -153,29 +152,6 @@ public final class Session {
    */
   public long getRetainedCallNumber() {
     return retainedCallNumber;
-  }
-
-  /** See {@link SessionOperation.ExtendExpiry}. */
-  public long getExpiryExtensionSeconds() {
-    return expiryExtensionSeconds;
-  }
-
-  void setExpiryExtensionSeconds(long extensionSeconds) {
-    expiryExtensionSeconds = extensionSeconds;
-  }
-
-  /** Returns how long the session outlasts its connection. An expiry of 0 is never extended. */
-  public long getExtendedExpirySeconds() {
-    return expirySeconds == 0 ? 0 : expirySeconds + expiryExtensionSeconds;
-  }
-
-  /** See {@link SessionOperation.MarkSocket}. */
-  public boolean isSocketPossiblyOpen() {
-    return isSocketPossiblyOpen;
-  }
-
-  void setSocketPossiblyOpen(boolean isPossiblyOpen) {
-    isSocketPossiblyOpen = isPossiblyOpen;
   }
 
   public @Nullable PublishReceipts getReceipts() {
@@ -279,14 +255,12 @@ public final class Session {
     connectionId = connect.connectionId();
     requestedAtMs = connect.requestedAtMs();
     expirySeconds = connect.expirySeconds();
-    expiryExtensionSeconds = 0;
     will = connect.will();
     principal = compactPrincipal(connect.principal());
     retainedCallNumber = 0;
     earlierEndSequence = getStartedSequence();
     latestEndSequence = Long.MAX_VALUE;
-    disconnectedAtMs = CONNECTED;
-    isSocketPossiblyOpen = false;
+    connectionState = ConnectionState.CONNECTED;
     receipts = null;
     willReserveBytes = StateSize.estimateWillBytes(will);
     addBytes(StateSize.estimateConnectionBytes(this) - previousBytes);
@@ -300,64 +274,22 @@ public final class Session {
     return connecting.equals(new Principal.Device(clientId)) ? null : connecting;
   }
 
-  void disconnect(SessionOperation.Disconnect disconnect) {
-    disconnectedAtMs = disconnect.atMs();
+  void endConnection(SessionOperation.EndConnection end) {
+    connectionState = end.next();
     lastUnsubscribe = null;
-    expirySeconds = disconnect.expirySeconds();
-    if (!disconnect.keepWill()) {
-      clearWill();
-    }
     inbox.completeQos0Entries();
-    limitLatestConnection(disconnect.startedSequence());
+    limitLatestConnection(end.startedSequence());
   }
 
-  /** Also clears a suspended will, because a connection epoch identifies at most one due will. */
   void clearWill() {
     will = null;
-    setSuspendedWill(null, null);
   }
 
-  public @Nullable SuspendedWill getSuspendedWill() {
-    return suspendedWill;
-  }
-
-  public @Nullable SuspendedWill getFallbackWill() {
-    return fallbackWill;
-  }
-
-  /** Describes the session's will, if it has one, ahead of a takeover. */
-  public @Nullable SuspendedWill createSuspendedWill(boolean isInGracePeriod) {
-    if (will == null) {
-      return null;
-    }
-    SuspendedWill restored =
-        suspendedWill != null && suspendedWill.isRestored() ? suspendedWill : null;
-    return new SuspendedWill(
-        will,
-        getPrincipal(),
-        restored == null ? gatewayId : restored.gatewayId(),
-        restored == null ? connectionId : restored.connectionId(),
-        expirySeconds,
-        disconnectedAtMs,
-        isInGracePeriod,
-        expiryExtensionSeconds);
-  }
-
-  void setSuspendedWill(@Nullable SuspendedWill suspended, @Nullable SuspendedWill fallback) {
+  void replaceWill(Will newWill, Principal owner) {
     long previousBytes = StateSize.estimateConnectionBytes(this);
-    suspendedWill = suspended;
-    fallbackWill = fallback;
-    addBytes(StateSize.estimateConnectionBytes(this) - previousBytes);
-  }
-
-  void restoreWill() {
-    long previousBytes = StateSize.estimateConnectionBytes(this);
-    SuspendedWill suspended = Objects.requireNonNull(suspendedWill);
-    will = suspended.will();
-    principal = compactPrincipal(suspended.principal());
-    expirySeconds = suspended.expirySeconds();
+    will = newWill;
+    principal = compactPrincipal(owner);
     willReserveBytes = Math.max(willReserveBytes, StateSize.estimateWillBytes(will));
-    suspendedWill = suspended.withoutWill();
     addBytes(StateSize.estimateConnectionBytes(this) - previousBytes);
   }
 
@@ -458,12 +390,6 @@ public final class Session {
     }
   }
 
-  private List<CursorImage> indexFilters(Stream<CursorImage.Named> cursors) {
-    Map<String, Integer> indexesByFilter = new HashMap<>();
-    subscriptions.forEach(each -> indexesByFilter.put(each.getFilter(), indexesByFilter.size()));
-    return cursors.map(cursor -> cursor.indexFilters(indexesByFilter)).toList();
-  }
-
   Image takeImage() {
     Map<Integer, ReplacedOptions> replacedOptions = new TreeMap<>();
     for (int index = 0; index < subscriptions.size(); index++) {
@@ -483,42 +409,32 @@ public final class Session {
             expirySeconds,
             will,
             getPrincipal()),
-        disconnectedAtMs,
+        connectionState,
         earlierEndSequence,
+        latestEndSequence,
         retainedCallNumber,
         subscriptions.stream().map(ActiveSubscription::getOptions).toList(),
         usedShards,
         inbox.takeImage(),
-        List.of(),
         subscriptions.stream().mapToLong(subscription -> subscription.queuePosition).toArray(),
         willReserveBytes,
-        backlog == null ? List.of() : indexFilters(backlog.stream().map(CursorImage.Named::of)),
+        backlog == null ? List.of() : CursorImage.listImages(backlog, subscriptions),
         replacedOptions,
         lastUnsubscribe,
-        0,
-        isSocketPossiblyOpen,
-        receipts,
-        List.of(),
-        suspendedWill,
-        0,
-        expiryExtensionSeconds,
-        fallbackWill,
-        latestEndSequence);
+        receipts);
   }
 
   static Session restoreImage(Image image) {
     Session session = new Session(image.connect().clientId(), image.connect().sessionId());
     session.connect(image.connect());
     session.willReserveBytes = Math.max(session.willReserveBytes, image.willReserveBytes());
-    session.disconnectedAtMs = image.disconnectedAtMs();
+    if (image.connectionState() instanceof ConnectionState.Ended ended) {
+      session.connectionState = ended;
+    }
     session.lastUnsubscribe = image.lastUnsubscribe();
-    session.isSocketPossiblyOpen = image.isSocketPossiblyOpen();
-    session.expiryExtensionSeconds = image.expiryExtensionSeconds();
-    session.fallbackWill = image.fallbackWill();
     session.receipts = image.receipts();
-    session.suspendedWill = image.suspendedWill();
-    session.earlierEndSequence = image.earlierEndSequence() - image.latestIncrease();
-    session.latestEndSequence = image.resolveLatestEndSequence();
+    session.earlierEndSequence = image.earlierEndSequence();
+    session.latestEndSequence = image.latestEndSequence();
     session.retainedCallNumber = image.retainedCallNumber();
     image.subscriptions().forEach(session::addSubscription);
     for (int index = 0; index < image.queuePositions().length; index++) {
@@ -526,12 +442,9 @@ public final class Session {
     }
     session.usedShards = image.usedShards().length == 0 ? UsedShards.NONE : image.usedShards();
     session.inbox.restoreImage(image.inbox());
-    List<CursorImage> cursors =
-        image.namedCursors().isEmpty()
-            ? image.cursors()
-            : session.indexFilters(image.namedCursors().stream());
-    cursors.forEach(
-        cursor -> session.putBacklogCursor(cursor.restoreCursor(session.subscriptions)));
+    image
+        .cursors()
+        .forEach(cursor -> session.putBacklogCursor(cursor.restoreCursor(session.subscriptions)));
     image
         .replacedOptions()
         .forEach(
@@ -543,44 +456,21 @@ public final class Session {
   /**
    * A session in a snapshot.
    *
-   * @param namedCursors empty from version 5 on, which has {@code cursors}
    * @param replacedOptions by index of the subscription
    */
   public record Image(
       SessionOperation.Connect connect,
-      long disconnectedAtMs,
+      ConnectionState connectionState,
       long earlierEndSequence,
+      long latestEndSequence,
       long retainedCallNumber,
       List<Subscription> subscriptions,
       long[] usedShards,
       Inbox.Image inbox,
-      List<CursorImage.Named> namedCursors,
-      @AddedIn(formatVersion = 4) long[] queuePositions,
-      @AddedIn(formatVersion = 4) int willReserveBytes,
-      @AddedIn(formatVersion = 5) List<CursorImage> cursors,
-      @AddedIn(formatVersion = 5) Map<Integer, ReplacedOptions> replacedOptions,
-      @AddedIn(formatVersion = 5) SessionOperation.@Nullable RecordUnsubscribe lastUnsubscribe,
-      @AddedIn(formatVersion = 5) long unusedSendLimit,
-      @AddedIn(formatVersion = 5) boolean isSocketPossiblyOpen,
-      @AddedIn(formatVersion = 6) @Nullable PublishReceipts receipts,
-      @AddedIn(formatVersion = 6) List<UnusedSendBound> unusedSendBounds,
-      @AddedIn(formatVersion = 6) @Nullable SuspendedWill suspendedWill,
-      @AddedIn(formatVersion = 6) long latestIncrease,
-      @AddedIn(formatVersion = 6) long expiryExtensionSeconds,
-      @AddedIn(formatVersion = 6) @Nullable SuspendedWill fallbackWill,
-      @AddedIn(formatVersion = 7, defaultValue = -1) long latestEndSequence) {
-    /**
-     * Before version 7, {@code earlierEndSequence} includes the {@code latestIncrease} of an ended
-     * connection.
-     */
-    long resolveLatestEndSequence() {
-      if (latestEndSequence >= 0) {
-        return latestEndSequence;
-      }
-      return disconnectedAtMs == CONNECTED ? Long.MAX_VALUE : earlierEndSequence;
-    }
-  }
-
-  /** A component of version 6 that is read and discarded. */
-  public record UnusedSendBound(long firstSequence, long earliestMs) {}
+      long[] queuePositions,
+      int willReserveBytes,
+      List<CursorImage> cursors,
+      Map<Integer, ReplacedOptions> replacedOptions,
+      SessionOperation.@Nullable RecordUnsubscribe lastUnsubscribe,
+      @Nullable PublishReceipts receipts) {}
 }

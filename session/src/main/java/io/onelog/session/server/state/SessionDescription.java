@@ -80,7 +80,7 @@ public record SessionDescription(
         session.getPrincipal(),
         gateway,
         session.getRequestedAtMs(),
-        session.getDisconnectedAtMs(),
+        session.getConnectionState() instanceof ConnectionState.Ended ended ? ended.endedAtMs() : 0,
         session.getExpirySeconds(),
         will == null ? null : will.message().topic(),
         session.getSubscriptions().stream().map(ActiveSubscription::getOptions).toList(),

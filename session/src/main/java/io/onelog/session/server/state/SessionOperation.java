@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One change to the state of a session shard, as stored in its log. An operation is atomic; a
- * failover may keep any prefix of the uncommitted operations.
+ * failover may keep any prefix of the uncommitted operations. The type ids of {@code
+ * RetiredOperation} must not be reused.
  */
 public sealed interface SessionOperation {
   /** Connects a session that is disconnected, or creates it if {@code sessionId} is new. */
@@ -31,36 +32,37 @@ public sealed interface SessionOperation {
       implements SessionOperation {}
 
   /** Ends a connection that may have been sent the inbox entries below {@code startedSequence}. */
-  @TypeId(2)
-  record Disconnect(
-      long sessionId, long atMs, long expirySeconds, boolean keepWill, long startedSequence)
+  @TypeId(1000)
+  record EndConnection(long sessionId, ConnectionState.Ended next, long startedSequence)
       implements SessionOperation {}
 
-  /** Has no effect. Only earlier releases log it. */
-  @TypeId(211)
-  record SetSendLimit(long sessionId, long endSequence) implements SessionOperation {}
+  /**
+   * Starts the will delay and the expiry interval of an ended connection, whose socket is closed.
+   */
+  @TypeId(1001)
+  record StartTimers(long sessionId, ConnectionState.Offline next) implements SessionOperation {}
 
-  /** Records whether a silent gateway may still hold the socket of a session's last connection. */
-  @TypeId(212)
-  record MarkSocket(long sessionId, boolean isPossiblyOpen) implements SessionOperation {}
+  /** Replaces the expiry interval of the latest {@link Connect}. */
+  @TypeId(1002)
+  record SetExpiry(long sessionId, long expirySeconds) implements SessionOperation {}
+
+  /** Sets {@link EndedConnections#getClockMillis}. Each entry ends at the current value. */
+  @TypeId(1003)
+  record AdvanceClock(long clockMs) implements SessionOperation {}
+
+  /**
+   * Holds the will of a connection, and the publishes of later ones, until {@link CompleteDrain}.
+   */
+  @TypeId(1004)
+  record StartDrain(Drain drain) implements SessionOperation {}
+
+  /** Ends the drain of connection {@code connectionEpoch}. */
+  @TypeId(1005)
+  record CompleteDrain(long connectionEpoch) implements SessionOperation {}
 
   /** Keeps the receipts of a session's latest connection until the next {@link Connect}. */
   @TypeId(213)
   record SaveReceipts(long sessionId, PublishReceipts receipts) implements SessionOperation {}
-
-  /**
-   * Keeps the will that the latest {@link Connect} has canceled, or discards it if null.
-   *
-   * @param fallback replaces {@code will} if the CONNECT of that one was refused too
-   */
-  @TypeId(214)
-  record SetSuspendedWill(
-      long sessionId, @Nullable SuspendedWill will, @Nullable SuspendedWill fallback)
-      implements SessionOperation {}
-
-  /** Replaces a refused connection's will, principal and expiry by those of the suspended will. */
-  @TypeId(215)
-  record RestoreWill(long sessionId) implements SessionOperation {}
 
   /**
    * Records a gateway's report that the latest connection got no entry from {@code endSequence} on.
@@ -77,18 +79,6 @@ public sealed interface SessionOperation {
    */
   @TypeId(1051)
   record SetDefaultExpiry(int streamId, long seconds) implements SessionOperation {}
-
-  /** Sets the time after the latest {@link Disconnect} that does not count toward the expiry. */
-  @TypeId(220)
-  record ExtendExpiry(long sessionId, long extensionSeconds) implements SessionOperation {}
-
-  /** Records that the shard was available at {@code atMs}, after an outage of {@code outageMs}. */
-  @TypeId(221)
-  record Heartbeat(long atMs, long outageMs) implements SessionOperation {}
-
-  /** Records that no outage is measured until the next {@link Heartbeat}. */
-  @TypeId(222)
-  record SuspendHeartbeats() implements SessionOperation {}
 
   /** Removes a session. Its used shards stay on record until {@link CompleteClose}. */
   @TypeId(3)

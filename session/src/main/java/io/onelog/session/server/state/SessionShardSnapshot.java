@@ -1,6 +1,5 @@
 package io.onelog.session.server.state;
 
-import io.onelog.core.codec.AddedIn;
 import io.onelog.core.codec.RecordCodec;
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
@@ -8,35 +7,37 @@ import io.onelog.replication.SlicedTask;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The snapshot format of a session shard. Records are in {@link RecordCodec} encoding.
  *
  * <pre>
- * int8           version, 7; version 3 has sessions to the end
+ * int8           version, 7
  * Header
  * Session.Image  repeated sessionCount times
  * QueueSnapshot  parts, repeated to the end
  * </pre>
  */
 public final class SessionShardSnapshot {
-  private static final byte VERSION = 7;
-  private static final byte OLDEST_VERSION = 3;
+  public static final byte VERSION = 7;
   private static final RecordCodec<Header> HEADER_CODEC = RecordCodec.of(Header.class);
 
-  record Header(
+  /** Everything except sessions and queues. */
+  public record Header(
       long lastConnectionEpoch,
       List<SessionOperation.SetCursors> cursors,
       List<DueWill> dueWills,
       List<EndedSession> endedSessions,
       ShareState.Image shares,
       byte[] credentials,
-      @AddedIn(formatVersion = 4) long nextQueueSequence,
-      @AddedIn(formatVersion = 4, defaultValue = Integer.MAX_VALUE) int sessionCount,
-      @AddedIn(formatVersion = 5) SessionOperation.@Nullable SetTakeoverBounds takeoverBounds,
-      @AddedIn(formatVersion = 6) @Nullable OutageHistory outageHistory,
-      @AddedIn(formatVersion = 7) Map<Integer, Long> defaultExpiries) {}
+      long nextQueueSequence,
+      int sessionCount,
+      SessionOperation.@Nullable SetTakeoverBounds takeoverBounds,
+      long clockMs,
+      List<Drain> drains,
+      Map<Integer, Long> defaultExpiries) {}
 
   private SessionShardSnapshot() {}
 
@@ -52,14 +53,15 @@ public final class SessionShardSnapshot {
                     cursors ->
                         new SessionOperation.SetCursors(cursors.getKey(), cursors.getValue()))
                 .toList(),
-            List.copyOf(state.getDueWills().values()),
+            List.copyOf(state.getEndedConnections().getDueWills().values()),
             List.copyOf(state.getEndedSessions().values()),
             state.getShares().takeImage(),
             state.getCredentials().takeImage(),
             state.getQueues().getNextSequence(),
             state.getSessions().size(),
             state.getTakeoverBounds(),
-            state.getOutageHistory(),
+            state.getEndedConnections().getClockMillis(),
+            List.copyOf(state.getEndedConnections().getDrains().values()),
             state.getDefaultExpiries().getSecondsByStreamId()));
     SlicedTask sessions = state.beginEncodingSessions(writer);
     QueueSnapshot queues = new QueueSnapshot(state.getQueues());
@@ -70,17 +72,25 @@ public final class SessionShardSnapshot {
   public static SlicedTask beginRestore(ByteBuffer snapshot, SessionShardState state) {
     WireReader reader = new WireReader(snapshot);
     int version = reader.readByte();
-    if (version < OLDEST_VERSION || version > VERSION) {
+    if (version != VERSION) {
       throw new IllegalStateException("unsupported session snapshot version=" + version);
     }
     reader.setFormatVersion(version);
-    Header header = HEADER_CODEC.read(reader);
+    return beginRestore(reader, HEADER_CODEC.read(reader), SessionEncoder.CODEC::read, state);
+  }
+
+  /** The same for a {@code reader} behind the {@code header}, with sessions in any format. */
+  public static SlicedTask beginRestore(
+      WireReader reader,
+      Header header,
+      Function<WireReader, Session.Image> sessionDecoder,
+      SessionShardState state) {
     state.restoreHeader(header);
     return sliceBytes -> {
       int endRemaining = Math.max(0, reader.getBuffer().remaining() - sliceBytes);
       while (reader.getBuffer().remaining() > endRemaining) {
         if (state.getSessions().size() < header.sessionCount()) {
-          state.addSession(Session.restoreImage(SessionEncoder.CODEC.read(reader)));
+          state.addSession(Session.restoreImage(sessionDecoder.apply(reader)));
         } else {
           QueueSnapshot.restorePart(reader, state.getQueues());
         }

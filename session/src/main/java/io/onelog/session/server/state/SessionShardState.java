@@ -1,10 +1,11 @@
 package io.onelog.session.server.state;
 
+import static io.onelog.core.Invariants.checkInvariant;
+
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.replication.SlicedTask;
 import io.onelog.session.Subscription;
-import io.onelog.session.Will;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -28,8 +29,8 @@ public final class SessionShardState {
   private final Long2ObjectHashMap<Session> sessionsById = new Long2ObjectHashMap<>();
   private final Long2ObjectHashMap<Session> sessionsWithUnreadMessages = new Long2ObjectHashMap<>();
   private final SortedMap<Integer, long[]> cursorsByStreamId = new TreeMap<>();
-  private final SortedMap<Long, DueWill> dueWills = new TreeMap<>();
   private final SortedMap<Long, EndedSession> endedSessions = new TreeMap<>();
+  private final EndedConnections endedConnections = new EndedConnections(this);
   private final ShareState shares = new ShareState(this);
   private final CredentialTable credentials = new CredentialTable();
   private final DefaultExpiries defaultExpiries = new DefaultExpiries();
@@ -37,10 +38,7 @@ public final class SessionShardState {
   private final StateSize size = new StateSize();
   private long lastConnectionEpoch;
   private long referenceCount;
-  private long unreservedWillBytes;
   private int snapshotNumber;
-  private int offlineSessionCount;
-  private OutageHistory outageHistory = OutageHistory.EMPTY;
   private SessionOperation.@Nullable SetTakeoverBounds takeoverBounds;
   private @Nullable SessionEncoder encoder;
 
@@ -83,16 +81,12 @@ public final class SessionShardState {
     return shares;
   }
 
+  public EndedConnections getEndedConnections() {
+    return endedConnections;
+  }
+
   public SessionOperation.@Nullable SetTakeoverBounds getTakeoverBounds() {
     return takeoverBounds;
-  }
-
-  public OutageHistory getOutageHistory() {
-    return outageHistory;
-  }
-
-  public boolean hasOfflineSessions() {
-    return offlineSessionCount > 0;
   }
 
   public FilterQueues getQueues() {
@@ -138,11 +132,6 @@ public final class SessionShardState {
     return Collections.unmodifiableSortedMap(cursorsByStreamId);
   }
 
-  /** Returns the wills that await publication, by connection epoch. */
-  public SortedMap<Long, DueWill> getDueWills() {
-    return Collections.unmodifiableSortedMap(dueWills);
-  }
-
   /** Returns the ended sessions whose used shards have yet to be closed, by session id. */
   public SortedMap<Long, EndedSession> getEndedSessions() {
     return Collections.unmodifiableSortedMap(endedSessions);
@@ -174,7 +163,18 @@ public final class SessionShardState {
       case SessionOperation.RefillRetained refill -> refillRetained(refill);
       case SessionOperation.Share share -> shares.apply(share.change());
       case SessionOperation.Connect connect -> applyConnect(connect);
-      case SessionOperation.Disconnect disconnect -> applyDisconnect(disconnect);
+      case SessionOperation.EndConnection end -> endConnection(end);
+      case SessionOperation.StartTimers start ->
+          endedConnections.changeTimers(
+              getDisconnectedSession(start.sessionId()), each -> each.startTimers(start.next()));
+      case SessionOperation.SetExpiry set ->
+          endedConnections.changeTimers(
+              getSession(set.sessionId()), each -> each.setExpirySeconds(set.expirySeconds()));
+      case SessionOperation.AdvanceClock advance ->
+          endedConnections.advanceClock(advance.clockMs());
+      case SessionOperation.StartDrain start -> endedConnections.addDrain(start.drain());
+      case SessionOperation.CompleteDrain complete ->
+          endedConnections.removeDrain(complete.connectionEpoch());
       case SessionOperation.RecordFinalPosition position -> {
         Session session = getSession(position.sessionId());
         session.limitLatestConnection(position.endSequence());
@@ -185,20 +185,12 @@ public final class SessionShardState {
       case SessionOperation.MarkSent sent ->
           updateInbox(sent.sessionId(), inbox -> inbox.markSent(sent.sequences()));
       case SessionOperation.SetDefaultExpiry set -> defaultExpiries.applyChange(set, this);
-      case SessionOperation.MarkSocket mark ->
-          getSession(mark.sessionId()).setSocketPossiblyOpen(mark.isPossiblyOpen());
-      case SessionOperation.ExtendExpiry extend ->
-          getSession(extend.sessionId()).setExpiryExtensionSeconds(extend.extensionSeconds());
       case SessionOperation.SaveReceipts save ->
           getSession(save.sessionId()).setReceipts(save.receipts());
-      case SessionOperation.SetSuspendedWill set ->
-          getSession(set.sessionId()).setSuspendedWill(set.will(), set.fallback());
-      case SessionOperation.RestoreWill restore -> getSession(restore.sessionId()).restoreWill();
-      case SessionOperation.EndSession end -> endSession(getSession(end.sessionId()));
-      case SessionOperation.TriggerWill trigger -> triggerWill(getSession(trigger.sessionId()));
-      case SessionOperation.MarkWill mark ->
-          dueWills.computeIfPresent(
-              mark.connectionEpoch(), (_, will) -> will.withUnconfirmed(mark.isUnconfirmed()));
+      case SessionOperation.EndSession end -> endSession(getDisconnectedSession(end.sessionId()));
+      case SessionOperation.TriggerWill trigger ->
+          endedConnections.triggerWill(getSession(trigger.sessionId()));
+      case SessionOperation.MarkWill mark -> endedConnections.markWill(mark);
       case SessionOperation.CompleteWill complete -> completeWill(complete);
       case SessionOperation.Subscribe subscribe ->
           subscribe(getSession(subscribe.sessionId()), subscribe.subscription());
@@ -216,14 +208,12 @@ public final class SessionShardState {
       case SessionOperation.PutCredential put -> credentials.putEntry(put.entry());
       case SessionOperation.DiscardWill discard -> getSession(discard.sessionId()).clearWill();
       case SessionOperation.SetTakeoverBounds bounds -> takeoverBounds = bounds;
-      case SessionOperation.Heartbeat next -> outageHistory = outageHistory.withHeartbeat(next);
-      case SessionOperation.SuspendHeartbeats _ -> outageHistory = outageHistory.withoutHeartbeat();
-      case SessionOperation.Barrier _, SessionOperation.SetSendLimit _ -> {}
+      case SessionOperation.Barrier _ -> {}
       case SessionOperation.SkipEpoch _ -> consumeId(getNextConnectionEpoch());
       case SessionOperation.SkipIds skip -> consumeId(skip.lastId());
       case SessionOperation.DropBacklog drop ->
           dropBacklog(getSession(drop.sessionId()), drop.streamId());
-      case SessionOperation.DropCursors drop -> dropCursors(drop.streamId());
+      case SessionOperation.DropCursors drop -> cursorsByStreamId.remove(drop.streamId());
     }
   }
 
@@ -242,13 +232,14 @@ public final class SessionShardState {
   void restoreHeader(SessionShardSnapshot.Header header) {
     lastConnectionEpoch = header.lastConnectionEpoch();
     takeoverBounds = header.takeoverBounds();
-    outageHistory = Objects.requireNonNullElse(header.outageHistory(), OutageHistory.EMPTY);
+    endedConnections.advanceClock(header.clockMs());
+    header.drains().forEach(endedConnections::addDrain);
     header.cursors().forEach(this::apply);
     queues.restoreNextSequence(header.nextQueueSequence());
     defaultExpiries.restoreImage(header.defaultExpiries());
     shares.restoreImage(header.shares());
     credentials.restoreImage(header.credentials());
-    header.dueWills().forEach(this::addDueWill);
+    header.dueWills().forEach(endedConnections::addDueWill);
     header.endedSessions().forEach(ended -> endedSessions.put(ended.sessionId(), ended));
   }
 
@@ -275,9 +266,8 @@ public final class SessionShardState {
   void addSession(Session session) {
     session.snapshotNumber = snapshotNumber;
     session.shardSize = size;
-    offlineSessionCount += session.isConnected() ? 0 : 1;
     size.addBytes(StateSize.estimateTotalBytes(session));
-    addUnreservedWillBytes(-getReservedDueWillBytes(session));
+    endedConnections.countSession(session, 1);
     session.getBacklog().forEach(cursor -> size.addCursors(cursor.source().streamId(), 1));
     sessionsByClientId.put(session.getClientId(), session);
     sessionsById.put(session.getSessionId(), session);
@@ -320,24 +310,39 @@ public final class SessionShardState {
     if (session == null) {
       session = new Session(connect.clientId(), connect.sessionId());
       addSession(session);
+    } else {
+      checkDisconnected(session);
     }
     // The will reserve passes to the new connection.
-    addUnreservedWillBytes(getReservedDueWillBytes(session));
-    offlineSessionCount -= session.isConnected() ? 0 : 1;
+    endedConnections.countSession(session, -1);
     prepareChange(session).connect(connect);
     session.getSubscriptions().forEach(queues::updateSubscription);
     lastConnectionEpoch = connect.connectionEpoch();
   }
 
-  private void applyDisconnect(SessionOperation.Disconnect disconnect) {
-    Session session = getSession(disconnect.sessionId());
-    shares.returnLeases(
-        session, Math.max(session.getStartedSequence(), disconnect.startedSequence()));
+  private void endConnection(SessionOperation.EndConnection end) {
+    Session session = getSession(end.sessionId());
+    checkInvariant(
+        session.isConnected(), "connectionEpoch=%d has ended twice", session.getConnectionEpoch());
+    shares.returnLeases(session, Math.max(session.getStartedSequence(), end.startedSequence()));
     int previousCount = session.getInbox().getReferenceCount();
-    offlineSessionCount += session.isConnected() ? 1 : 0;
-    session.disconnect(disconnect);
+    session.endConnection(end);
+    endedConnections.countSession(session, 1);
     session.getSubscriptions().forEach(queues::updateSubscription);
     trackUnreadMessages(session, previousCount);
+  }
+
+  private Session getDisconnectedSession(long sessionId) {
+    Session session = getSession(sessionId);
+    checkDisconnected(session);
+    return session;
+  }
+
+  private static void checkDisconnected(Session session) {
+    checkInvariant(
+        !session.isConnected() || session.isShareGroup(),
+        "connectionEpoch=%d has no logged end",
+        session.getConnectionEpoch());
   }
 
   void updateInbox(long sessionId, Consumer<Inbox> change) {
@@ -349,11 +354,10 @@ public final class SessionShardState {
 
   private void endSession(Session session) {
     shares.endMemberships(session);
-    addUnreservedWillBytes(getReservedDueWillBytes(session));
+    endedConnections.countSession(session, -1);
     size.addBytes(-StateSize.estimateTotalBytes(session));
     session.getBacklog().forEach(cursor -> size.addCursors(cursor.source().streamId(), -1));
     session.shardSize = null;
-    offlineSessionCount -= session.isConnected() ? 0 : 1;
     sessionsByClientId.remove(session.getClientId());
     sessionsById.remove(session.getSessionId());
     sessionsWithUnreadMessages.remove(session.getSessionId());
@@ -366,51 +370,8 @@ public final class SessionShardState {
     }
   }
 
-  private void triggerWill(Session session) {
-    Will will = Objects.requireNonNull(session.getWill());
-    long epoch = session.getConnectionEpoch();
-    addDueWill(
-        new DueWill(session.getSessionId(), epoch, session.getClientId(), will.message(), false));
-    session.clearWill();
-  }
-
-  private void addDueWill(DueWill will) {
-    dueWills.put(will.connectionEpoch(), will);
-    addUnreservedWillBytes(getUnreservedBytes(will));
-  }
-
-  /** Returns the part of the shard's size that is due wills outside every session's reserve. */
-  public long getUnreservedWillBytes() {
-    return unreservedWillBytes;
-  }
-
-  private void addUnreservedWillBytes(long deltaBytes) {
-    unreservedWillBytes += deltaBytes;
-    size.addBytes(deltaBytes);
-  }
-
-  /**
-   * A session's will reserve covers a due {@code will} until the session connects again or ends.
-   */
-  private long getUnreservedBytes(DueWill will) {
-    Session session = sessionsById.get(will.sessionId());
-    int reserveBytes =
-        session != null && session.getConnectionEpoch() == will.connectionEpoch()
-            ? session.getWillReserveBytes()
-            : 0;
-    return Math.max(0, StateSize.estimateWillBytes(will.message()) - reserveBytes);
-  }
-
-  private long getReservedDueWillBytes(Session session) {
-    DueWill will = dueWills.get(session.getConnectionEpoch());
-    return will == null
-        ? 0
-        : Math.min(session.getWillReserveBytes(), StateSize.estimateWillBytes(will.message()));
-  }
-
   private void completeWill(SessionOperation.CompleteWill complete) {
-    DueWill will = dueWills.remove(complete.connectionEpoch());
-    addUnreservedWillBytes(will == null ? 0 : -getUnreservedBytes(will));
+    endedConnections.removeDueWill(complete.connectionEpoch());
     long willId = SessionIds.getWillId(complete.connectionEpoch());
     endedSessions.put(willId, new EndedSession(willId, complete.openedShards()));
   }
@@ -507,15 +468,6 @@ public final class SessionShardState {
     queues.removeSubscription(subscription);
     for (BacklogCursor cursor : List.copyOf(session.getBacklog())) {
       session.updateBacklogCursor(cursor, base -> base.withoutFilter(filter));
-    }
-  }
-
-  private void dropCursors(int streamId) {
-    cursorsByStreamId.remove(streamId);
-    // Only a log of 0.1.0 lacks the preceding DropBacklog operations.
-    if (hasBacklogCursors(streamId)) {
-      List.copyOf(getSessionsWithUnreadMessages())
-          .forEach(session -> dropBacklog(prepareChange(session), streamId));
     }
   }
 

@@ -39,6 +39,7 @@ public final class StateSize {
   /** A membership, and a group of its own. */
   private static final int SHARED_SUBSCRIPTION_BYTES = 1200;
 
+  private static final int DRAIN_BYTES = 400;
   private static final int WILL_BYTES = 100;
   private static final int PRINCIPAL_BYTES = 160;
 
@@ -56,6 +57,10 @@ public final class StateSize {
 
   public static long estimateSessionBytes(String clientId) {
     return SESSION_BYTES + getTextBytes(clientId);
+  }
+
+  static long estimateDrainBytes(Drain drain) {
+    return DRAIN_BYTES + getTextBytes(drain.clientId());
   }
 
   /**
@@ -120,11 +125,7 @@ public final class StateSize {
   /** Estimates the parts of {@code session} that a connect or a newly used shard changes. */
   static long estimateConnectionBytes(Session session) {
     PublishReceipts receipts = session.getReceipts();
-    SuspendedWill suspended = session.getSuspendedWill();
-    SuspendedWill fallback = session.getFallbackWill();
     return session.getWillReserveBytes()
-        + (fallback == null ? 0 : fallback.estimateBytes())
-        + (suspended == null ? 0 : suspended.estimateBytes())
         + (receipts == null ? 0 : receipts.estimateBytes())
         + (session.hasPrincipalObject() ? PRINCIPAL_BYTES : 0)
         + (long) USED_SHARD_BYTES * Math.max(0, session.getUsedShardCount() - 1);

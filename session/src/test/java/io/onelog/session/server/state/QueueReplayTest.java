@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.replication.SlicedTask;
-import io.onelog.security.Principal;
 import io.onelog.session.Subscription;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,9 +66,8 @@ class QueueReplayTest {
     ShardId source = new ShardId(1, random.nextInt(SOURCE_COUNT));
     long offset = leader.getCursor(source);
     int choice = random.nextInt(30);
-    if (session == null || choice < 3) {
-      return new SessionOperation.Connect(
-          clientId, sessionId, epoch, 1, epoch, 0, 60, null, Principal.ANONYMOUS);
+    if (session == null || (choice < 3 && !session.isConnected())) {
+      return ConnectionOperations.toggleConnection(leader, clientId);
     }
     if (session.findSubscription(filter) == null || choice == 3) {
       return new SessionOperation.Subscribe(sessionId, Subscription.of(filter, random.nextInt(3)));
@@ -81,10 +79,10 @@ class QueueReplayTest {
     }
     return switch (choice) {
       case 7 ->
-          random.nextBoolean()
+          !session.isConnected()
               ? new SessionOperation.EndSession(sessionId)
               : new SessionOperation.Unsubscribe(sessionId, filter);
-      case 8 -> new SessionOperation.Disconnect(sessionId, epoch, 60, false, 0);
+      case 8 -> ConnectionOperations.toggleConnection(leader, clientId);
       default ->
           choice > 13 && session.isConnected()
               ? new SessionOperation.Enqueue(

@@ -7,6 +7,7 @@ import io.onelog.core.codec.WireWriter;
 import io.onelog.replication.SlicedTask;
 import io.onelog.security.Principal;
 import io.onelog.session.Subscription;
+import io.onelog.session.server.migration.SessionMigration;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
@@ -83,7 +84,8 @@ class SessionShardSnapshotTest {
         .forEach(state::apply);
 
     SessionShardState restored = new SessionShardState(0, new SubscriptionIndex());
-    SessionShardSnapshot.beginRestore(ByteBuffer.wrap(stored), restored)
+    new SessionMigration(restored)
+        .beginRestore(ByteBuffer.wrap(stored))
         .runSlice(Integer.MAX_VALUE);
 
     assertThat(encodeState(restored)).isEqualTo(encodeState(state));
@@ -111,11 +113,11 @@ class SessionShardSnapshotTest {
         List.of(
             new SessionOperation.Recipient(sessionId, new DeliveryOptions(1, false, List.of())));
     return switch (session == null ? 0 : random.nextInt(8)) {
-      case 0 ->
-          new SessionOperation.Connect(
-              clientId, sessionId, epoch, 1, epoch, 0, 60, null, Principal.ANONYMOUS);
-      case 1 -> new SessionOperation.Disconnect(sessionId, epoch, 60, false, 0);
-      case 2 -> new SessionOperation.EndSession(sessionId);
+      case 0, 1 -> ConnectionOperations.toggleConnection(state, clientId);
+      case 2 ->
+          session.isConnected()
+              ? ConnectionOperations.toggleConnection(state, clientId)
+              : new SessionOperation.EndSession(sessionId);
       case 3 ->
           new SessionOperation.Subscribe(sessionId, Subscription.of(clientId, random.nextInt(3)));
       case 4 -> new SessionOperation.UseShard(sessionId, SOURCE, true);

@@ -38,7 +38,7 @@ class SubscriptionIndexTest {
     List<IndexEntry> matches = new ArrayList<>();
     for (IndexEntry entry : entries) {
       if (entry instanceof SubscriberSet set) {
-        Stream.generate(set.getOffline()::rotateFirst).limit(set.getSize()).forEach(matches::add);
+        Stream.generate(set.getConnected()::rotateFirst).limit(set.getSize()).forEach(matches::add);
       } else {
         matches.add(entry);
       }

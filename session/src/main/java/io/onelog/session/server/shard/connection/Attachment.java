@@ -1,5 +1,7 @@
 package io.onelog.session.server.shard.connection;
 
+import static io.onelog.core.Invariants.checkInvariant;
+
 import io.onelog.session.InFlightLimits;
 import io.onelog.session.server.protocol.SourceMessage;
 import io.onelog.session.server.shard.delivery.InboxOwner;
@@ -33,9 +35,6 @@ public final class Attachment extends InboxOwner {
   /** Those of {@link #inFlightCount} that have QoS 2. */
   private int qos2InFlightCount;
 
-  /** Whether the gateway considers the connection established. Nothing is delivered before. */
-  public boolean established;
-
   public boolean writable = true;
   public boolean readingPayloads;
 
@@ -45,19 +44,10 @@ public final class Attachment extends InboxOwner {
   /** The epoch of the session's previous connection, or 0 if this leader has not replaced it. */
   long previousConnectionEpoch;
 
-  boolean ended;
-
-  /** Whether the gateway has closed the connection in order to stop, and the grace period runs. */
-  boolean released;
+  private AttachmentPhase phase = AttachmentPhase.ACCEPTED;
 
   /** When the leader last asked the gateway to prepare for a takeover. */
   long takeoverRequestedAtNanos = Long.MIN_VALUE;
-
-  /** Whether the request of {@link #takeoverRequestedAtNanos} is unanswered. */
-  public boolean isPreparingTakeover;
-
-  /** Whether the gateway has reported that its answer to that request has to wait. */
-  public boolean isDelayingTakeover;
 
   /** Messages for unsent entries, by sequence. Owned by {@link MessageCache}; null if empty. */
   public @Nullable Long2ObjectHashMap<SourceMessage> messages;
@@ -73,7 +63,29 @@ public final class Attachment extends InboxOwner {
   /** Returns whether the connection still owns the session, and its channel is open. */
   @Override
   public boolean isActive() {
-    return !ended && !released && channel.isOpen();
+    return phase != AttachmentPhase.DETACHED && channel.isOpen();
+  }
+
+  /**
+   * Returns whether the gateway has been sent the answer to its Connect. Nothing is delivered
+   * before.
+   */
+  public boolean isEstablished() {
+    return phase != AttachmentPhase.ACCEPTED && phase != AttachmentPhase.DETACHED;
+  }
+
+  AttachmentPhase getPhase() {
+    return phase;
+  }
+
+  void setPhase(AttachmentPhase next) {
+    checkInvariant(
+        phase.canPrecede(next),
+        "connectionEpoch=%d with connectionId=%d cannot enter phase=%s",
+        session.getConnectionEpoch(),
+        connectionId,
+        next);
+    phase = next;
   }
 
   /** Returns whether the connection would take a QoS 1 or 2 message now. */

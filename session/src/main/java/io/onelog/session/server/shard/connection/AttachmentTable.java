@@ -48,17 +48,11 @@ public final class AttachmentTable {
     return attachment;
   }
 
-  /** Stops deliveries to {@code attachment}, which stays here as that of a closed channel does. */
-  void releaseAttachment(Attachment attachment) {
-    attachment.released = true;
-    cache.removeMessages(attachment);
-  }
-
   /** Ends and returns the attachment of {@code session}, if it has one. */
   @Nullable Attachment detachSession(Session session) {
     Attachment attachment = attachments.remove(session.getSessionId());
     if (attachment != null) {
-      attachment.ended = true;
+      attachment.setPhase(AttachmentPhase.DETACHED);
       attachment.channel.removeAttachment(attachment);
       cache.removeMessages(attachment);
     }

@@ -1,12 +1,15 @@
 package io.onelog.session.server.shard.connection;
 
-import io.onelog.core.loop.Cancellable;
+import static java.util.Objects.requireNonNull;
+
 import io.onelog.replication.Replica;
 import io.onelog.session.CloseReason;
 import io.onelog.session.ConnectOptions;
+import io.onelog.session.EndReason;
 import io.onelog.session.PublishReceipts;
 import io.onelog.session.SessionHandle;
 import io.onelog.session.SessionInfo;
+import io.onelog.session.Will;
 import io.onelog.session.protocol.SessionEvent;
 import io.onelog.session.protocol.SessionRequest;
 import io.onelog.session.server.shard.MemoryAdmission;
@@ -16,29 +19,23 @@ import io.onelog.session.server.shard.SessionShardContext;
 import io.onelog.session.server.shard.delivery.Dispatcher;
 import io.onelog.session.server.shard.sharing.ShareMembers;
 import io.onelog.session.server.state.Credential;
-import io.onelog.session.server.state.DueWill;
+import io.onelog.session.server.state.Drain;
 import io.onelog.session.server.state.Session;
 import io.onelog.session.server.state.SessionOperation;
 import io.onelog.session.server.state.SessionShardState;
-import io.onelog.session.server.state.SuspendedWill;
 import java.time.Duration;
-import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Decides which connection owns each session. */
+/**
+ * Handles the requests that start, continue and end connections. A CONNECT is accepted by the
+ * commit of its {@link SessionOperation.Connect}, which nothing undoes. See
+ * journal/2000-commit-accepts-connect.md.
+ */
 public final class ConnectHandler {
-  /** How long CONNACK and publishes to other shards wait for the due wills of their client id. */
-  private static final Duration WILL_TIMEOUT = Duration.ofMillis(300);
-
-  /** Bounds the due wills of a reconnect loop. Each connection adds a wait and a will. */
-  private static final int MAX_TASKS_AT_CONNACK = 16;
-
   /** Bounds the due wills of a client that reconnects without waiting for CONNACK. */
-  private static final int MAX_TASKS_AT_CONNECT = 64;
+  private static final int MAX_PREDECESSORS = 32;
 
-  /** The same bound while memory is exhausted: one connection's drain or wait, and its will. */
-  private static final int MAX_TASKS_WITHOUT_MEMORY = 2;
+  private static final int MAX_PREDECESSORS_WITHOUT_MEMORY = 1;
 
   private final SessionShardContext context;
   private final Replica replica;
@@ -46,10 +43,10 @@ public final class ConnectHandler {
   private final MemoryAdmission memory;
   private final OperationLog log;
   private final AttachmentTable attachments;
+  private final ConnectArbiter arbiter;
   private final SessionLifecycle lifecycle;
-  private final ClientTaskQueue tasks;
+  private final Predecessors predecessors;
   private final PublishDrains drains;
-
   private final Dispatcher dispatcher;
   private final ShareMembers members;
 
@@ -60,95 +57,87 @@ public final class ConnectHandler {
       MemoryAdmission memory,
       OperationLog log,
       AttachmentTable attachments,
+      ConnectArbiter arbiter,
       SessionLifecycle lifecycle,
-      ClientTaskQueue tasks,
+      Predecessors predecessors,
+      PublishDrains drains,
       Dispatcher dispatcher,
       ShareMembers members) {
-    this.members = members;
     this.context = context;
     this.replica = replica;
     this.state = state;
     this.memory = memory;
     this.log = log;
     this.attachments = attachments;
+    this.arbiter = arbiter;
     this.lifecycle = lifecycle;
-    this.tasks = tasks;
-    this.drains =
-        new PublishDrains(context.loop(), context.config().timeouts().requestTimeout(), tasks);
-
+    this.predecessors = predecessors;
+    this.drains = drains;
     this.dispatcher = dispatcher;
+    this.members = members;
   }
 
   public void handleConnect(GatewayChannel channel, SessionRequest.Connect request) {
-    ConnectOptions options = request.options();
-    long connectionId = request.connectionId();
+    Session session = state.findSession(request.options().clientId());
+    if (session != null && session.isOwnedBy(channel.getGatewayId(), request.connectionId())) {
+      answerConnect(session, channel, request, 0, null);
+      return;
+    }
+    CloseReason refusal = findRefusal(request.options(), session);
+    if (refusal != null) {
+      refuseConnect(channel, request.connectionId(), refusal);
+    } else if (arbiter.admitConnect(channel, request)) {
+      acceptConnect(session, channel, request);
+    }
+  }
 
-    Session session = state.findSession(options.clientId());
-    long previousConnectionEpoch = 0;
-    PublishReceipts receipts = null;
-    if (session == null || !session.isOwnedBy(channel.getGatewayId(), connectionId)) {
-      Credential credential = state.getCredentials().getCredential(options.clientId());
-      CloseReason refusal = context.access().checkConnect(options, credential, session);
-      if (refusal == null && !memory.admitConnect(options, session)) {
-        refusal = CloseReason.MEMORY_LIMIT;
-      }
-      if (refusal == null && options.will() != null && hasTooManyDueWills(options)) {
-        refusal = CloseReason.SERVER_BUSY;
-      }
-      if (refusal != null) {
-        refuseConnect(channel, connectionId, refusal);
-        return;
-      }
-      if (reportConflict(channel, request)) {
-        return;
-      }
-      lifecycle.getConnectOrder().removeRequest(channel, connectionId, options.clientId());
-      SuspendedWill previousWill =
-          session == null
-              ? null
-              : session.createSuspendedWill(
-                  session.isConnected() && attachments.findActiveAttachment(session) == null);
-      SuspendedWill fallback = session == null ? null : findOldestSuspendedWill(session);
-      Session resumed =
-          session == null
-              ? null
-              : takeOver(
-                  session,
-                  options.cleanStart() || context.access().isUserReplaced(session),
-                  getAgeMs(channel, request.arrivalNanos()));
-      if (resumed != null) {
-        previousConnectionEpoch = resumed.getConnectionEpoch();
-        receipts = resumed.getReceipts();
-      }
-      session =
-          connectSession(
-              resumed, channel, request, selectSuspendedWill(previousWill, resumed), fallback);
+  public void handleAttach(GatewayChannel channel, SessionRequest.Attach request) {
+    Session session = state.findSession(request.clientId());
+    if (session == null || !session.isOwnedBy(channel.getGatewayId(), request.connectionId())) {
+      sendClosed(channel, request.connectionId(), explainLoss(request.clientId(), session));
+      return;
+    }
+    if (request.nextSequence() > session.getInbox().getEndSequence()) {
+      context.metrics().rolledBackConnections.increment();
+      lifecycle.endConnection(session, EndReason.LOG_ROLLED_BACK);
+      sendClosed(channel, request.connectionId(), CloseReason.CONNECTION_LOST);
+      return;
     }
     Attachment attachment =
-        attachments.attachSession(session, channel, connectionId, options.limits());
-    attachment.previousConnectionEpoch = previousConnectionEpoch;
-    dispatcher.dispatchAfterCommit(attachment);
-    answerConnect(attachment, receipts);
+        attachments.attachSession(session, channel, request.connectionId(), request.limits());
+    dispatcher.restorePosition(
+        establishConnection(attachment),
+        request.nextSequence(),
+        request.inFlightSequences(),
+        request.withheldSequences());
+    members.requestReports(session);
   }
 
-  /**
-   * Answers {@code request} and returns true if a connection of its client id conflicts with it.
-   */
-  public boolean reportConflict(GatewayChannel channel, SessionRequest.Connect request) {
-    return lifecycle.getConnectOrder().reportConflict(channel, request);
+  public void handleAwaitPredecessors(Attachment attachment) {
+    predecessors.addSuccessor(attachment.session.getClientId(), createWait(attachment));
   }
 
-  public void handleDrain(GatewayChannel channel, SessionRequest.Drain request) {
-    long connectionId = request.connectionId();
-    if (!request.isComplete()) {
-      Session session = state.findSession(request.clientId());
-      if (session != null && session.isOwnedBy(channel.getGatewayId(), connectionId)) {
-        drains.startDrain(channel, connectionId, request.clientId());
-      } else {
-        drains.startInheritedDrain(channel, connectionId, request.clientId());
+  public void handleDisconnect(GatewayChannel channel, SessionRequest.Disconnect request) {
+    Session session = state.findSession(request.clientId());
+    if (session != null
+        && session.isLatestConnection(channel.getGatewayId(), request.connectionId())) {
+      lifecycle.recordFinalPosition(session, request.position());
+      lifecycle.applyReport(
+          session,
+          request.reason(),
+          request.publishWill(),
+          selectExpiry(session, request),
+          getAgeMs(channel, request.endedAtNanos()));
+    } else {
+      Drain drain = drains.findDrain(channel, request.connectionId());
+      // A takeover has made the will due, although the connection was ending in order.
+      if (drain != null
+          && (!request.publishWill() || request.reason() == EndReason.GATEWAY_STOPPED)) {
+        lifecycle.getWills().discardDueWill(drain.connectionEpoch());
       }
+      arbiter.removeRequest(channel, request.connectionId(), request.clientId());
     }
-    drains.handleReport(channel, connectionId, request.isComplete());
+    sendClosed(channel, request.connectionId(), CloseReason.CONNECTION_LOST);
   }
 
   /** Passes the receipts of an ended connection to its direct successor, now or at its connect. */
@@ -170,147 +159,173 @@ public final class ConnectHandler {
     }
   }
 
-  public void completeDrains(GatewayChannel channel) {
-    drains.completeDrains(channel);
-  }
-
-  /** Holds the wills that an earlier leader left due behind the drains that it may have had. */
-  public void holdInheritedWills() {
-    state.getDueWills().values().stream()
-        .map(DueWill::clientId)
-        .distinct()
-        .forEach(drains::awaitInheritedDrains);
-  }
-
-  public void handleAwaitPredecessors(Attachment attachment) {
-    drains.awaitInheritedDrains(attachment.session.getClientId());
-    resumeAfterPredecessors(attachment);
-  }
-
-  /** Lets the connection publish once its predecessors' publishes and wills are committed. */
-  private void resumeAfterPredecessors(Attachment attachment) {
-    tasks.runAfterTasks(
-        attachment.session.getClientId(), () -> resumeAfterCommit(attachment, List.of()));
-    context.loop().schedule(WILL_TIMEOUT, () -> resumeShardsWithoutWill(attachment));
-  }
-
-  /** An unavailable shard of a will must not hold the connection's publishes to other shards. */
-  private void resumeShardsWithoutWill(Attachment attachment) {
-    String clientId = attachment.session.getClientId();
-    List<String> willTopics = tasks.listWillTopics(clientId);
-    if (!attachment.isActive() || willTopics.isEmpty()) {
-      return;
-    }
-    if (drains.hasDrain(clientId)) {
-      context.loop().schedule(WILL_TIMEOUT, () -> resumeShardsWithoutWill(attachment));
-    } else {
-      resumeAfterCommit(attachment, willTopics);
-    }
-  }
-
-  public void close() {
-    drains.close();
-  }
-
-  public void handleAttach(GatewayChannel channel, SessionRequest.Attach request) {
-    Session session = state.findSession(request.clientId());
-    if (session == null || !session.isOwnedBy(channel.getGatewayId(), request.connectionId())) {
-      sendClosed(channel, request.connectionId(), explainLoss(request.clientId(), session));
-      return;
-    }
-    lifecycle.discardSuspendedWill(session);
-    if (request.nextSequence() > session.getInbox().getEndSequence()) {
-      // An accepted loss has removed entries that the connection was sent.
-      context.metrics().rolledBackConnections.increment();
-      lifecycle.disconnectSession(session, true, session.getExpirySeconds());
-      sendClosed(channel, request.connectionId(), CloseReason.CONNECTION_LOST);
-      return;
-    }
-    Attachment attachment =
-        attachments.attachSession(session, channel, request.connectionId(), request.limits());
-    attachment.established = true;
-    dispatcher.restorePosition(
-        attachment,
-        request.nextSequence(),
-        request.inFlightSequences(),
-        request.withheldSequences());
-    members.requestReports(session);
-  }
-
-  public void handleDisconnect(GatewayChannel channel, SessionRequest.Disconnect request) {
-    Session session = state.findSession(request.clientId());
-    SuspendedWill suspended = session == null ? null : session.getSuspendedWill();
-    boolean ownsSuspendedWill =
-        suspended != null && suspended.belongsTo(channel.getGatewayId(), request.connectionId());
-    boolean isLatest =
-        session != null
-            && session.isLatestConnection(channel.getGatewayId(), request.connectionId());
-    SuspendedWill fallback = session == null ? null : session.getFallbackWill();
-    if (session != null && fallback != null && ownsSuspendedWill && request.isRefused()) {
-      lifecycle.applyFallbackWill(session, Objects.requireNonNull(suspended), fallback);
-    } else if (session != null
-        && (isLatest || (ownsSuspendedWill && Objects.requireNonNull(suspended).isRestored()))) {
-      if (isLatest) {
-        lifecycle.recordFinalPosition(session, request.position());
-      }
-      if (request.isRefused() && suspended != null && !ownsSuspendedWill) {
-        lifecycle.restoreWill(session, suspended);
-      } else {
-        applyDisconnect(session, request, getAgeMs(channel, request.endedAtNanos()));
-      }
-    } else {
-      if (!request.publishWill()) {
-        drains.discardWill(channel, request.connectionId());
-        if (ownsSuspendedWill) {
-          lifecycle.discardSuspendedWill(Objects.requireNonNull(session));
-        }
-      }
-      lifecycle
-          .getConnectOrder()
-          .removeRequest(channel, request.connectionId(), request.clientId());
-    }
-    sendClosed(channel, request.connectionId(), CloseReason.CONNECTION_LOST);
-  }
-
-  private void applyDisconnect(Session session, SessionRequest.Disconnect request, long ageMs) {
-    lifecycle.discardSuspendedWill(session);
-    long expirySeconds = selectExpiry(session, request);
-    if (session.isConnected()) {
-      lifecycle.disconnectSession(session, request.publishWill(), expirySeconds, ageMs);
-    } else {
-      lifecycle.amendDisconnect(session, request.publishWill(), expirySeconds);
-    }
-    lifecycle.excludeCommitDelay(session, ageMs);
-  }
-
   /**
-   * A session that a refused CONNECT has created ends, or the next CONNACK would call it present.
+   * Ends the connection of the connected {@code session}. A gateway out of contact learns later.
    */
+  public void endConnection(Session session, EndReason reason) {
+    Attachment attachment = attachments.findActiveAttachment(session);
+    // Before CONNACK, the gateway would take any other reason for a refusal.
+    CloseReason closeReason =
+        attachment != null && attachment.isEstablished()
+            ? toCloseReason(reason)
+            : CloseReason.CONNECTION_LOST;
+    lifecycle.endConnection(session, reason);
+    if (attachment != null) {
+      sendClosed(attachment.channel, attachment.connectionId, closeReason);
+    }
+  }
+
+  private static CloseReason toCloseReason(EndReason reason) {
+    return switch (reason) {
+      case TAKEN_OVER -> CloseReason.TAKEN_OVER;
+      case REVOKED -> CloseReason.REVOKED;
+      case ACCESS_CHANGED -> CloseReason.ACCESS_CHANGED;
+      case ADMINISTRATIVE_ACTION -> CloseReason.ADMINISTRATIVE_ACTION;
+      case MEMORY_LIMIT -> CloseReason.MEMORY_LIMIT;
+      default -> CloseReason.CONNECTION_LOST;
+    };
+  }
+
+  private @Nullable CloseReason findRefusal(ConnectOptions options, @Nullable Session session) {
+    Credential credential = state.getCredentials().getCredential(options.clientId());
+    CloseReason refusal = context.access().checkConnect(options, credential, session);
+    if (refusal != null) {
+      return refusal;
+    }
+    if (!memory.admitConnect(options, session)) {
+      return CloseReason.MEMORY_LIMIT;
+    }
+    return options.will() != null && hasTooManyDueWills(options) ? CloseReason.SERVER_BUSY : null;
+  }
+
+  private boolean hasTooManyDueWills(ConnectOptions options) {
+    int predecessorCount = predecessors.getConnectionCount(options.clientId());
+    return predecessorCount > 0
+        && (memory.exceedsDueWillAllowance(options)
+            || predecessorCount
+                > (memory.hasRoomForDueWills()
+                    ? MAX_PREDECESSORS
+                    : MAX_PREDECESSORS_WITHOUT_MEMORY));
+  }
+
+  private void acceptConnect(
+      @Nullable Session existing, GatewayChannel channel, SessionRequest.Connect request) {
+    ConnectOptions options = request.options();
+    arbiter.removeRequest(channel, request.connectionId(), options.clientId());
+    Session resumed =
+        existing != null && takeOverSession(existing, channel, request) ? existing : null;
+    long previousEpoch = resumed == null ? 0 : resumed.getConnectionEpoch();
+    PublishReceipts receipts = resumed == null ? null : resumed.getReceipts();
+    long epoch = state.getNextConnectionEpoch();
+    long sessionId = resumed == null ? epoch : resumed.getSessionId();
+    log.appendOperation(
+        new SessionOperation.Connect(
+            options.clientId(),
+            sessionId,
+            epoch,
+            channel.getGatewayId(),
+            request.connectionId(),
+            context.loop().getClock().getTimeMillis(),
+            limitExpiry(options.expirySeconds()),
+            options.will(),
+            options.login().principal()));
+    SessionMetrics metrics = context.metrics();
+    (resumed == null ? metrics.createdSessions : metrics.resumedSessions).increment();
+    answerConnect(
+        requireNonNull(state.findSession(sessionId)), channel, request, previousEpoch, receipts);
+  }
+
+  /** Frees {@code session} for {@code request}, and returns whether the session still exists. */
+  private boolean takeOverSession(
+      Session session, GatewayChannel channel, SessionRequest.Connect request) {
+    long epoch = session.getConnectionEpoch();
+    Attachment previous = attachments.findActiveAttachment(session);
+    boolean isGatewaySilent =
+        previous != null && previous.getPhase() == AttachmentPhase.TAKEOVER_REQUESTED;
+    if (previous != null) {
+      context.metrics().takeovers.increment();
+      drains.startDrain(previous.channel, previous.connectionId, session);
+      endConnection(session, EndReason.TAKEN_OVER);
+    } else if (session.isConnected()) {
+      // The lost gateway may have read a DISCONNECT, and the device is evidently online.
+      lifecycle.cancelWill(session);
+      endConnection(session, EndReason.GATEWAY_LOST);
+    }
+    if (isGatewaySilent) {
+      lifecycle.getWills().markWill(epoch, true);
+    }
+    boolean cleanStart = request.options().cleanStart() || context.access().isUserReplaced(session);
+    return lifecycle.prepareResume(session, cleanStart, getAgeMs(channel, request.arrivalNanos()));
+  }
+
+  /** A session of which its client knows nothing lasts only for the delay of its will. */
   private long selectExpiry(Session session, SessionRequest.Disconnect request) {
-    SuspendedWill suspended = session.getSuspendedWill();
-    boolean isRefused = request.isRefused() || (suspended != null && suspended.isRestored());
-    if (isRefused && session.getSessionId() == session.getConnectionEpoch()) {
-      return 0;
+    if (SessionLifecycle.isUnknownToClient(session, request.reason())) {
+      Will will = request.publishWill() ? session.getWill() : null;
+      return will == null ? 0 : Math.min(will.delaySeconds(), session.getExpirySeconds());
     }
     return request.expirySeconds() == SessionHandle.KEEP_EXPIRY
         ? session.getExpirySeconds()
         : limitExpiry(request.expirySeconds());
   }
 
-  /**
-   * Ends the connection of the connected {@code session}. A gateway out of contact learns later.
-   */
-  public void endConnection(Session session, CloseReason reason, boolean keepWill) {
-    Attachment attachment = attachments.findActiveAttachment(session);
-    boolean isRefused = attachment != null && !attachment.established;
-    lifecycle.disconnectSession(session, keepWill && !isRefused, session.getExpirySeconds());
-    if (attachment != null) {
-      // Before CONNACK, the gateway would take any other reason for a refusal.
-      sendClosed(
-          attachment.channel,
-          attachment.connectionId,
-          attachment.established ? reason : CloseReason.CONNECTION_LOST);
+  private void answerConnect(
+      Session session,
+      GatewayChannel channel,
+      SessionRequest.Connect request,
+      long previousEpoch,
+      @Nullable PublishReceipts receipts) {
+    Attachment attachment =
+        attachments.attachSession(
+            session, channel, request.connectionId(), request.options().limits());
+    attachment.previousConnectionEpoch = previousEpoch;
+    dispatcher.dispatchAfterCommit(attachment);
+    SessionInfo info =
+        new SessionInfo(
+            session.getSessionId() != session.getConnectionEpoch(),
+            session.getSessionId(),
+            session.getConnectionEpoch(),
+            session.getExpirySeconds(),
+            session.getOpenShards(),
+            receipts);
+    log.runAfterCommit(
+        () -> {
+          if (predecessors.getConnectionCount(session.getClientId()) == 0) {
+            sendConnected(attachment, info, false);
+          } else if (attachment.isActive()) {
+            PredecessorWait.Answer answer = isHeld -> sendConnected(attachment, info, isHeld);
+            predecessors.addSuccessor(
+                session.getClientId(),
+                createWait(attachment).withAnswer(answer, session.getWill() != null));
+          }
+        });
+  }
+
+  private PredecessorWait createWait(Attachment attachment) {
+    return new PredecessorWait(
+        context.loop(),
+        attachment.channel,
+        attachment.connectionId,
+        attachment.session.getConnectionEpoch());
+  }
+
+  private void sendConnected(Attachment attachment, SessionInfo info, boolean arePublishesHeld) {
+    if (attachment.isActive()) {
+      attachment.channel.sendEvent(
+          new SessionEvent.Connected(
+              attachment.connectionId,
+              info,
+              attachment.session.hasNoLocalSubscription(),
+              arePublishesHeld));
+      dispatcher.dispatchInbox(establishConnection(attachment));
+      members.requestReports(attachment.session);
     }
+  }
+
+  private Attachment establishConnection(Attachment attachment) {
+    attachment.setPhase(AttachmentPhase.ESTABLISHED);
+    arbiter.requestCheck(attachment.session.getClientId());
+    return attachment;
   }
 
   /**
@@ -326,15 +341,6 @@ public final class ConnectHandler {
         });
   }
 
-  private boolean hasTooManyDueWills(ConnectOptions options) {
-    int taskCount = tasks.getTaskCount(options.clientId());
-    if (taskCount > 0 && memory.exceedsDueWillAllowance(options)) {
-      return true;
-    }
-    return taskCount
-        > (memory.hasRoomForDueWills() ? MAX_TASKS_AT_CONNECT : MAX_TASKS_WITHOUT_MEMORY);
-  }
-
   private CloseReason explainLoss(String clientId, @Nullable Session session) {
     if (session != null && session.isConnected()) {
       return CloseReason.TAKEN_OVER;
@@ -344,195 +350,10 @@ public final class ConnectHandler {
         : CloseReason.CONNECTION_LOST;
   }
 
-  /**
-   * A connection without an attachment has lost its session, or is in an inherited grace period.
-   */
-  public void handleRelease(GatewayChannel channel, SessionRequest.Release request) {
-    Attachment attachment = channel.findAttachment(request.connectionId());
-    if (attachment != null && !attachment.released) {
-      lifecycle.recordFinalPosition(attachment.session, request.position());
-      lifecycle.releaseConnection(attachment);
-    }
-    drains.discardWill(channel, request.connectionId());
-    sendClosed(channel, request.connectionId(), CloseReason.CONNECTION_LOST);
-  }
-
   private long getAgeMs(GatewayChannel channel, long gatewayNanos) {
     long leaderNanos = channel.getClock().toLeaderNanos(gatewayNanos);
     return Math.max(
         0, Duration.ofNanos(context.loop().getMonotonicNanos() - leaderNanos).toMillis());
-  }
-
-  /** Frees {@code session} for a new connection, and returns it unless that ended it. */
-  private @Nullable Session takeOver(Session session, boolean cleanStart, long connectAgeMs) {
-    long epoch = session.getConnectionEpoch();
-    boolean isGatewaySilent = false;
-    if (session.isConnected()) {
-      // A device that returns within the grace period of its lost gateway was never offline.
-      Attachment previous = attachments.findActiveAttachment(session);
-      if (previous != null) {
-        isGatewaySilent = previous.isPreparingTakeover;
-        drains.startTakeoverDrain(previous, () -> lifecycle.getWills().discardDueWill(epoch));
-      }
-      lifecycle.disconnectSession(session, previous != null, session.getExpirySeconds());
-      if (previous != null) {
-        context.metrics().takeovers.increment();
-        sendClosed(previous.channel, previous.connectionId, CloseReason.TAKEN_OVER);
-        log.runAfterCommit(() -> drains.restartTimeout(previous.channel, previous.connectionId));
-      }
-    }
-    boolean isResumed = lifecycle.prepareResume(session, cleanStart, connectAgeMs);
-    if (isGatewaySilent) {
-      lifecycle.getWills().markWill(epoch, true);
-    }
-    return isResumed ? session : null;
-  }
-
-  private static @Nullable SuspendedWill findOldestSuspendedWill(Session session) {
-    SuspendedWill oldest =
-        session.getFallbackWill() == null ? session.getSuspendedWill() : session.getFallbackWill();
-    return oldest == null || oldest.isRestored() ? null : oldest;
-  }
-
-  /** Returns {@code previousWill} as of the takeover, or null if that has made it due. */
-  private @Nullable SuspendedWill selectSuspendedWill(
-      @Nullable SuspendedWill previousWill, @Nullable Session resumed) {
-    boolean isDelayed = resumed != null && resumed.getWill() != null;
-    if (previousWill == null
-        || !(isDelayed || previousWill.isInGracePeriod())
-        || !memory.hasRoomForSuspendedWill(previousWill)) {
-      return null;
-    }
-    return resumed == null
-        ? previousWill.withDisconnect(previousWill.disconnectedAtMs(), 0, 0)
-        : previousWill.withDisconnect(
-            resumed.getDisconnectedAtMs(),
-            resumed.getExpirySeconds(),
-            resumed.getExpiryExtensionSeconds());
-  }
-
-  private Session connectSession(
-      @Nullable Session resumed,
-      GatewayChannel channel,
-      SessionRequest.Connect request,
-      @Nullable SuspendedWill suspended,
-      @Nullable SuspendedWill fallback) {
-    ConnectOptions options = request.options();
-    long epoch = state.getNextConnectionEpoch();
-    long sessionId = resumed == null ? epoch : resumed.getSessionId();
-    SessionOperation connect =
-        new SessionOperation.Connect(
-            options.clientId(),
-            sessionId,
-            epoch,
-            channel.getGatewayId(),
-            request.connectionId(),
-            context.loop().getClock().getTimeMillis(),
-            limitExpiry(options.expirySeconds()),
-            options.will(),
-            options.login().principal());
-    SuspendedWill marker = resumed == null ? null : resumed.getSuspendedWill();
-    if (suspended == null && marker != null && marker.isRestored()) {
-      // The marker would make the new connection count as already refused.
-      log.bufferOperation(new SessionOperation.SetSuspendedWill(sessionId, null, null));
-    }
-    log.appendOperations(
-        suspended == null
-            ? List.of(connect)
-            : List.of(
-                connect, new SessionOperation.SetSuspendedWill(sessionId, suspended, fallback)));
-
-    SessionMetrics metrics = context.metrics();
-    (resumed == null ? metrics.createdSessions : metrics.resumedSessions).increment();
-    return Objects.requireNonNull(state.findSession(sessionId));
-  }
-
-  /**
-   * CONNACK waits for due wills, unless they wait for another gateway or exceed {@link
-   * #WILL_TIMEOUT}. Then only publishes wait, up to {@link #MAX_TASKS_AT_CONNACK}.
-   */
-  private void answerConnect(Attachment attachment, @Nullable PublishReceipts receipts) {
-    Session session = attachment.session;
-    String clientId = session.getClientId();
-    SessionInfo info =
-        new SessionInfo(
-            session.getSessionId() != session.getConnectionEpoch(),
-            session.getSessionId(),
-            session.getConnectionEpoch(),
-            session.getExpirySeconds(),
-            session.getOpenShards(),
-            receipts);
-    boolean outpacesWills =
-        session.getWill() != null && tasks.getTaskCount(clientId) > MAX_TASKS_AT_CONNACK;
-    if (drains.hasDrain(clientId) && !outpacesWills) {
-      sendConnectedAfterCommit(attachment, info, true);
-      resumeAfterPredecessors(attachment);
-    } else if (tasks.getTaskCount(clientId) == 0) {
-      sendConnectedAfterCommit(attachment, info, false);
-    } else {
-      new WillWait(attachment, info).start();
-    }
-  }
-
-  /** A connection that waits for the due wills of its client id. */
-  private final class WillWait {
-    private final Attachment attachment;
-    private final SessionInfo info;
-    private boolean isAnswered;
-
-    WillWait(Attachment attachment, SessionInfo info) {
-      this.attachment = attachment;
-      this.info = info;
-    }
-
-    void start() {
-      Cancellable timeout = context.loop().schedule(WILL_TIMEOUT, this::onTimeout);
-      tasks.runAfterTasks(
-          attachment.session.getClientId(),
-          () -> {
-            timeout.cancel();
-            if (isAnswered) {
-              resumeAfterCommit(attachment, List.of());
-            } else {
-              sendConnectedAfterCommit(attachment, info, false);
-            }
-          });
-    }
-
-    private void onTimeout() {
-      if (attachment.isActive()
-          && tasks.getTaskCount(attachment.session.getClientId()) <= MAX_TASKS_AT_CONNACK) {
-        isAnswered = true;
-        sendConnectedAfterCommit(attachment, info, true);
-        resumeShardsWithoutWill(attachment);
-      }
-    }
-  }
-
-  private void resumeAfterCommit(Attachment attachment, List<String> dueWillTopics) {
-    SessionEvent resume = new SessionEvent.ResumePublishes(attachment.connectionId, dueWillTopics);
-    log.runAfterCommit(() -> attachment.channel.sendEvent(resume));
-  }
-
-  private void sendConnectedAfterCommit(
-      Attachment attachment, SessionInfo info, boolean arePublishesHeld) {
-    SessionEvent.Connected connected =
-        new SessionEvent.Connected(
-            attachment.connectionId,
-            info,
-            attachment.session.hasNoLocalSubscription(),
-            arePublishesHeld,
-            attachment.session.getSuspendedWill() != null);
-    log.runAfterCommit(() -> sendConnected(attachment, connected));
-  }
-
-  private void sendConnected(Attachment attachment, SessionEvent.Connected connected) {
-    if (attachment.isActive()) {
-      attachment.channel.sendEvent(connected);
-      attachment.established = true;
-      dispatcher.dispatchInbox(attachment);
-      members.requestReports(attachment.session);
-    }
   }
 
   private void sendClosed(GatewayChannel channel, long connectionId, CloseReason reason) {

@@ -12,11 +12,11 @@ import java.util.function.Predicate;
 /**
  * The unanswered CONNECTs of each client id whose senders do not wait for CONNACK. They get the
  * session in arrival order, because one that is overtaken may have to be refused, with its
- * publishes. Gateways repeat these requests, so only their arrival times are kept. Order does not
- * depend on these queues, which are not replicated. See journal/46-overlapping-connects.md.
+ * publishes. A request keeps its position while its gateway repeats it. Order does not depend on
+ * these queues, which are not replicated. See journal/46-overlapping-connects.md.
  */
 final class ConnectQueues {
-  /** Below the time for which a gateway repeats the blocked request of a closed client. */
+  /** Below the time for which the blocked request of a closed client is held. */
   private static final long SILENCE_TIMEOUT_NANOS = Duration.ofMillis(750).toNanos();
 
   private static final int MAX_QUEUE_COUNT = 1024;

@@ -2,9 +2,9 @@ package io.onelog.session.server.shard.connection;
 
 import static java.util.Objects.requireNonNull;
 
-import io.onelog.session.CloseReason;
 import io.onelog.session.CredentialChange;
 import io.onelog.session.CredentialOutcome;
+import io.onelog.session.EndReason;
 import io.onelog.session.protocol.CredentialRequest;
 import io.onelog.session.server.shard.MemoryAdmission;
 import io.onelog.session.server.shard.OperationLog;
@@ -98,11 +98,14 @@ public final class CredentialHandler {
       return CredentialOutcome.REFUSED;
     }
     boolean wasConnected = session != null && session.isConnected();
-    if (wasConnected) {
-      connects.endConnection(requireNonNull(session), CloseReason.REVOKED, false);
-    }
     if (session != null) {
-      lifecycle.cancelWill(session, isDelete);
+      lifecycle.cancelWill(session);
+      if (wasConnected) {
+        connects.endConnection(session, EndReason.REVOKED);
+      }
+      if (isDelete) {
+        lifecycle.deleteSession(session);
+      }
     }
     if (endsConnection(change)) {
       lifecycle.getWills().discardDueWills(change.clientId());

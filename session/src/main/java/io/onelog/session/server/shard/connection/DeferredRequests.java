@@ -58,7 +58,7 @@ public final class DeferredRequests {
             handler, () -> channel.sendEvent(new SessionEvent.RepeatRequest(oldest.getKey())));
   }
 
-  private static boolean isSmall(SessionRequest request) {
+  static boolean isSmall(SessionRequest request) {
     return MessageSizes.estimateBytes(request) <= MAX_KEPT_REQUEST_BYTES;
   }
 }

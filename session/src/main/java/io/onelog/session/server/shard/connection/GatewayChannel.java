@@ -77,7 +77,7 @@ public final class GatewayChannel {
     return gateway;
   }
 
-  long getGatewayId() {
+  public long getGatewayId() {
     return gatewayId;
   }
 

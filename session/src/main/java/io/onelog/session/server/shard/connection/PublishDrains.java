@@ -1,199 +1,160 @@
 package io.onelog.session.server.shard.connection;
 
-import io.onelog.core.loop.Cancellable;
-import io.onelog.core.loop.EventLoop;
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.session.protocol.GatewayIds;
+import io.onelog.session.protocol.SessionEvent;
 import io.onelog.session.protocol.SessionRequest;
-import java.time.Duration;
-import java.util.HashMap;
+import io.onelog.session.server.shard.OperationLog;
+import io.onelog.session.server.shard.SessionShardContext;
+import io.onelog.session.server.state.Drain;
+import io.onelog.session.server.state.Session;
+import io.onelog.session.server.state.SessionOperation;
+import io.onelog.session.server.state.SessionShardState;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The ended connections whose last publishes are still on their way to stream shards. A will or a
- * later connection's publish would fence them, so those wait in the {@link ClientTaskQueue} until
- * the gateway reports their commit or is lost. Order does not depend on this wait, which is not
- * replicated: a new leader learns the drains of its predecessor from the gateways' reports.
+ * Logs the start and the end of each {@link Drain}. A drain ends when its gateway reports that the
+ * publishes are committed, or is lost. Fences keep the order without it, by refusing those
+ * publishes.
  */
-final class PublishDrains {
-  /** How long a new leader waits for the first report of an inherited drain. */
-  private static final Duration FIRST_REPORT_TIMEOUT = Duration.ofMillis(150);
+public final class PublishDrains {
+  /** The drains of one gateway. */
+  private static final class GatewayDrains {
+    final Map<Long, Drain> drainsByConnectionId = new LinkedHashMap<>();
 
-  private record ConnectionKey(long gatewayId, long connectionId) {}
+    /** The latest channel, which may be closed. Null until the gateway contacts a new leader. */
+    @Nullable GatewayChannel channel;
+  }
 
-  private static final class Drain {
-    final String clientId;
-    boolean isComplete;
-    boolean isInherited;
+  private final SessionShardContext context;
+  private final SessionShardState state;
+  private final OperationLog log;
+  private final Predecessors predecessors;
+  private final WillPublisher wills;
+  private final UsedShardManager usedShards;
+  private final Map<Long, GatewayDrains> drainsByGatewayId = new LinkedHashMap<>();
 
-    /** Discards the will that a takeover has made due. */
-    @Nullable Runnable willDiscarder;
+  public PublishDrains(
+      SessionShardContext context,
+      SessionShardState state,
+      OperationLog log,
+      Predecessors predecessors,
+      WillPublisher wills,
+      UsedShardManager usedShards) {
+    this.context = context;
+    this.state = state;
+    this.log = log;
+    this.predecessors = predecessors;
+    this.wills = wills;
+    this.usedShards = usedShards;
+    state.getEndedConnections().getDrains().values().forEach(this::addDrain);
+  }
 
-    /** Set until a gateway that was silent at the takeover reports. It may hold a DISCONNECT. */
-    boolean isWillUnconfirmed;
-
-    @Nullable Runnable onComplete;
-    @Nullable Cancellable timeout;
-
-    Drain(String clientId) {
-      this.clientId = clientId;
+  /** Starts the drain of the connection that owns {@code session}, unless it has one. */
+  void startDrain(GatewayChannel channel, long connectionId, Session session) {
+    if (findDrain(channel, connectionId) == null) {
+      Drain drain =
+          new Drain(
+              session.getClientId(),
+              session.getSessionId(),
+              session.getConnectionEpoch(),
+              channel.getGatewayId(),
+              connectionId);
+      log.bufferOperation(new SessionOperation.StartDrain(drain));
+      addDrain(drain).channel = channel;
     }
   }
 
-  private final EventLoop loop;
-  private final Duration silenceTimeout;
-  private final ClientTaskQueue tasks;
-  private final Map<ConnectionKey, Drain> drains = new HashMap<>();
-  private final Map<String, Integer> drainCountsByClientId = new HashMap<>();
-  private final Map<String, Integer> inheritedCountsByClientId = new HashMap<>();
-  private final long leaderStartNanos;
-  private boolean isClosed;
-
-  PublishDrains(EventLoop loop, Duration silenceTimeout, ClientTaskQueue tasks) {
-    this.silenceTimeout = silenceTimeout;
-    this.loop = loop;
-    this.tasks = tasks;
-    this.leaderStartNanos = loop.getMonotonicNanos();
+  @Nullable Drain findDrain(GatewayChannel channel, long connectionId) {
+    GatewayDrains gateway = drainsByGatewayId.get(channel.getGatewayId());
+    return gateway == null ? null : gateway.drainsByConnectionId.get(connectionId);
   }
 
-  boolean hasDrain(String clientId) {
-    return drainCountsByClientId.containsKey(clientId);
-  }
-
-  /** Starts a drain, unless the connection has one. {@link #restartTimeout} must follow. */
-  void startDrain(GatewayChannel channel, long connectionId, String clientId) {
-    Drain drain = new Drain(clientId);
-    if (drains.putIfAbsent(new ConnectionKey(channel.getGatewayId(), connectionId), drain)
-        != null) {
-      return;
-    }
-    drainCountsByClientId.merge(clientId, 1, Integer::sum);
-    tasks.addTask(
-        clientId,
-        onComplete -> {
-          if (drain.isComplete) {
-            onComplete.run();
-          } else {
-            drain.onComplete = onComplete;
-          }
-        });
-  }
-
-  /** As {@link #startDrain}, for a connection whose end an earlier leader may have committed. */
-  void startInheritedDrain(GatewayChannel channel, long connectionId, String clientId) {
-    if (isLeaderYoungerThan(silenceTimeout) && findDrain(channel, connectionId) == null) {
-      startDrain(channel, connectionId, clientId);
-      Objects.requireNonNull(findDrain(channel, connectionId)).isInherited = true;
-      inheritedCountsByClientId.merge(clientId, 1, Integer::sum);
-    }
-  }
-
-  /** Makes the later tasks of {@code clientId} wait for inherited drains that are not known yet. */
-  void awaitInheritedDrains(String clientId) {
-    if (isLeaderYoungerThan(FIRST_REPORT_TIMEOUT)) {
-      tasks.addTask(clientId, onComplete -> pollInheritedDrains(clientId, onComplete));
-    }
-  }
-
-  /** As {@link #startDrain}, and {@link #discardWill} runs {@code willDiscarder} until its end. */
-  void startTakeoverDrain(Attachment previous, Runnable willDiscarder) {
-    startDrain(previous.channel, previous.connectionId, previous.session.getClientId());
-    Drain drain = Objects.requireNonNull(findDrain(previous.channel, previous.connectionId));
-    drain.willDiscarder = willDiscarder;
-    drain.isWillUnconfirmed = previous.isPreparingTakeover;
-  }
-
-  /** Handles a gateway's report on a connection that has ended. */
-  void handleReport(GatewayChannel channel, long connectionId, boolean isComplete) {
-    Drain drain = findDrain(channel, connectionId);
+  public void handleReport(GatewayChannel channel, SessionRequest.Drain report) {
+    Drain drain = findDrain(channel, report.connectionId());
     if (drain != null) {
-      drain.isWillUnconfirmed = false;
-    }
-    if (isComplete) {
-      completeDrain(channel, connectionId);
-    } else {
-      restartTimeout(channel, connectionId);
-    }
-  }
-
-  /** Discards the will of a connection that had ended in order when it was taken over. */
-  void discardWill(GatewayChannel channel, long connectionId) {
-    Drain drain = findDrain(channel, connectionId);
-    if (drain != null && drain.willDiscarder != null) {
-      drain.willDiscarder.run();
-    }
-  }
-
-  void restartTimeout(GatewayChannel channel, long connectionId) {
-    Drain drain = findDrain(channel, connectionId);
-    if (drain != null) {
-      cancelTimeout(drain);
-      drain.timeout = loop.schedule(silenceTimeout, () -> completeDrain(channel, connectionId));
-    }
-  }
-
-  private void completeDrain(GatewayChannel channel, long connectionId) {
-    Drain drain = drains.remove(new ConnectionKey(channel.getGatewayId(), connectionId));
-    if (drain == null) {
-      return;
-    }
-    cancelTimeout(drain);
-    decrementCount(drainCountsByClientId, drain.clientId);
-    if (drain.isInherited) {
-      decrementCount(inheritedCountsByClientId, drain.clientId);
-    }
-    if (drain.isWillUnconfirmed) {
-      Objects.requireNonNull(drain.willDiscarder).run();
-    }
-    drain.isComplete = true;
-    if (drain.onComplete != null) {
-      drain.onComplete.run();
-    }
-  }
-
-  /** Completes every drain of the gateway of {@code channel}. */
-  void completeDrains(GatewayChannel channel) {
-    for (ConnectionKey key : List.copyOf(drains.keySet())) {
-      if (key.gatewayId() == channel.getGatewayId()) {
-        completeDrain(channel, key.connectionId());
+      wills.markWill(drain.connectionEpoch(), false);
+      if (report.isComplete()) {
+        completeDrain(drain);
+      }
+    } else if (!report.isComplete()) {
+      Session session = state.findSession(report.clientId());
+      if (session != null && session.isOwnedBy(channel.getGatewayId(), report.connectionId())) {
+        startDrain(channel, report.connectionId(), session);
       }
     }
   }
 
-  void close() {
-    isClosed = true;
-    drains.values().forEach(PublishDrains::cancelTimeout);
-  }
-
-  private void pollInheritedDrains(String clientId, Runnable onComplete) {
-    if (isClosed) {
+  /**
+   * Asks for the reports, and repeats the events, that the gateway's previous channel may have
+   * lost.
+   */
+  public void onChannelOpened(GatewayChannel channel) {
+    GatewayDrains gateway = drainsByGatewayId.get(channel.getGatewayId());
+    if (gateway == null) {
       return;
     }
-    if (isLeaderYoungerThan(FIRST_REPORT_TIMEOUT)
-        || inheritedCountsByClientId.containsKey(clientId)) {
-      loop.schedule(
-          SessionRequest.Drain.MAX_INTERVAL, () -> pollInheritedDrains(clientId, onComplete));
-    } else {
-      onComplete.run();
+    gateway.channel = channel;
+    for (Drain drain : gateway.drainsByConnectionId.values()) {
+      SessionEvent query = new SessionEvent.QueryDrain(drain.connectionId(), drain.clientId());
+      log.runAfterCommit(() -> channel.sendEvent(query));
+      predecessors.addSuccessor(
+          drain.clientId(),
+          new PredecessorWait(
+              context.loop(), channel, drain.connectionId(), drain.connectionEpoch()));
     }
   }
 
-  private boolean isLeaderYoungerThan(Duration age) {
-    return loop.getMonotonicNanos() - leaderStartNanos < age.toNanos();
-  }
-
-  private static void decrementCount(Map<String, Integer> counts, String clientId) {
-    counts.computeIfPresent(clientId, (_, count) -> count == 1 ? null : count - 1);
-  }
-
-  private @Nullable Drain findDrain(GatewayChannel channel, long connectionId) {
-    return drains.get(new ConnectionKey(channel.getGatewayId(), connectionId));
-  }
-
-  private static void cancelTimeout(Drain drain) {
-    if (drain.timeout != null) {
-      drain.timeout.cancel();
+  /** Ends the drains of the gateways that are silent, or have no channel and are declared dead. */
+  public void onTick(SilenceTimer silenceTimer) {
+    for (long gatewayId : List.copyOf(drainsByGatewayId.keySet())) {
+      GatewayChannel channel = requireNonNull(drainsByGatewayId.get(gatewayId)).channel;
+      if ((channel == null || !channel.isOpen())
+          && (silenceTimer.hasTimedOut(channel == null ? 0 : channel.getContactTick())
+              || isDeclaredDead(gatewayId))) {
+        completeDrains(gatewayId);
+      }
     }
+  }
+
+  /** Ends every drain of a lost gateway. */
+  public void completeDrains(long gatewayId) {
+    GatewayDrains gateway = drainsByGatewayId.get(gatewayId);
+    if (gateway != null) {
+      List.copyOf(gateway.drainsByConnectionId.values()).forEach(this::completeDrain);
+    }
+  }
+
+  private boolean isDeclaredDead(long gatewayId) {
+    ClusterMetadata metadata = context.metadataView().getMetadata();
+    return metadata.getNodes().stream()
+        .anyMatch(
+            node -> GatewayIds.isOnNode(gatewayId, node.id()) && !metadata.isAlive(node.id()));
+  }
+
+  private GatewayDrains addDrain(Drain drain) {
+    GatewayDrains gateway =
+        drainsByGatewayId.computeIfAbsent(drain.gatewayId(), _ -> new GatewayDrains());
+    gateway.drainsByConnectionId.put(drain.connectionId(), drain);
+    predecessors.addDrain(drain);
+    return gateway;
+  }
+
+  /** The successor does not wait for this commit: a leader that lacks it asks the gateway again. */
+  private void completeDrain(Drain drain) {
+    Map<Long, Drain> drains =
+        requireNonNull(drainsByGatewayId.get(drain.gatewayId())).drainsByConnectionId;
+    drains.remove(drain.connectionId());
+    if (drains.isEmpty()) {
+      drainsByGatewayId.remove(drain.gatewayId());
+    }
+    log.appendOperation(new SessionOperation.CompleteDrain(drain.connectionEpoch()));
+    predecessors.removeDrain(drain);
+    usedShards.closeUnlessDraining(drain.clientId(), drain.sessionId());
   }
 }

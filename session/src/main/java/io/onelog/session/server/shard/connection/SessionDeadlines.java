@@ -1,20 +1,20 @@
 package io.onelog.session.server.shard.connection;
 
-import io.onelog.core.time.AgeReference;
 import io.onelog.core.time.ClusterClock;
 import io.onelog.session.Will;
+import io.onelog.session.server.shard.SessionClock;
+import io.onelog.session.server.state.ConnectionState;
 import io.onelog.session.server.state.Session;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The next deadline of each disconnected session: that of its will if it has one, else its expiry.
- * Wills are deliveries and stay on time while the clocks disagree; expiry waits for agreement. A
- * session's will and expiry must not change while it is listed here.
+ * When the wills and the expiry of ended connections are due. A session ends by the {@link
+ * SessionClock}, and its will is due no later than that. A will's own delay also counts outages, so
+ * it has passed once either that clock or the cluster's elapsed time shows it.
  */
 final class SessionDeadlines {
   private record Deadline(long atMs, Session session) {}
@@ -23,178 +23,105 @@ final class SessionDeadlines {
       Comparator.comparingLong(Deadline::atMs)
           .thenComparingLong(deadline -> deadline.session().getSessionId());
 
-  /** A will is at most this late for lack of a monotonic deadline. */
-  private static final long CLOCK_TOLERANCE_MS = 1000;
+  private final SessionClock sessionClock;
+  private final ClusterClock clusterClock;
 
-  private static final long DEFERRAL_POLL_MS = 500;
+  /** By the session clock: the deadline of a session's will if it has one, and else its expiry. */
+  private final NavigableSet<Deadline> deadlines = new TreeSet<>(ORDER);
 
-  private final ClusterClock clock;
-  private final long maxPostdatingMs;
-  private final ExpiryDeferral deferral;
-  private final ShardOutages outages;
+  /** By elapsed time. */
   private final NavigableSet<Deadline> willDeadlines = new TreeSet<>(ORDER);
-  private final NavigableSet<Deadline> expiryDeadlines = new TreeSet<>(ORDER);
 
-  /**
-   * Second deadlines, by the monotonic clock, of the wills whose logged disconnect time is still in
-   * the future. That time is an upper bound, and may be late by the error of a clock.
-   */
-  private final NavigableSet<Deadline> monotonicDeadlines = new TreeSet<>(ORDER);
+  private final Long2ObjectHashMap<Deadline> willDeadlinesBySessionId = new Long2ObjectHashMap<>();
 
-  private final Map<Long, Deadline> monotonicDeadlinesBySessionId = new HashMap<>();
-
-  /** The listed deadlines that gaps in cluster time, outages or a deferral have moved. */
-  private final Map<Long, Deadline> postponedDeadlinesBySessionId = new HashMap<>();
-
-  /** A disconnect may be logged with a time up to {@code maxPostdatingMs} in the future. */
-  SessionDeadlines(
-      ClusterClock clock, long maxPostdatingMs, ExpiryDeferral deferral, ShardOutages outages) {
-    this.outages = outages;
-    this.deferral = deferral;
-    this.maxPostdatingMs = maxPostdatingMs;
-    this.clock = clock;
-  }
-
-  /** Lists {@code session}, or postpones its deadline by the gaps since it was listed. */
-  void addSession(Session session) {
-    removeDeadline(session);
-    Deadline deadline = getDeadline(session);
-    long gapMs = getReference(session).sumGapMillis(session.getDisconnectedAtMs());
-    long postponedAtMs = deadline.atMs() + gapMs + computeOutageDelayMs(session);
-    if (isWillDeferred(session, 0)) {
-      postponedAtMs = Math.max(postponedAtMs, getReference(session).nowMillis() + DEFERRAL_POLL_MS);
-    }
-    if (postponedAtMs > deadline.atMs()) {
-      deadline = new Deadline(postponedAtMs, session);
-      postponedDeadlinesBySessionId.put(session.getSessionId(), deadline);
-    }
-    (session.getWill() == null ? expiryDeadlines : willDeadlines).add(deadline);
-    if (session.getWill() != null
-        && session.getDisconnectedAtMs() > clock.getEarliestMillis() + CLOCK_TOLERANCE_MS) {
-      // A time beyond maxPostdatingMs is from a wrong clock, and says nothing about the start.
-      long aheadMs = Math.max(0, session.getDisconnectedAtMs() - clock.getLatestMillis());
-      long postdatingMs = aheadMs <= maxPostdatingMs ? aheadMs : 0;
-      long atMs = clock.getMonotonicMillis() + postdatingMs + getDelaySeconds(session) * 1000;
-      monotonicDeadlines.add(
-          monotonicDeadlinesBySessionId.computeIfAbsent(
-              session.getSessionId(), _ -> new Deadline(atMs, session)));
-    }
-  }
-
-  /** Returns whether {@code session} was listed. */
-  boolean removeSession(Session session) {
-    Deadline monotonic = monotonicDeadlinesBySessionId.remove(session.getSessionId());
-    if (monotonic != null) {
-      monotonicDeadlines.remove(monotonic);
-    }
-    return removeDeadline(session);
-  }
-
-  private boolean removeDeadline(Session session) {
-    Deadline postponed = postponedDeadlinesBySessionId.remove(session.getSessionId());
-    Deadline deadline = postponed == null ? getDeadline(session) : postponed;
-    return willDeadlines.remove(deadline) || expiryDeadlines.remove(deadline);
+  SessionDeadlines(SessionClock sessionClock, ClusterClock clusterClock) {
+    this.sessionClock = sessionClock;
+    this.clusterClock = clusterClock;
   }
 
   /**
-   * Returns whether the next deadline had passed {@code ageMs} ago. A delay of 0 is due whatever
-   * the clocks say.
+   * Lists {@code session} if it is offline. Its connection state, will and expiry interval must not
+   * change before {@link #removeSession}.
+   *
+   * @param willDeferralMs added to the deadline by elapsed time
    */
-  boolean isDue(Session session, long ageMs) {
-    if (session.getWill() == null) {
-      return hasExpired(session, ageMs);
+  void addSession(Session session, long willDeferralMs) {
+    if (!(session.getConnectionState() instanceof ConnectionState.Offline offline)) {
+      return;
     }
-    if (isWillDeferred(session, ageMs)) {
+    deadlines.add(createDeadline(session, offline));
+    Will will = session.getWill();
+    if (will != null && offline.elapsedMs() != ConnectionState.Offline.UNKNOWN_TIME) {
+      Deadline deadline =
+          new Deadline(offline.elapsedMs() + will.delaySeconds() * 1000 + willDeferralMs, session);
+      willDeadlinesBySessionId.put(session.getSessionId(), deadline);
+      willDeadlines.add(deadline);
+    }
+  }
+
+  void removeSession(Session session) {
+    if (session.getConnectionState() instanceof ConnectionState.Offline offline) {
+      deadlines.remove(createDeadline(session, offline));
+      Deadline willDeadline = willDeadlinesBySessionId.remove(session.getSessionId());
+      if (willDeadline != null) {
+        willDeadlines.remove(willDeadline);
+      }
+    }
+  }
+
+  boolean containsSession(Session session) {
+    return session.getConnectionState() instanceof ConnectionState.Offline offline
+        && deadlines.contains(createDeadline(session, offline));
+  }
+
+  /** Returns whether {@code session} has a will that was due {@code ageMs} ago. */
+  boolean isWillDue(Session session, long ageMs) {
+    Will will = session.getWill();
+    if (will == null) {
       return false;
     }
-    Deadline monotonic = monotonicDeadlinesBySessionId.get(session.getSessionId());
-    long excludedMs = ageMs + computeOutageDelayMs(session);
-    return getDelaySeconds(session) == 0
-        || getReference(session).computeAgeMillis(session.getDisconnectedAtMs()) - excludedMs
-            >= getDelaySeconds(session) * 1000
-        || (monotonic != null && monotonic.atMs() <= clock.getMonotonicMillis() - excludedMs);
+    return hasPassed(session, getNextDelaySeconds(session), ageMs)
+        || (session.getConnectionState() instanceof ConnectionState.Offline offline
+            && offline.elapsedMs() != ConnectionState.Offline.UNKNOWN_TIME
+            && hasElapsed(offline.elapsedMs() + will.delaySeconds() * 1000 + ageMs));
   }
 
+  /** Returns whether the expiry interval of {@code session} had passed {@code ageMs} ago. */
   boolean hasExpired(Session session, long ageMs) {
-    return session.getExpirySeconds() == 0
-        || (computeOverdueMs(session) >= ageMs && !isExpiryDeferred(session, ageMs));
+    return hasPassed(session, session.getExpirySeconds(), ageMs);
   }
 
-  /** Until its own delay has passed, a will waits for the end of its session. */
-  private boolean isWillDeferred(Session session, long ageMs) {
-    Will will = session.getWill();
-    return will != null
-        && session.getExpirySeconds() > 0
-        && will.delaySeconds() > session.getExtendedExpirySeconds()
-        && isExpiryDeferred(session, ageMs)
-        && getReference(session).computeAgeMillis(session.getDisconnectedAtMs()) - ageMs
-            < will.delaySeconds() * 1000;
-  }
-
-  /** The deferral is no longer than the outages, if those are known. */
-  private boolean isExpiryDeferred(Session session, long ageMs) {
-    long overdueMs = computeOverdueMs(session);
-    return deferral.isDeferred(session.getExpirySeconds() * 1000, overdueMs, ageMs)
-        && (!outages.areOutagesKnown(session)
-            || overdueMs - ageMs < outages.sumOutageMs(session, clock.getDeliveryReference()));
-  }
-
-  private long computeOverdueMs(Session session) {
-    AgeReference reference = clock.getSessionReference();
-    return reference.computeAgeMillis(session.getDisconnectedAtMs())
-        - session.getExtendedExpirySeconds() * 1000
-        - computeExcessOutageMs(session, reference);
-  }
-
-  /** Returns the length of the outages beyond the logged extension, which may cover the same. */
-  private long computeExcessOutageMs(Session session, AgeReference reference) {
-    long extensionMs = session.getExpiryExtensionSeconds() * 1000;
-    return Math.max(0, outages.sumOutageMs(session, reference) - extensionMs);
-  }
-
-  /** Returns how far outages move the next deadline. They do not extend a will's own delay. */
-  private long computeOutageDelayMs(Session session) {
-    Will will = session.getWill();
-    return Math.min(
-        computeExcessOutageMs(session, getReference(session)),
-        will == null ? Long.MAX_VALUE : (will.delaySeconds() - getDelaySeconds(session)) * 1000);
-  }
-
-  /** Returns a session that {@link #isDue}, or that must be added again after a gap. */
+  /** Returns a listed session whose will is due or that has expired. */
   @Nullable Session findDueSession() {
-    Session session = findDueSession(willDeadlines);
-    if (session != null) {
-      return session;
+    if (!willDeadlines.isEmpty() && hasElapsed(willDeadlines.first().atMs())) {
+      return willDeadlines.first().session();
     }
-    if (!monotonicDeadlines.isEmpty() && isDue(monotonicDeadlines.first().session(), 0)) {
-      return monotonicDeadlines.first().session();
-    }
-    // A deferred expiry also delays the removal of later sessions, which a resume checks itself.
-    session = findDueSession(expiryDeadlines);
-    return session == null || isExpiryDeferred(session, 0) ? null : session;
-  }
-
-  private @Nullable Session findDueSession(NavigableSet<Deadline> deadlines) {
-    if (deadlines.isEmpty()) {
-      return null;
-    }
-    Session first = deadlines.first().session();
-    return isDue(first, 0) || deadlines.first().atMs() <= getReference(first).nowMillis()
-        ? first
+    return !deadlines.isEmpty() && deadlines.first().atMs() <= sessionClock.getMillis()
+        ? deadlines.first().session()
         : null;
   }
 
-  private AgeReference getReference(Session session) {
-    return session.getWill() == null ? clock.getSessionReference() : clock.getDeliveryReference();
+  private boolean hasPassed(Session session, long delaySeconds, long ageMs) {
+    return switch (session.getConnectionState()) {
+      case ConnectionState.Connected _, ConnectionState.Released _ -> false;
+      case ConnectionState.Lost _ -> delaySeconds == 0;
+      case ConnectionState.Offline offline ->
+          delaySeconds == 0
+              || offline.sessionClockMs() + delaySeconds * 1000 + ageMs <= sessionClock.getMillis();
+    };
   }
 
-  private static Deadline getDeadline(Session session) {
-    return new Deadline(session.getDisconnectedAtMs() + getDelaySeconds(session) * 1000, session);
+  private boolean hasElapsed(long elapsedMs) {
+    return clusterClock.hasBounds() && elapsedMs <= clusterClock.getEarliestElapsedMillis();
   }
 
-  private static long getDelaySeconds(Session session) {
+  private static Deadline createDeadline(Session session, ConnectionState.Offline offline) {
+    return new Deadline(offline.sessionClockMs() + getNextDelaySeconds(session) * 1000, session);
+  }
+
+  private static long getNextDelaySeconds(Session session) {
     Will will = session.getWill();
     return Math.min(
-        session.getExtendedExpirySeconds(), will == null ? Long.MAX_VALUE : will.delaySeconds());
+        session.getExpirySeconds(), will == null ? Long.MAX_VALUE : will.delaySeconds());
   }
 }

@@ -1,69 +1,66 @@
 package io.onelog.session.server.shard.connection;
 
+import static io.onelog.core.Invariants.checkInvariant;
+
 import io.onelog.core.time.ClusterClock;
-import io.onelog.replication.Replica;
+import io.onelog.session.EndReason;
 import io.onelog.session.protocol.DeliveryPosition;
 import io.onelog.session.server.shard.OperationLog;
 import io.onelog.session.server.shard.SessionShardContext;
-import io.onelog.session.server.shard.retention.HoldScan;
 import io.onelog.session.server.shard.sharing.ShareMembers;
+import io.onelog.session.server.state.ConnectionState;
 import io.onelog.session.server.state.Inbox;
 import io.onelog.session.server.state.InboxEntry;
 import io.onelog.session.server.state.Session;
 import io.onelog.session.server.state.SessionOperation;
 import io.onelog.session.server.state.SessionShardState;
-import io.onelog.session.server.state.SuspendedWill;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.Iterator;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Queue;
 import java.util.SequencedSet;
-import java.util.function.Supplier;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What happens to a session without a connection: the grace period of a lost gateway, the will
- * delay, and expiry. A new leader treats every gateway as lost, so all of this waits for one grace
- * period after a failover, and taking over costs no scan.
+ * Logs every transition of a {@link ConnectionState} after its Connect, and what follows from it:
+ * the will and the end of the session.
+ *
+ * <pre>
+ * event                                  Connected   Released      Lost       Offline
+ * the gateway reports the end            Offline                   Offline
+ * the gateway stops, with a will         Released
+ * the shard ends the connection          Offline
+ * the grace period ends without contact  Lost        Offline
+ * the gateway's lease has ended                                    Offline
+ * the expiry interval has passed                                   if 0: end  end
+ * </pre>
+ *
+ * <p>A new leader treats every gateway as out of contact, so its timers start after one grace
+ * period, and taking over costs no scan. A CONNECT first applies the deadlines that had passed at
+ * its arrival.
  */
 public final class SessionLifecycle {
   /** Spreads the work that follows the loss of many connections over several ticks. */
   private static final int MAX_SESSIONS_PER_TICK = 1024;
 
-  /** A disconnect that is reported sooner counts from its report, and needs no grace period. */
-  private static final long MIN_BACKDATED_AGE_MS = 1000;
-
-  /** Checks that are listed and run from {@code endTick} on. */
-  private record GracePeriod(long endTick, Supplier<Iterator<Runnable>> checks) {}
+  private static final int INBOX_ENTRIES_PER_WORK_UNIT = 16;
 
   private final SessionShardContext context;
   private final SessionShardState state;
   private final OperationLog log;
   private final AttachmentTable attachments;
+  private final ConnectArbiter arbiter;
   private final WillPublisher wills;
   private final UsedShardManager usedShards;
   private final ShareMembers members;
-  private final ConnectOrder connectOrder;
-  private final long graceTickCount;
-
   private final LostConnections lostConnections;
-  private final ExpiryDeferral expiryDeferral;
-  private final ShardOutages outages;
   private final SessionDeadlines deadlines;
-  private final DisconnectTimes disconnectTimes;
+  private final GracePeriods gracePeriods;
   private final SequencedSet<Session> sessionsAwaitingRules = new LinkedHashSet<>();
-  private final Queue<GracePeriod> gracePeriods = new ArrayDeque<>();
-  private Iterator<Runnable> dueChecks = List.<Runnable>of().iterator();
 
-  /** By connection epoch, the monotonic time of each reported end that is not committed yet. */
-  private final Map<Long, Long> uncommittedEndTimesMs = new HashMap<>();
-
-  /** Counts the ticks at which the shard was writable: only then can a device come back. */
-  private long tickCount;
+  /** The released connections whose grace period this leader has started. */
+  private final Set<Long> releasedEpochs = new HashSet<>();
 
   // What is left of the current tick's limits.
   private int remainingCheckCount;
@@ -71,99 +68,77 @@ public final class SessionLifecycle {
 
   public SessionLifecycle(
       SessionShardContext context,
-      Replica replica,
       SessionShardState state,
       OperationLog log,
       AttachmentTable attachments,
+      ConnectArbiter arbiter,
       WillPublisher wills,
       UsedShardManager usedShards,
       ShareMembers members) {
-    this.members = members;
-    this.connectOrder =
-        new ConnectOrder(state, context.loop(), new TakeoverBarrier(context, attachments));
     this.context = context;
     this.state = state;
     this.log = log;
     this.attachments = attachments;
+    this.arbiter = arbiter;
     this.wills = wills;
     this.usedShards = usedShards;
+    this.members = members;
     Duration gracePeriod = context.config().timeouts().gatewayGracePeriod();
     lostConnections = new LostConnections(context.loop().getClock(), gracePeriod);
-    expiryDeferral = new ExpiryDeferral(context, replica);
-    outages = new ShardOutages(context, replica, state, log);
-    deadlines =
-        new SessionDeadlines(
-            context.loop().getClock(),
-            LostConnections.MAX_OPEN_DURATION_MS,
-            expiryDeferral,
-            outages);
-    disconnectTimes = new DisconnectTimes(context.loop().getClock());
-    graceTickCount = gracePeriod.dividedBy(context.config().timeouts().tickInterval());
-    gracePeriods.add(
-        new GracePeriod(
-            graceTickCount,
-            () ->
-                List.copyOf(state.getSessions()).stream()
-                    .<Runnable>map(session -> () -> checkInheritedSession(session))
-                    .iterator()));
+    deadlines = new SessionDeadlines(log.getClock(), context.loop().getClock());
+    gracePeriods = new GracePeriods(log.getClock(), gracePeriod);
+    gracePeriods.startPeriod(state.getSessions(), this::checkInheritedSession);
   }
 
   public WillPublisher getWills() {
     return wills;
   }
 
-  public ConnectOrder getConnectOrder() {
-    return connectOrder;
-  }
-
   /** Ends the connections of the closed {@code channel} that do not attach again in time. */
   public void startGracePeriod(GatewayChannel channel) {
     if (!channel.getAttachments().isEmpty()) {
-      gracePeriods.add(
-          new GracePeriod(
-              tickCount + graceTickCount,
-              () ->
-                  List.copyOf(channel.getAttachments()).stream()
-                      .<Runnable>map(attachment -> () -> checkLostAttachment(attachment))
-                      .iterator()));
+      gracePeriods.startPeriod(
+          channel.getAttachments(),
+          attachment -> {
+            if (attachment.getPhase() != AttachmentPhase.DETACHED) {
+              loseConnection(attachment.session);
+            }
+          });
     }
-  }
-
-  /** Ends the connection of {@code attachment} unless its device connects again in time. */
-  void releaseConnection(Attachment attachment) {
-    attachments.releaseAttachment(attachment);
-    runAfterGracePeriod(() -> checkLostAttachment(attachment));
-  }
-
-  private void runAfterGracePeriod(Runnable check) {
-    gracePeriods.add(new GracePeriod(tickCount + graceTickCount, () -> List.of(check).iterator()));
   }
 
   /** Ends the connection of {@code session}, and its will and the session itself if due at once. */
-  void disconnectSession(Session session, boolean keepWill, long expirySeconds) {
-    disconnectSession(session, keepWill, expirySeconds, 0);
+  void endConnection(Session session, EndReason reason) {
+    logEnd(session, createOffline(reason, getTimeMillis(), 0));
+    checkDeadlines(session, 0);
   }
 
-  /** The same for a connection that ended {@code reportAgeMs} ago. */
-  void disconnectSession(Session session, boolean keepWill, long expirySeconds, long reportAgeMs) {
-    long ageMs = reportAgeMs < MIN_BACKDATED_AGE_MS || expirySeconds == 0 ? 0 : reportAgeMs;
-    logDisconnect(session, keepWill, expirySeconds, ageMs);
-  }
-
-  /** Applies a gateway's report on the latest connection, which this shard has already ended. */
-  void amendDisconnect(Session session, boolean keepWill, long expirySeconds) {
-    if ((keepWill || session.getWill() == null) && expirySeconds == session.getExpirySeconds()) {
-      return;
+  /**
+   * Applies a gateway's report that the latest connection of {@code session} has ended {@code
+   * ageMs} ago. The report may be repeated, and this shard may have ended the connection already.
+   */
+  void applyReport(
+      Session session, EndReason reason, boolean keepWill, long expirySeconds, long ageMs) {
+    stopTimers(session);
+    if (!keepWill) {
+      discardWill(session);
     }
-    deadlines.removeSession(session);
-    log.appendOperation(
-        new SessionOperation.Disconnect(
-            session.getSessionId(),
-            session.getDisconnectedAtMs(),
-            expirySeconds,
-            keepWill,
-            session.getStartedSequence()));
-    checkAmendedSession(session);
+    if (expirySeconds != session.getExpirySeconds()) {
+      log.bufferOperation(new SessionOperation.SetExpiry(session.getSessionId(), expirySeconds));
+    }
+    switch (session.getConnectionState()) {
+      case ConnectionState.Connected _
+          when reason == EndReason.GATEWAY_STOPPED && session.getWill() != null ->
+          releaseConnection(session);
+      case ConnectionState.Connected _ ->
+          logEnd(session, createOffline(reason, getTimeMillis() - ageMs, ageMs));
+      case ConnectionState.Lost _ ->
+          logTimers(session, createOffline(reason, getTimeMillis() - ageMs, ageMs));
+      case ConnectionState.Released _, ConnectionState.Offline _ -> {}
+    }
+    // Whatever has delayed the report may also delay a CONNECT that has arrived in time.
+    checkDeadlines(
+        session, Math.min(ageMs, context.config().timeouts().gatewayGracePeriod().toMillis()));
   }
 
   /**
@@ -190,192 +165,63 @@ public final class SessionLifecycle {
   }
 
   /**
-   * Excludes the time from the end of the latest connection, {@code reportAgeMs} ago, to its commit
-   * from the expiry. Whatever delays that commit also keeps the device from resuming.
-   */
-  void excludeCommitDelay(Session session, long reportAgeMs) {
-    if (session.getExpirySeconds() == 0) {
-      return;
-    }
-    long epoch = session.getConnectionEpoch();
-    uncommittedEndTimesMs.put(epoch, context.loop().getClock().getMonotonicMillis() - reportAgeMs);
-    extendExpiry(session);
-    log.runAfterCommit(
-        () -> {
-          extendExpiry(session);
-          uncommittedEndTimesMs.remove(epoch);
-        });
-  }
-
-  /** Logs the commit delay so far. Must precede each check of the expiry. */
-  private void extendExpiry(Session session) {
-    Long endTimeMs = uncommittedEndTimesMs.get(session.getConnectionEpoch());
-    if (endTimeMs == null || hasEnded(session)) {
-      return;
-    }
-    ClusterClock clock = context.loop().getClock();
-    long delayMs = clock.getMonotonicMillis() - endTimeMs;
-    if (clock.hasSeenAgreement()) {
-      // The age already excludes the downtime of the voters.
-      long ageMs = clock.getSessionReference().computeAgeMillis(session.getDisconnectedAtMs());
-      delayMs = Math.min(delayMs, ageMs);
-    }
-    long delaySeconds = Math.ceilDiv(delayMs, 1000);
-    if (delayMs >= MIN_BACKDATED_AGE_MS && delaySeconds > session.getExpiryExtensionSeconds()) {
-      boolean wasListed = deadlines.removeSession(session);
-      log.appendOperation(new SessionOperation.ExtendExpiry(session.getSessionId(), delaySeconds));
-      if (wasListed) {
-        deadlines.addSession(session);
-      }
-    }
-  }
-
-  /** Makes the cancellation of the previous connection's will final, unless it has been undone. */
-  public void discardSuspendedWill(Session session) {
-    SuspendedWill suspended = session.getSuspendedWill();
-    if (suspended != null && !suspended.isRestored()) {
-      log.appendOperation(
-          new SessionOperation.SetSuspendedWill(session.getSessionId(), null, null));
-    }
-  }
-
-  /** Ends a refused connection, and continues the delay or grace period of {@code suspended}. */
-  void restoreWill(Session session, SuspendedWill suspended) {
-    if (suspended.isRestored()) {
-      return;
-    }
-    deadlines.removeSession(session);
-    log.bufferOperation(new SessionOperation.RestoreWill(session.getSessionId()));
-    if (!session.isConnected()) {
-      checkAmendedSession(session);
-    } else if (suspended.isInGracePeriod()) {
-      // A session without an attachment is in this leader's first grace period.
-      Attachment attachment = attachments.findAttachment(session);
-      if (attachment != null) {
-        releaseConnection(attachment);
-      }
-    } else {
-      ClusterClock clock = context.loop().getClock();
-      long ageMs = clock.getLatestMillis() - suspended.disconnectedAtMs();
-      logDisconnect(
-          session, true, session.getExpirySeconds(), clock.hasSeenAgreement() ? ageMs : 0);
-      // The CONNECT has reset the extension, and its own wait does not count toward the expiry.
-      long connectAgeMs = Math.max(0, clock.getLatestMillis() - session.getRequestedAtMs());
-      excludeCommitDelay(session, suspended.expiryExtensionSeconds() * 1000 + connectAgeMs);
-    }
-  }
-
-  /** Replaces {@code suspended}, whose own CONNECT was refused, by the will that preceded it. */
-  void applyFallbackWill(Session session, SuspendedWill suspended, SuspendedWill fallback) {
-    log.bufferOperation(
-        new SessionOperation.SetSuspendedWill(session.getSessionId(), fallback, null));
-    if (suspended.isRestored()) {
-      restoreWill(session, fallback);
-    }
-  }
-
-  private void checkAmendedSession(Session session) {
-    if (session.getExpirySeconds() == 0) {
-      checkDeadline(session);
-    } else {
-      // The same outage may have delayed a CONNECT that arrived before the next deadline.
-      runAfterGracePeriod(() -> checkInheritedSession(session));
-    }
-  }
-
-  /** Deadlines count from {@code ageMs} ago, which is in the future if it is negative. */
-  private void logDisconnect(Session session, boolean keepWill, long expirySeconds, long ageMs) {
-    if (expirySeconds > 0) {
-      // An outage may begin before the next tick.
-      outages.logHeartbeatIfDue();
-    }
-    long startedSequence = attachments.getStartedSequence(session);
-    Attachment attachment = attachments.detachSession(session);
-    long atMs = disconnectTimes.recordDisconnect(session, ageMs);
-    countUnsentQos0Entries(session, attachment, startedSequence);
-    context
-        .loop()
-        .getWorkBudget()
-        .charge(
-            (long) session.getSubscriptions().size()
-                + session.getInbox().getEntryCount() / HoldScan.ENTRIES_PER_WORK_UNIT);
-    log.appendOperation(
-        new SessionOperation.Disconnect(
-            session.getSessionId(), atMs, expirySeconds, keepWill, startedSequence));
-    members.requestReports(session);
-    if (ageMs <= 0) {
-      checkDeadline(session);
-      return;
-    }
-    if (session.getWill() != null && deadlines.isDue(session, ageMs)) {
-      wills.triggerWill(session);
-    }
-    // The same outage may have delayed a CONNECT that arrived before the next deadline.
-    runAfterGracePeriod(() -> checkInheritedSession(session));
-  }
-
-  /**
    * Stops the timers of a disconnected {@code session} for a new connection, and returns whether
-   * the session still exists. The connection's own will replaces one that is still delayed.
+   * the session still exists. The connection's own will replaces one that is not due.
    *
    * @param connectAgeMs how long the CONNECT has waited in the cluster, which no deadline counts
    */
-  public boolean prepareResume(Session session, boolean cleanStart, long connectAgeMs) {
+  boolean prepareResume(Session session, boolean cleanStart, long connectAgeMs) {
     if (hasEnded(session)) {
       return false;
     }
-    postponeDisconnect(session);
-    lostConnections.removeSession(session);
-    extendExpiry(session);
+    stopTimers(session);
+    ConnectionState.Ended ended = (ConnectionState.Ended) session.getConnectionState();
+    if (ended instanceof ConnectionState.Released) {
+      discardWill(session);
+    }
     // After a failover or an outage, a will or an expiry may be due and not logged yet.
-    boolean hasExpired = deadlines.hasExpired(session, connectAgeMs);
-    boolean ends = cleanStart || hasExpired;
-    boolean isWillDue =
-        session.getWill() != null && (ends || deadlines.isDue(session, connectAgeMs));
-    deadlines.removeSession(session);
-    disconnectTimes.removeSession(session);
-    if (isWillDue) {
+    boolean hasExpired =
+        session.getExpirySeconds() == 0 || deadlines.hasExpired(session, connectAgeMs);
+    if (session.getWill() != null
+        && (cleanStart || hasExpired || deadlines.isWillDue(session, connectAgeMs))) {
       wills.triggerWill(session);
     }
     if (hasExpired) {
       expireSession(session);
-    } else if (cleanStart) {
+    } else if (cleanStart || isUnknownToClient(session, ended.reason())) {
+      discardWill(session);
       endSession(session);
     }
-    return !ends;
+    return !hasEnded(session);
   }
 
-  /**
-   * Discards the will of a disconnected {@code session}, and the session if {@code endsSession}.
-   */
-  void cancelWill(Session session, boolean endsSession) {
-    if (hasEnded(session)) {
-      return;
-    }
-    deadlines.removeSession(session);
-    if (session.getWill() != null || session.getSuspendedWill() != null) {
-      log.appendOperation(new SessionOperation.DiscardWill(session.getSessionId()));
-    }
-    if (endsSession) {
+  /** Returns whether no CONNACK has announced {@code session}, so that none may call it present. */
+  static boolean isUnknownToClient(Session session, EndReason reason) {
+    return reason == EndReason.UNANSWERED && session.getSessionId() == session.getConnectionEpoch();
+  }
+
+  /** Ends a disconnected {@code session}, which makes its will due. */
+  public void deleteSession(Session session) {
+    if (!hasEnded(session)) {
+      stopTimers(session);
+      if (session.getWill() != null) {
+        wills.triggerWill(session);
+      }
       endSession(session);
-    } else {
-      deadlines.addSession(session);
     }
+  }
+
+  /** Discards the will of {@code session}, unless it is due already. */
+  void cancelWill(Session session) {
+    deadlines.removeSession(session);
+    discardWill(session);
+    deadlines.addSession(session, 0);
   }
 
   /** Must be called at every tick, even if the shard is not writable. */
-  public void checkGatewayLeases() {
+  public void onTick() {
     if (context.access().mayRenewLeasesWithoutController()) {
       lostConnections.recordPossibleRenewal();
-    }
-  }
-
-  /** Must be called only while the shard is writable. */
-  public void onTick() {
-    tickCount++;
-    expiryDeferral.onTick(tickCount);
-    if (state.hasOfflineSessions()) {
-      outages.logHeartbeatIfDue();
     }
     remainingCheckCount = MAX_SESSIONS_PER_TICK;
     remainingDeadlineCount = MAX_SESSIONS_PER_TICK;
@@ -383,78 +229,126 @@ public final class SessionLifecycle {
 
   /** Handles one session that is due in this tick, and returns false if there is none. */
   public boolean checkNextSession() {
-    // No deadline is checked while any may rest on a wrong time.
-    Session lost = lostConnections.findDueSession();
-    if (lost != null || disconnectTimes.hasCorrection()) {
-      if (remainingCheckCount == 0) {
-        return false;
-      }
-      remainingCheckCount--;
-      if (lost != null) {
-        postponeDisconnect(lost);
-      } else {
-        DisconnectTimes.Correction correction = disconnectTimes.takeCorrection();
-        correctDisconnectTime(correction.session(), correction.atMs());
-      }
-      return true;
-    }
-    if (remainingCheckCount > 0 && hasDueCheck()) {
-      remainingCheckCount--;
-      dueChecks.next().run();
-      return true;
-    }
     if (remainingCheckCount > 0
-        && !sessionsAwaitingRules.isEmpty()
-        && context.access().isUpToDate()) {
-      remainingCheckCount--;
-      Session waiting = sessionsAwaitingRules.removeFirst();
-      if (!hasEnded(waiting) && !waiting.isConnected()) {
-        checkDeadline(waiting);
-      }
-      return true;
-    }
-    if (remainingCheckCount > 0 && wills.resumeNextWill()) {
+        && (gracePeriods.runNextCheck()
+            || checkNextLostSession()
+            || checkNextSessionAwaitingRules()
+            || wills.resumeNextWill())) {
       remainingCheckCount--;
       return true;
     }
     Session session = remainingDeadlineCount > 0 ? deadlines.findDueSession() : null;
     if (session != null) {
       remainingDeadlineCount--;
-      checkDeadline(session);
+      checkDeadlines(session, 0);
     }
     return session != null;
   }
 
-  private void postponeDisconnect(Session session) {
-    if (!session.isSocketPossiblyOpen()) {
+  private boolean checkNextLostSession() {
+    Session session = lostConnections.findClosedSession();
+    if (session != null) {
+      startTimers(session);
+    }
+    return session != null;
+  }
+
+  private boolean checkNextSessionAwaitingRules() {
+    if (sessionsAwaitingRules.isEmpty() || !context.access().isUpToDate()) {
+      return false;
+    }
+    Session session = sessionsAwaitingRules.removeFirst();
+    if (!hasEnded(session)) {
+      checkDeadlines(session, 0);
+    }
+    return true;
+  }
+
+  private void checkInheritedSession(Session session) {
+    if (hasEnded(session) || session.isShareGroup()) {
       return;
     }
-    if (!lostConnections.containsSession(session)) {
-      // An earlier leader has logged the loss.
-      long delayMs = session.getDisconnectedAtMs() - context.loop().getClock().getLatestMillis();
-      lostConnections.addSession(session, Math.min(delayMs, LostConnections.MAX_OPEN_DURATION_MS));
-    }
-    lostConnections
-        .updateSession(session)
-        .ifPresent(
-            delayMs ->
-                correctDisconnectTime(
-                    session, disconnectTimes.recordDisconnect(session, -delayMs)));
-    if (!lostConnections.containsSession(session)) {
-      log.appendOperation(new SessionOperation.MarkSocket(session.getSessionId(), false));
+    switch (session.getConnectionState()) {
+      case ConnectionState.Connected _ when attachments.findAttachment(session) == null ->
+          loseConnection(session);
+      case ConnectionState.Released _ when !releasedEpochs.contains(session.getConnectionEpoch()) ->
+          startTimers(session);
+      case ConnectionState.Lost _ -> {
+        lostConnections.addSession(session);
+        checkDeadlines(session, 0);
+      }
+      case ConnectionState.Offline _ when !deadlines.containsSession(session) ->
+          checkDeadlines(session, 0);
+      default -> {}
     }
   }
 
-  private void correctDisconnectTime(Session session, long atMs) {
+  private void loseConnection(Session session) {
+    context.metrics().lostConnections.increment();
+    logEnd(session, new ConnectionState.Lost(getTimeMillis()));
+    lostConnections.addSession(session);
+    checkDeadlines(session, 0);
+  }
+
+  private void releaseConnection(Session session) {
+    logEnd(session, new ConnectionState.Released(getTimeMillis()));
+    releasedEpochs.add(session.getConnectionEpoch());
+    gracePeriods.startPeriod(
+        List.of(session.getConnectionEpoch()),
+        epoch -> {
+          releasedEpochs.remove(epoch);
+          if (session.getConnectionEpoch() == epoch && !hasEnded(session)) {
+            context.metrics().lostConnections.increment();
+            startTimers(session);
+          }
+        });
+  }
+
+  /** Makes a released or lost {@code session} offline from now on. */
+  private void startTimers(Session session) {
+    stopTimers(session);
+    ConnectionState.Ended ended = (ConnectionState.Ended) session.getConnectionState();
+    logTimers(session, createOffline(ended.reason(), ended.endedAtMs(), 0));
+    checkDeadlines(session, 0);
+  }
+
+  private void stopTimers(Session session) {
     deadlines.removeSession(session);
+    lostConnections.removeSession(session);
+  }
+
+  /** The will delay has started {@code ageMs} ago. The expiry interval always starts now. */
+  private ConnectionState.Offline createOffline(EndReason reason, long endedAtMs, long ageMs) {
+    ClusterClock clock = context.loop().getClock();
+    long elapsedMs =
+        clock.hasSeenAgreement()
+            ? clock.getLatestElapsedMillis() - ageMs
+            : ConnectionState.Offline.UNKNOWN_TIME;
+    return new ConnectionState.Offline(reason, endedAtMs, log.getClock().getMillis(), elapsedMs);
+  }
+
+  private long getTimeMillis() {
+    return context.loop().getClock().getTimeMillis();
+  }
+
+  private void logTimers(Session session, ConnectionState.Offline next) {
+    log.appendOperation(new SessionOperation.StartTimers(session.getSessionId(), next));
+  }
+
+  /** The only place that ends a connection. */
+  private void logEnd(Session session, ConnectionState.Ended next) {
+    long startedSequence = attachments.getStartedSequence(session);
+    countUnsentQos0Entries(session, attachments.detachSession(session), startedSequence);
+    context
+        .loop()
+        .getWorkBudget()
+        .charge(
+            (long) session.getSubscriptions().size()
+                + session.getInbox().getEntryCount() / INBOX_ENTRIES_PER_WORK_UNIT);
     log.appendOperation(
-        new SessionOperation.Disconnect(
-            session.getSessionId(),
-            atMs,
-            session.getExpirySeconds(),
-            true,
-            session.getStartedSequence()));
-    deadlines.addSession(session);
+        new SessionOperation.EndConnection(session.getSessionId(), next, startedSequence));
+    members.requestReports(session);
+    arbiter.requestCheck(session.getClientId());
   }
 
   /** Without an {@code attachment}, it is unknown what was sent, and every QoS 0 entry counts. */
@@ -476,59 +370,28 @@ public final class SessionLifecycle {
     }
   }
 
-  private boolean hasDueCheck() {
-    while (!dueChecks.hasNext()
-        && !gracePeriods.isEmpty()
-        && gracePeriods.element().endTick() <= tickCount) {
-      dueChecks = gracePeriods.remove().checks().get();
-    }
-    return dueChecks.hasNext();
-  }
-
-  private void checkInheritedSession(Session session) {
-    if (hasEnded(session) || session.isShareGroup()) {
-      return;
-    }
-    if (!session.isConnected()) {
-      postponeDisconnect(session);
-      checkDeadline(session);
-    } else if (attachments.findAttachment(session) == null) {
-      disconnectLostSession(session, lostConnections.computeCloseDelayMs());
-    }
-  }
-
-  private void checkLostAttachment(Attachment attachment) {
-    if (!attachment.ended) {
-      disconnectLostSession(
-          attachment.session, attachment.released ? 0 : lostConnections.computeCloseDelayMs());
-    }
-  }
-
-  /** The will delay and the expiry start in {@code delayMs}, when the socket is surely closed. */
-  private void disconnectLostSession(Session session, long delayMs) {
-    context.metrics().lostConnections.increment();
-    if (delayMs > 0 && session.getExpirySeconds() > 0) {
-      log.bufferOperation(new SessionOperation.MarkSocket(session.getSessionId(), true));
-      lostConnections.addSession(session, delayMs);
-    }
-    logDisconnect(session, true, session.getExpirySeconds(), -delayMs);
-  }
-
-  /** Does what is due for a disconnected {@code session}, and schedules what is not. */
-  private void checkDeadline(Session session) {
-    extendExpiry(session);
-    if (!deadlines.isDue(session, 0)) {
-      deadlines.addSession(session);
-      return;
-    }
+  /** Does what is due for {@code session}, and schedules what is not. */
+  private void checkDeadlines(Session session, long willDeferralMs) {
     deadlines.removeSession(session);
-    if (context.access().isWillDeniedByStaleRules(session)) {
-      sessionsAwaitingRules.add(session);
-    } else if (session.getWill() != null) {
+    boolean hasExpired = deadlines.hasExpired(session, 0);
+    if (session.getWill() != null && (hasExpired || deadlines.isWillDue(session, willDeferralMs))) {
+      if (context.access().isWillDeniedByStaleRules(session)) {
+        sessionsAwaitingRules.add(session);
+        return;
+      }
       wills.triggerWill(session);
-      checkDeadline(session);
-    } else {
+    }
+    if (hasExpired) {
       expireSession(session);
+    } else {
+      deadlines.addSession(session, willDeferralMs);
+    }
+  }
+
+  /** Requires that {@code session} is not listed in {@link #deadlines}. */
+  private void discardWill(Session session) {
+    if (session.getWill() != null) {
+      log.bufferOperation(new SessionOperation.DiscardWill(session.getSessionId()));
     }
   }
 
@@ -540,12 +403,15 @@ public final class SessionLifecycle {
   }
 
   private void endSession(Session session) {
-    disconnectTimes.removeSession(session);
+    checkInvariant(
+        session.getWill() == null,
+        "sessionId=%d ends before its will is due",
+        session.getSessionId());
     lostConnections.removeSession(session);
-    connectOrder.recordEndedSession(session);
+    arbiter.recordEndedSession(session);
     context.metrics().endedSessionMessages.increment(session.getInbox().getEntryCount());
     log.appendOperation(new SessionOperation.EndSession(session.getSessionId()));
-    usedShards.closeAfterDrain(session);
+    usedShards.closeUnlessDraining(session.getClientId(), session.getSessionId());
     members.requestReports(session);
   }
 

@@ -28,12 +28,14 @@ public final class SilenceTimer {
     }
     oldestContactTick =
         channels.stream().mapToLong(GatewayChannel::getContactTick).min().orElse(currentTick);
-    return channels.stream()
-        .filter(channel -> currentTick - channel.getContactTick() > timeoutTickCount)
-        .toList();
+    return channels.stream().filter(channel -> hasTimedOut(channel.getContactTick())).toList();
   }
 
   long getCurrentTick() {
     return currentTick;
+  }
+
+  boolean hasTimedOut(long contactTick) {
+    return currentTick - contactTick > timeoutTickCount;
   }
 }

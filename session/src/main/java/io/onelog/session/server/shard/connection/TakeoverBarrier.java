@@ -34,22 +34,28 @@ final class TakeoverBarrier {
       return !isAttachExpected(session, leaderStartNanos);
     }
     if (!owner.isActive()) {
-      return owner.released || !isAttachExpected(session, owner.channel.getClosedAtNanos());
+      return !isAttachExpected(session, owner.channel.getClosedAtNanos());
     }
-    if (!owner.established) {
-      return false;
+    if (owner.getPhase() == AttachmentPhase.ESTABLISHED
+        && owner.takeoverRequestedAtNanos < arrivalNanos) {
+      owner.setPhase(AttachmentPhase.TAKEOVER_REQUESTED);
+      owner.takeoverRequestedAtNanos = context.loop().getMonotonicNanos();
+      owner.channel.sendEvent(new SessionEvent.PrepareTakeover(owner.connectionId));
     }
-    if (owner.isPreparingTakeover) {
-      return canSkipSilentGateway(owner);
+    return switch (owner.getPhase()) {
+      case ESTABLISHED -> true;
+      case TAKEOVER_REQUESTED -> canSkipSilentGateway(owner);
+      case ACCEPTED, TAKEOVER_DELAYED, DETACHED -> false;
+    };
+  }
+
+  /** Ignores an answer without a request, which belongs to an earlier channel. */
+  void handleAnswer(Attachment owner, boolean isAllowed) {
+    AttachmentPhase next =
+        isAllowed ? AttachmentPhase.ESTABLISHED : AttachmentPhase.TAKEOVER_DELAYED;
+    if (owner.isEstablished() && owner.getPhase().canPrecede(next)) {
+      owner.setPhase(next);
     }
-    if (owner.takeoverRequestedAtNanos >= arrivalNanos) {
-      return true;
-    }
-    owner.isPreparingTakeover = true;
-    owner.isDelayingTakeover = false;
-    owner.takeoverRequestedAtNanos = context.loop().getMonotonicNanos();
-    owner.channel.sendEvent(new SessionEvent.PrepareTakeover(owner.connectionId));
-    return false;
   }
 
   /**
@@ -60,7 +66,6 @@ final class TakeoverBarrier {
     Session session = owner.session;
     return session.getExpirySeconds() == 0
         && session.getSessionId() == session.getConnectionEpoch()
-        && !owner.isDelayingTakeover
         && context.loop().getMonotonicNanos() - owner.takeoverRequestedAtNanos
             >= ANSWER_TIMEOUT_NANOS;
   }

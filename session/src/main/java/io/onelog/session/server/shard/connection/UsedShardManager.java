@@ -9,7 +9,8 @@ import io.onelog.session.server.state.SessionOperation;
 import io.onelog.session.server.state.SessionShardState;
 import io.onelog.stream.client.FenceClient;
 import io.onelog.stream.protocol.ConnectionEpochs;
-import java.util.List;
+import java.util.LinkedHashSet;
+import java.util.Set;
 
 /**
  * Opens and closes sessions' QoS 2 state in stream shards. A shard is committed as used before it
@@ -20,11 +21,11 @@ public final class UsedShardManager {
   private final SessionShardState state;
   private final OperationLog log;
   private final FenceClient fences;
-  private final ClientTaskQueue tasks;
+  private final Predecessors predecessors;
 
   public UsedShardManager(
-      SessionShardState state, OperationLog log, FenceClient fences, ClientTaskQueue tasks) {
-    this.tasks = tasks;
+      SessionShardState state, OperationLog log, FenceClient fences, Predecessors predecessors) {
+    this.predecessors = predecessors;
     this.state = state;
     this.log = log;
     this.fences = fences;
@@ -54,7 +55,13 @@ public final class UsedShardManager {
 
   /** Finishes the work that an earlier leader left. */
   public void closeEndedSessions() {
-    List.copyOf(state.getEndedSessions().keySet()).forEach(this::closeEndedSession);
+    Set<Long> sessionIds = new LinkedHashSet<>(state.getEndedSessions().keySet());
+    state
+        .getEndedConnections()
+        .getDrains()
+        .values()
+        .forEach(drain -> sessionIds.remove(drain.sessionId()));
+    sessionIds.forEach(this::closeEndedSession);
   }
 
   /** Closes the used shards, if any, of a session whose end has just been logged. */
@@ -65,11 +72,13 @@ public final class UsedShardManager {
     }
   }
 
-  /** As {@link #closeEndedSession}, after the last QoS 2 publishes, which a close would fence. */
-  void closeAfterDrain(Session session) {
-    long sessionId = session.getSessionId();
-    if (state.getEndedSessions().containsKey(sessionId)) {
-      tasks.runAfterTasks(session.getClientId(), () -> closeEndedSession(sessionId));
+  /**
+   * As {@link #closeEndedSession}, unless a close could fence the session's last QoS 2 publishes.
+   */
+  void closeUnlessDraining(String clientId, long sessionId) {
+    if (state.getEndedSessions().containsKey(sessionId)
+        && !predecessors.isSessionDraining(clientId, sessionId)) {
+      closeEndedSession(sessionId);
     }
   }
 

@@ -38,10 +38,11 @@ public final class WillPublisher {
 
   private final SessionShardContext context;
   private final SessionShardState state;
+  private final Map<Long, DueWill> dueWills;
   private final OperationLog log;
   private final FenceClient fences;
   private final UsedShardManager usedShards;
-  private final ClientTaskQueue tasks;
+  private final Predecessors predecessors;
   private final Publication publication = new Publication();
   private final Map<String, WillTask> runningTasksByClientId = new HashMap<>();
   private final Queue<WillTask> tasksAwaitingMetadata = new ArrayDeque<>();
@@ -58,29 +59,24 @@ public final class WillPublisher {
       OperationLog log,
       FenceClient fences,
       UsedShardManager usedShards,
-      ClientTaskQueue tasks) {
-    this.tasks = tasks;
+      Predecessors predecessors) {
+    this.predecessors = predecessors;
     this.fences = fences;
     this.usedShards = usedShards;
     this.context = context;
     this.state = state;
+    dueWills = state.getEndedConnections().getDueWills();
     this.log = log;
   }
 
-  /** Publishes the wills that an earlier leader left due, and discards the unconfirmed ones. */
+  /** Publishes the wills that an earlier leader left due. */
   public void publishDueWills() {
-    for (DueWill will : List.copyOf(state.getDueWills().values())) {
-      if (will.isUnconfirmed()) {
-        clearWill(will, List.of());
-      } else {
-        startWill(will);
-      }
-    }
+    List.copyOf(dueWills.values()).forEach(this::startWill);
   }
 
   /** Sets {@link DueWill#isUnconfirmed}, if connection {@code connectionEpoch} has a due will. */
   void markWill(long connectionEpoch, boolean isUnconfirmed) {
-    DueWill will = state.getDueWills().get(connectionEpoch);
+    DueWill will = dueWills.get(connectionEpoch);
     if (will != null && will.isUnconfirmed() != isUnconfirmed) {
       log.appendOperation(new SessionOperation.MarkWill(connectionEpoch, isUnconfirmed));
     }
@@ -102,7 +98,7 @@ public final class WillPublisher {
         List.of(
             new SessionOperation.TriggerWill(session.getSessionId()),
             new SessionOperation.SkipEpoch()));
-    startWill(Objects.requireNonNull(state.getDueWills().get(session.getConnectionEpoch())));
+    startWill(Objects.requireNonNull(dueWills.get(session.getConnectionEpoch())));
   }
 
   /** Returns whether a will is due that this leader has not checked against the current rules. */
@@ -115,7 +111,7 @@ public final class WillPublisher {
     long latestVersion = context.metadataView().getMetadata().getAccessControl().version();
     if (accessVersion != latestVersion) {
       accessVersion = latestVersion;
-      olderAccessEpochs.addAll(state.getDueWills().keySet());
+      olderAccessEpochs.addAll(dueWills.keySet());
     }
   }
 
@@ -140,29 +136,20 @@ public final class WillPublisher {
 
   /** Discards the due will of a connection, unless it has been sent to its stream shard. */
   void discardDueWill(long connectionEpoch) {
-    DueWill will = state.getDueWills().get(connectionEpoch);
+    DueWill will = dueWills.get(connectionEpoch);
     if (will == null) {
       return;
     }
     WillTask task = runningTasksByClientId.get(will.clientId());
     if (task == null || task.will.connectionEpoch() != connectionEpoch) {
       clearWill(will, List.of());
-      // Requests the write now, because a new leader would publish the will.
-      log.runAfterCommit(() -> {});
     } else if (!task.isSent) {
       task.completeTask();
     }
   }
 
   void discardDueWills(String clientId) {
-    if (tasks.getTaskCount(clientId) > 0) {
-      // The latest goes first, because the end of a running task starts the next.
-      state.getDueWills().values().stream()
-          .filter(will -> will.clientId().equals(clientId))
-          .toList()
-          .reversed()
-          .forEach(will -> discardDueWill(will.connectionEpoch()));
-    }
+    predecessors.listWills(clientId).forEach(will -> discardDueWill(will.connectionEpoch()));
   }
 
   /**
@@ -180,16 +167,15 @@ public final class WillPublisher {
   }
 
   private void startWill(DueWill will) {
-    tasks.addWillTask(
-        will.clientId(),
-        will.message().topic(),
-        new WillTask(will, state.getLastConnectionEpoch())::startTask);
+    predecessors.addWill(will, new WillTask(will, state.getLastConnectionEpoch())::startTask);
   }
 
   private void clearWill(DueWill will, List<ShardId> openedShards) {
     olderAccessEpochs.remove(will.connectionEpoch());
     log.appendOperation(new SessionOperation.CompleteWill(will.connectionEpoch(), openedShards));
     usedShards.closeEndedSession(SessionIds.getWillId(will.connectionEpoch()));
+    // Until this commit, a new leader would publish the will.
+    log.runAfterCommit(() -> predecessors.removeWill(will));
   }
 
   /**
@@ -211,20 +197,18 @@ public final class WillPublisher {
       this.endEpoch = endEpoch;
     }
 
-    void startTask(Runnable onComplete) {
-      if (isDue()) {
-        // The drain has ended. A new leader must repeat a will that may have been sent.
-        markWill(will.connectionEpoch(), false);
-        callbacks.add(onComplete);
+    void startTask() {
+      DueWill current = dueWills.get(will.connectionEpoch());
+      if (current != null && current.isUnconfirmed()) {
+        clearWill(will, List.of());
+      } else if (current != null) {
         runningTasksByClientId.put(will.clientId(), this);
         log.runAfterCommit(this::publishWill);
-      } else {
-        log.runAfterCommit(onComplete);
       }
     }
 
     private boolean isDue() {
-      return !closed && state.getDueWills().containsKey(will.connectionEpoch());
+      return !closed && dueWills.containsKey(will.connectionEpoch());
     }
 
     private void publishWill() {

@@ -210,7 +210,7 @@ public final class Dispatcher {
 
   /** Sends as many entries as the connection takes, and refills the inbox if it has room. */
   public void dispatchInbox(Attachment attachment) {
-    if (!attachment.isActive() || !attachment.established) {
+    if (!attachment.isActive() || !attachment.isEstablished()) {
       return;
     }
     if (attachment.withheld != null) {

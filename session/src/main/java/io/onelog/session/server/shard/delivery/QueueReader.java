@@ -100,7 +100,7 @@ final class QueueReader {
   private boolean canTakeRecords(Attachment attachment) {
     return FilterQueues.hasQueuedRecords(attachment.session)
         && attachment.isActive()
-        && attachment.established
+        && attachment.isEstablished()
         && attachment.sendSequence >= attachment.dequeuedSequence
         && policy.getFreeCount(attachment.session) > 0;
   }
