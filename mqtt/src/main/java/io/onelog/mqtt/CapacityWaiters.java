@@ -16,10 +16,10 @@ final class CapacityWaiters {
   private final PublishClient publishClient;
 
   /** A shard is present exactly while its callback is outstanding. */
-  private final Map<ShardId, SequencedSet<MqttConnection>> waitersByShard = new LinkedHashMap<>();
+  private final Map<ShardId, SequencedSet<PacketInput>> waitersByShard = new LinkedHashMap<>();
 
   /** Those with a large publish, which wait for the buffer that all shards share. */
-  private final SequencedSet<MqttConnection> sharedWaiters = new LinkedHashSet<>();
+  private final SequencedSet<PacketInput> sharedWaiters = new LinkedHashSet<>();
 
   private boolean isAwaitingSharedCapacity;
 
@@ -28,7 +28,7 @@ final class CapacityWaiters {
   }
 
   /** Returns whether {@code shard} has capacity. If not, {@code connection} is resumed later. */
-  boolean checkOrAwaitCapacity(ShardId shard, MqttConnection connection) {
+  boolean checkOrAwaitCapacity(ShardId shard, PacketInput connection) {
     if (publishClient.hasCapacity(shard)) {
       return true;
     }
@@ -37,12 +37,12 @@ final class CapacityWaiters {
   }
 
   /** The same for all of {@code shards}. */
-  boolean checkOrAwaitCapacity(List<ShardId> shards, MqttConnection connection) {
+  boolean checkOrAwaitCapacity(List<ShardId> shards, PacketInput connection) {
     return shards.stream().allMatch(shard -> checkOrAwaitCapacity(shard, connection));
   }
 
   /** The same for a publish of {@code sizeBytes}. */
-  boolean checkOrAwaitCapacity(ShardId shard, int sizeBytes, MqttConnection connection) {
+  boolean checkOrAwaitCapacity(ShardId shard, int sizeBytes, PacketInput connection) {
     if (publishClient.hasSharedCapacity(sizeBytes)) {
       return checkOrAwaitCapacity(shard, connection);
     }
@@ -51,20 +51,20 @@ final class CapacityWaiters {
     return false;
   }
 
-  void cancel(MqttConnection connection) {
+  void cancel(PacketInput connection) {
     sharedWaiters.remove(connection);
     waitersByShard.values().forEach(waiters -> waiters.remove(connection));
   }
 
-  private SequencedSet<MqttConnection> createWaiterQueue(ShardId shard) {
-    SequencedSet<MqttConnection> waiters = new LinkedHashSet<>();
+  private SequencedSet<PacketInput> createWaiterQueue(ShardId shard) {
+    SequencedSet<PacketInput> waiters = new LinkedHashSet<>();
     publishClient.awaitCapacity(shard, () -> resumeWaiters(shard, waiters));
     return waiters;
   }
 
-  private void resumeWaiters(ShardId shard, SequencedSet<MqttConnection> waiters) {
+  private void resumeWaiters(ShardId shard, SequencedSet<PacketInput> waiters) {
     while (!waiters.isEmpty() && publishClient.hasCapacity(shard)) {
-      waiters.removeFirst().resume();
+      waiters.removeFirst().resume(WaitReason.BUFFER_CAPACITY);
     }
     if (waiters.isEmpty()) {
       waitersByShard.remove(shard);
@@ -82,7 +82,7 @@ final class CapacityWaiters {
 
   private void resumeSharedWaiters() {
     while (!sharedWaiters.isEmpty() && publishClient.hasSharedCapacity(Integer.MAX_VALUE)) {
-      sharedWaiters.removeFirst().resume();
+      sharedWaiters.removeFirst().resume(WaitReason.BUFFER_CAPACITY);
     }
     isAwaitingSharedCapacity = false;
     requestSharedCapacity();

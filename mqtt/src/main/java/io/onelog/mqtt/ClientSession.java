@@ -33,9 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class ClientSession implements SessionListener {
 
   /** Ends before the drain does, so that a deferred DISCONNECT still discards the will. */
-  private static final Duration INPUT_TIMEOUT = SessionHandle.MAX_DRAIN_TIME.minusMillis(100);
-
-  private static final Duration PUBLISH_POLL_INTERVAL = Duration.ofMillis(20);
+  static final Duration INPUT_DRAIN_TIMEOUT = SessionHandle.MAX_DRAIN_TIME.minusMillis(100);
 
   /** The objects of one decoded filter, without its characters. */
   private static final int FILTER_OVERHEAD_BYTES = 80;
@@ -56,14 +54,7 @@ final class ClientSession implements SessionListener {
   /** Set once a delivery needs it. */
   private @Nullable DeliveryFallback fallback;
 
-  private boolean isWritable = true;
-  private boolean isFinishing;
-  private boolean isAwaitingReply;
-  private boolean hasReceivedDisconnect;
   private boolean isClosedByShard;
-
-  /** Set while a displaced connection handles the input that it had received. */
-  private boolean isTakenOver;
 
   /** Asks the session shard for the session. */
   ClientSession(
@@ -81,24 +72,12 @@ final class ClientSession implements SessionListener {
     this.handle = context.sessionClient.connect(request.toSessionOptions(login), this);
   }
 
-  /** Returns whether a packet of {@code type} may overtake packets that are waiting. */
-  static boolean isUnordered(PacketType type) {
-    return switch (type) {
-      case PINGREQ, PUBACK, PUBREC, PUBCOMP -> true;
-      default -> false;
-    };
-  }
-
-  /** Returns whether a packet of {@code type} counts toward the data rate, not the control rate. */
-  static boolean isDataPacket(PacketType type) {
-    return switch (type) {
-      case PUBLISH, PUBACK, PUBREC, PUBREL, PUBCOMP -> true;
-      default -> false;
-    };
+  String getClientId() {
+    return clientId;
   }
 
   /** Handles a packet that follows CONNACK, other than PUBLISH and PUBREL. */
-  void handlePacket(PacketType type, ByteBuffer packet, int packetBytes) {
+  WaitReason handlePacket(PacketType type, ByteBuffer packet, int packetBytes) {
     ProtocolVersion version = output.getVersion();
     switch (type) {
       case PUBACK -> handle.acknowledge(decodeReceipt(packet, packetBytes));
@@ -114,59 +93,41 @@ final class ClientSession implements SessionListener {
           fallback.onPing();
         }
       }
-      case SUBSCRIBE ->
-          subscribe(
-              context.controlDecoder.decodeSubscribe(version, packet, packetBytes), packetBytes);
+      case SUBSCRIBE -> {
+        return subscribe(
+            context.controlDecoder.decodeSubscribe(version, packet, packetBytes), packetBytes);
+      }
       case UNSUBSCRIBE ->
           unsubscribe(
               context.controlDecoder.decodeUnsubscribe(version, packet, packetBytes), packetBytes);
-      case DISCONNECT ->
-          disconnect(context.controlDecoder.decodeDisconnect(version, packet, packetBytes));
+      case DISCONNECT -> connection.closeOnDisconnect(decodeDisconnect(packet, packetBytes));
       default -> throw createProtocolError(type + " is not expected from a connected client");
     }
-  }
-
-  /** Returns since when an acknowledgment has been waiting, or {@code nowNanos} if none is. */
-  long getWaitStartNanos(long nowNanos) {
-    return publisher == null ? nowNanos : publisher.getWaitStartNanos(nowNanos);
+    return WaitReason.NONE;
   }
 
   void setWritable(boolean writable) {
-    if (writable != isWritable && !isFinishing) {
-      isWritable = writable;
-      handle.setWritable(writable);
-    }
+    handle.setWritable(writable);
+  }
+
+  boolean hasOpenDelivery() {
+    return handle.hasOpenDelivery();
   }
 
   /**
-   * Stops deliveries and new publishes, and returns whether no exchange is open in either
-   * direction.
-   */
-  boolean finishExchanges() {
-    setWritable(false);
-    isFinishing = true;
-    return Objects.requireNonNull(publisher).finishExchanges() && !handle.hasOpenDelivery();
-  }
-
-  /**
-   * Detaches from the session and publishes or defers the will, unless DISCONNECT has already
-   * detached. An unanswered CONNECT may have been accepted, so its will applies too.
+   * Detaches from the session, and publishes or defers the will. An unanswered CONNECT may have
+   * been accepted, so its will applies too.
    *
-   * @param deferredDisconnect a DISCONNECT that was read and is still waiting for its turn
+   * @param disconnect the client's DISCONNECT, which decides instead
    */
-  void detach(CloseCause cause, @Nullable ByteBuffer deferredDisconnect) {
+  void detach(CloseCause cause, @Nullable DisconnectPacket disconnect) {
     if (cause == CloseCause.PUBLISH_FENCED) {
       handle.reopenShards();
     }
     boolean isAccepted = publisher != null;
-    if (isAccepted && deferredDisconnect != null && !cause.isCausedByPacket()) {
-      try {
-        handlePacket(PacketType.DISCONNECT, deferredDisconnect, deferredDisconnect.remaining());
-      } catch (ProtocolViolationException violation) {
-        context.metrics.countInvalidPacket(violation.getReasonCode());
-      }
-    }
-    if (cause == CloseCause.SHUTDOWN) {
+    if (disconnect != null) {
+      handle.disconnect(disconnect.publishWill(), disconnect.sessionExpirySeconds());
+    } else if (cause == CloseCause.SHUTDOWN) {
       handle.release();
     } else {
       handle.abort(cause.toEndReason());
@@ -247,28 +208,12 @@ final class ClientSession implements SessionListener {
       connection.close(cause);
       return;
     }
-    isTakenOver = true;
-    connection.saveRateUsage();
-    connection.liftRateLimit();
-    if (isAwaitingReply) {
-      publisher.skipPublishesBehindLostCall();
-    }
-    if (publisher.cancelSessionCalls() || isAwaitingReply) {
-      connection.resume();
-    }
-    // A client may publish, close and connect again before this gateway has read its publishes.
-    ConditionPoller.runWhen(
-        context.loop,
-        () -> !connection.hasUnhandledInput(),
-        INPUT_TIMEOUT,
-        () -> connection.closeOnTimeout(CloseCause.TAKEN_OVER));
+    connection.onTakenOver();
   }
 
   @Override
   public void onPublishesResumed() {
-    if (publisher != null) {
-      publisher.resumePublishes();
-    }
+    connection.resume(WaitReason.PREDECESSORS);
   }
 
   @Override
@@ -288,14 +233,12 @@ final class ClientSession implements SessionListener {
 
   @Override
   public boolean hasUnhandledSessionPackets() {
-    return !connection.isClosed() && (isAwaitingReply || connection.hasUnhandledSessionPackets());
+    return connection.hasUnhandledSessionPackets();
   }
 
   @Override
   public boolean hasPendingPublishes() {
-    return publisher != null
-        && (publisher.hasPendingWrites()
-            || (!hasReceivedDisconnect && connection.hasUnhandledInput()));
+    return publisher != null && (publisher.hasPendingWrites() || connection.hasUnhandledInput());
   }
 
   @Override
@@ -315,21 +258,19 @@ final class ClientSession implements SessionListener {
    * buffer budget has closed it.
    */
   private boolean tryStartCall(int packetBytes, int filterCount) {
-    if (isTakenOver) {
+    if (isDisplaced()) {
       Objects.requireNonNull(publisher).skipPublishesBehindLostCall();
       return false;
     }
-    isAwaitingReply = true;
-    connection.suspend();
+    connection.suspend(WaitReason.SUBSCRIPTION);
     connection.setPendingRequestBytes(packetBytes + filterCount * FILTER_OVERHEAD_BYTES);
     context.bufferBudget.enforceLimit();
     return !connection.isClosed();
   }
 
   private void finishCall() {
-    isAwaitingReply = false;
     connection.setPendingRequestBytes(0);
-    connection.resume();
+    connection.resume(WaitReason.SUBSCRIPTION);
   }
 
   private Delivery adaptDelivery(Delivery delivery) {
@@ -360,37 +301,31 @@ final class ClientSession implements SessionListener {
   }
 
   /** Later publishes wait for SUBACK, so a client that does not wait still gets its responses. */
-  private void subscribe(SubscribePacket packet, int packetBytes) {
-    if (!tryStartCall(packetBytes, packet.subscriptions().size())) {
-      return;
+  private WaitReason subscribe(SubscribePacket packet, int packetBytes) {
+    // Publishes name their session only while it has a no-local subscription, so the first such
+    // subscription must start after the earlier publishes.
+    if (!isDisplaced()
+        && !handle.hasNoLocalSubscription()
+        && packet.subscriptions().stream().anyMatch(Subscription::noLocal)) {
+      if (handle.arePublishesHeld() || !handle.getDueWillTopics().isEmpty()) {
+        return WaitReason.PREDECESSORS;
+      }
+      if (Objects.requireNonNull(publisher).hasWritesInFlight()) {
+        return WaitReason.EARLIER_WRITES;
+      }
     }
-    subscribeAfterUnmarkedPublishes(packet);
+    if (tryStartCall(packetBytes, packet.subscriptions().size())) {
+      handle.subscribe(
+          packet.subscriptions().stream()
+              .filter(subscription -> findRefusal(subscription) == null)
+              .toList(),
+          results -> sendSubAck(packet, results));
+    }
+    return WaitReason.NONE;
   }
 
-  /**
-   * Publishes name their session only while it has a no-local subscription, so the first must start
-   * after the others.
-   */
-  private void subscribeAfterUnmarkedPublishes(SubscribePacket packet) {
-    if (!handle.hasNoLocalSubscription()
-        && (handle.arePublishesHeld()
-            || !handle.getDueWillTopics().isEmpty()
-            || Objects.requireNonNull(publisher).hasWritesInFlight())
-        && packet.subscriptions().stream().anyMatch(Subscription::noLocal)) {
-      context.loop.schedule(
-          PUBLISH_POLL_INTERVAL,
-          () -> {
-            if (!isTakenOver && !connection.isClosed()) {
-              subscribeAfterUnmarkedPublishes(packet);
-            }
-          });
-      return;
-    }
-    handle.subscribe(
-        packet.subscriptions().stream()
-            .filter(subscription -> findRefusal(subscription) == null)
-            .toList(),
-        results -> sendSubAck(packet, results));
+  private boolean isDisplaced() {
+    return connection.getPhase() == ConnectionPhase.DRAINING_INPUT;
   }
 
   private @Nullable ReasonCode findRefusal(Subscription subscription) {
@@ -444,15 +379,25 @@ final class ClientSession implements SessionListener {
     finishCall();
   }
 
-  private void disconnect(DisconnectPacket packet) {
-    if (endsWithConnection && packet.sessionExpirySeconds() > 0) {
+  /** Returns null if the deferred {@code packet} is invalid. */
+  @Nullable DisconnectPacket tryDecodeDisconnect(ByteBuffer packet) {
+    try {
+      return decodeDisconnect(packet, packet.remaining());
+    } catch (ProtocolViolationException violation) {
+      context.metrics.countInvalidPacket(violation.getReasonCode());
+      return null;
+    }
+  }
+
+  private DisconnectPacket decodeDisconnect(ByteBuffer packet, int packetBytes) {
+    DisconnectPacket disconnect =
+        context.controlDecoder.decodeDisconnect(output.getVersion(), packet, packetBytes);
+    if (endsWithConnection && disconnect.sessionExpirySeconds() > 0) {
       throw createProtocolError("DISCONNECT sets a session expiry interval, but CONNECT had none");
     }
-    hasReceivedDisconnect = true;
     if (fallback != null) {
       fallback.onDisconnect();
     }
-    handle.disconnect(packet.publishWill(), packet.sessionExpirySeconds());
-    connection.close(CloseCause.CLIENT_DISCONNECT);
+    return disconnect;
   }
 }

@@ -67,7 +67,7 @@ final class ConnectionReleaser {
     }
     if (waiting.isEmpty()
         && closing.isEmpty()
-        && (nowNanos >= lastDeadlineNanos || !context.closedPublishers.hasWritesInFlight())
+        && (nowNanos >= lastDeadlineNanos || context.drainingConnections.isEmpty())
         && ++idleCheckCount == TRAILING_CHECK_COUNT) {
       timer.cancel();
       if (!isCancelled) {

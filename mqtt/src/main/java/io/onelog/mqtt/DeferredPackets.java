@@ -22,6 +22,9 @@ final class DeferredPackets {
   private final ArrayDeque<Packet> packets = new ArrayDeque<>(2);
   private int sizeBytes;
 
+  /** The first DISCONNECT. Handling it closes the connection. */
+  private @Nullable ByteBuffer disconnect;
+
   /** The memory that the deferred packets of one gateway share. */
   static final class Budget {
     private final MqttConfig.Capacity capacity;
@@ -40,6 +43,9 @@ final class DeferredPackets {
   void add(ByteBuffer data, int packetBytes, long arrivalNanos) {
     ByteBuffer copy = ByteBuffer.allocate(packetBytes).put(0, data, data.position(), packetBytes);
     packets.add(new Packet(copy, arrivalNanos));
+    if (disconnect == null && FixedHeader.getType(copy) == PacketType.DISCONNECT) {
+      disconnect = copy;
+    }
     addDeferredBytes(packetBytes + OVERHEAD_BYTES);
   }
 
@@ -48,11 +54,7 @@ final class DeferredPackets {
   }
 
   @Nullable ByteBuffer findDisconnect() {
-    return packets.stream()
-        .map(Packet::bytes)
-        .filter(packet -> FixedHeader.getType(packet) == PacketType.DISCONNECT)
-        .findFirst()
-        .orElse(null);
+    return disconnect;
   }
 
   boolean hasSessionPacket() {

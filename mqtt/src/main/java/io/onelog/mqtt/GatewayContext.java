@@ -11,6 +11,8 @@ import io.onelog.mqtt.codec.PublishDecoder;
 import io.onelog.mqtt.codec.TopicSyntax;
 import io.onelog.session.SessionClient;
 import io.onelog.stream.client.PublishClient;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What the connections of one gateway share, so that each of them stays small. */
@@ -25,7 +27,10 @@ final class GatewayContext {
   final ControlDecoder controlDecoder;
   final PacketEncoder encoder = new PacketEncoder();
   final ConnectionTable connections = new ConnectionTable();
-  final ClosedPublishers closedPublishers = new ClosedPublishers();
+
+  /** The connections in {@link ConnectionPhase#DRAINING_WRITES}. */
+  final Set<MqttConnection> drainingConnections = new LinkedHashSet<>();
+
   final CongestionMonitor congestion = new CongestionMonitor();
   final BufferBudget bufferBudget;
   final ConnectSequencer sequencer;

@@ -1,5 +1,7 @@
 package io.onelog.mqtt;
 
+import static java.util.Objects.requireNonNull;
+
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.onelog.core.Environment;
@@ -10,6 +12,7 @@ import io.onelog.mqtt.codec.ReasonCode;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** The gateway's counters. Instances that share a registry add to the same counters. */
 final class GatewayMetrics {
@@ -40,6 +43,8 @@ final class GatewayMetrics {
   private final Map<CloseCause, Counter> closedConnections = new EnumMap<>(CloseCause.class);
   private final Map<ReasonCode, Counter> invalidPackets = new EnumMap<>(ReasonCode.class);
 
+  private final Map<WaitReason, AtomicInteger> waitingConnectionCounts =
+      new EnumMap<>(WaitReason.class);
   private int unreportedPublishCount;
 
   GatewayMetrics(Environment environment) {
@@ -60,6 +65,20 @@ final class GatewayMetrics {
     unauthorizedPublishes = registry.counter(PREFIX + "publishes.unauthorized");
     unauthorizedFilters = registry.counter(PREFIX + "filters.unauthorized");
     pauses = registry.counter(PREFIX + "pauses");
+    for (WaitReason reason : WaitReason.values()) {
+      AtomicInteger count = new AtomicInteger();
+      waitingConnectionCounts.put(reason, count);
+      if (reason != WaitReason.NONE) {
+        environment
+            .gauges()
+            .registerSum(PREFIX + "connections.waiting", count::get, "reason", formatTag(reason));
+      }
+    }
+  }
+
+  void moveWaitingConnection(WaitReason oldReason, WaitReason newReason) {
+    requireNonNull(waitingConnectionCounts.get(oldReason)).decrementAndGet();
+    requireNonNull(waitingConnectionCounts.get(newReason)).incrementAndGet();
   }
 
   /** Counts without an atomic instruction. {@link #reportPublishes} makes the count visible. */
@@ -85,6 +104,10 @@ final class GatewayMetrics {
   }
 
   private Counter registerCounter(String name, String tagName, Enum<?> tagValue) {
-    return registry.counter(PREFIX + name, tagName, tagValue.name().toLowerCase(Locale.ROOT));
+    return registry.counter(PREFIX + name, tagName, formatTag(tagValue));
+  }
+
+  private static String formatTag(Enum<?> value) {
+    return value.name().toLowerCase(Locale.ROOT);
   }
 }

@@ -2,6 +2,7 @@ package io.onelog.mqtt;
 
 import io.onelog.core.ShardId;
 import io.onelog.stream.mapping.MessageFingerprint;
+import java.util.Collections;
 import java.util.Map;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2LongHashMap;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The shard and the message fingerprint of each QoS 2 packet id of a connection that awaits PUBREL.
  * A device with one publish in flight, the usual case, needs no map.
  */
-final class HeldPacketIds {
+sealed class HeldPacketIds permits InboundQos2 {
   /**
    * Stands for the shard of a resent PUBLISH. If a new stream has taken over the topic, the first
    * attempt holds the packet id in another shard, which would drop a later message with that id.
@@ -42,6 +43,22 @@ final class HeldPacketIds {
     return otherFingerprintsByPacketId == null
         ? MessageFingerprint.ABSENT
         : otherFingerprintsByPacketId.get(packetId);
+  }
+
+  /** Returns null if {@code packetId} is not held. */
+  @Nullable ShardId findShard(int packetId) {
+    if (packetId == inlinePacketId) {
+      return inlineShard;
+    }
+    return otherShardsByPacketId == null ? null : otherShardsByPacketId.get(packetId);
+  }
+
+  int countPacketIds(ShardId shard) {
+    int inlineCount = inlinePacketId != NO_PACKET_ID && shard.equals(inlineShard) ? 1 : 0;
+    return inlineCount
+        + (otherShardsByPacketId == null
+            ? 0
+            : Collections.frequency(otherShardsByPacketId.values(), shard));
   }
 
   /** Returns true for at most one of the shards that were passed to {@link #add}. */

@@ -21,7 +21,6 @@ import io.onelog.stream.client.PublishOutcome;
 import io.onelog.stream.mapping.MessageFingerprint;
 import io.onelog.stream.mapping.Publication;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -29,15 +28,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Appends one connection's publishes, in order, and acknowledges them in order once committed.
  *
- * <p>A <em>durable</em> session can be resumed by another connection, so its QoS 2 packet ids are
- * held in the shard of their message, and PUBCOMP waits until the release is committed. Any other
- * session deduplicates in {@link #heldPacketIds} alone.
- *
- * <p>A {@code try} method returns false if the packet has to wait. It has then changed nothing that
- * a second attempt would notice, and has arranged for {@link MqttConnection#resume} to run.
+ * <p>A method that returns a {@link WaitReason} other than {@code NONE} has changed nothing that a
+ * second attempt would notice, and has arranged for the end of that wait.
  */
 final class InboundPublisher implements PublishListener {
-  private static final ShardId[] NO_SHARDS = new ShardId[0];
 
   /**
    * How long an ended connection's will and successor wait for a write that the client can resend.
@@ -56,17 +50,8 @@ final class InboundPublisher implements PublishListener {
   private final boolean isDurable;
   private final AcknowledgmentQueue acknowledgments = new AcknowledgmentQueue();
 
-  /** The shards in which the durable session may hold packet ids, sorted. */
-  private ShardId[] usedShards;
-
-  /** The shards that may hold the first attempt of a PUBLISH that is resent without DUP. */
-  private ShardId[] shardsAwaitingResends;
-
-  /** Null until the first QoS 2 publish. */
-  private @Nullable HeldPacketIds heldPacketIds;
-
-  /** Set while a resent PUBLISH is the packet that waits. */
-  private @Nullable ResendProbe resendProbe;
+  /** Null until the session has used QoS 2. */
+  private @Nullable InboundQos2 qos2;
 
   private ReceiptTable receipts;
   private @Nullable TopicAliases topicAliases;
@@ -81,12 +66,6 @@ final class InboundPublisher implements PublishListener {
 
   /** Some pending write may have been routed without knowledge of the streams from this id on. */
   private int firstUnknownStreamId;
-
-  private boolean isWaitingForPredecessors;
-  private boolean isWaitingForShard;
-  private boolean isWaitingForWrites;
-  private boolean hasLostSession;
-  private boolean isWaitingForWindow;
 
   /** Set once the connection starts no further exchange. */
   private @Nullable SkippedPublishes skipped;
@@ -112,9 +91,9 @@ final class InboundPublisher implements PublishListener {
     this.sessionId = info.sessionId();
     this.connectionEpoch = info.connectionEpoch();
     this.isDurable = info.sessionPresent() || info.expirySeconds() > 0;
-    this.usedShards = info.usedShards().toArray(NO_SHARDS);
-    Arrays.sort(usedShards);
-    this.shardsAwaitingResends = usedShards;
+    if (!info.usedShards().isEmpty()) {
+      qos2 = new InboundQos2(connection, sessionId, connectionEpoch, info.usedShards());
+    }
     this.firstUnknownStreamId = context.publishClient.getNextStreamId();
     this.lastPublishNanos = context.loop.getCycleNanos();
     this.receipts = ReceiptTable.createTable(info.receipts());
@@ -125,9 +104,7 @@ final class InboundPublisher implements PublishListener {
   }
 
   @Nullable PublishReceipts collectReceipts() {
-    return isDurable
-        ? receipts.collectReceipts(connectionEpoch, heldPacketIds, acknowledgments)
-        : null;
+    return isDurable ? receipts.collectReceipts(connectionEpoch, qos2, acknowledgments) : null;
   }
 
   /** Returns since when an acknowledgment has been waiting, or {@code nowNanos} if none is. */
@@ -141,8 +118,7 @@ final class InboundPublisher implements PublishListener {
    */
   boolean finishExchanges() {
     skipped = skipped == null ? new SkippedPublishes(context, false) : skipped;
-    return acknowledgments.getSize() == 0
-        && (heldPacketIds == null || heldPacketIds.getSize() == 0);
+    return acknowledgments.getSize() == 0 && (qos2 == null || qos2.getSize() == 0);
   }
 
   /** No publish may take effect without an earlier change of a session that continues. */
@@ -161,180 +137,148 @@ final class InboundPublisher implements PublishListener {
     return pendingQos0Count + pendingWriteCount > 0;
   }
 
-  void resumePublishes() {
-    if (isWaitingForPredecessors) {
-      isWaitingForPredecessors = false;
-      connection.resume();
-    }
-  }
-
-  /** Makes no further call to the session, and returns whether a packet was waiting for one. */
-  boolean cancelSessionCalls() {
-    hasLostSession = true;
-    return isWaitingForShard;
-  }
-
   /** The message expiry includes the {@code ageNanos} since {@code packet} arrived. */
-  boolean tryPublish(ByteBuffer packet, int packetBytes, long ageNanos) {
-    if (!checkOrAwaitPredecessors()) {
-      return false;
+  WaitReason handlePublish(ByteBuffer packet, int packetBytes, long ageNanos) {
+    if (session.arePublishesHeld()) {
+      return WaitReason.PREDECESSORS;
     }
     Publication publication = decodePublication(packet, packetBytes).setAgeNanos(ageNanos);
     int packetId = context.publishDecoder.getPacketId();
     int qos = publication.getQos();
     if (skipped != null && skipped.trySkip(publication)) {
-      return true;
+      return WaitReason.NONE;
     }
     long heldFingerprint =
-        qos == 2 && heldPacketIds != null
-            ? heldPacketIds.getFingerprint(packetId)
-            : MessageFingerprint.ABSENT;
+        qos == 2 && qos2 != null ? qos2.getFingerprint(packetId) : MessageFingerprint.ABSENT;
     if (heldFingerprint == MessageFingerprint.ABSENT) {
       checkReceiveMaximum(qos);
     }
-    if (!checkWindows(qos, packetBytes)) {
-      return false;
+    WaitReason windowWait = checkWindows(qos, packetBytes);
+    if (windowWait != WaitReason.NONE) {
+      return windowWait;
     }
     if (heldFingerprint != MessageFingerprint.ABSENT
         && heldFingerprint == publication.computeFingerprint()) {
       // The queue's order makes this PUBREC wait for the commit of the original.
       enqueueAcknowledgment(PacketType.PUBREC, packetId, SUCCESS, 0);
-      return true;
+      return WaitReason.NONE;
     }
     ShardId shard = context.publishClient.resolve(publication);
     if (shard == null) {
       return awaitMetadata();
     }
     if (!connection.canPublish(shard.streamId(), publication.getTopic())) {
-      return tryRefuseUnauthorized(qos, packetId);
+      return refuseUnauthorizedPublish(qos, packetId);
     }
-    if (qos == 2 && isDurable && !isShardUsed(shard)) {
-      return trySkipOrUseShard(shard, publication);
+    boolean isDurableQos2 = qos == 2 && isDurable;
+    if (isDurableQos2 && !getOrCreateQos2().isShardUsed(shard)) {
+      return openShard(shard, publication);
     }
-    if (!checkOrAwaitDueWills(shard)
-        || !checkOrAwaitStaleWrites(shard)
-        || !context.capacityWaiters.checkOrAwaitCapacity(shard, packetBytes, connection)) {
-      return false;
+    WaitReason shardWait = checkShard(shard, packetBytes);
+    if (shardWait != WaitReason.NONE) {
+      return shardWait;
     }
-    if (qos == 2 && needsProbe(shard, publication)) {
-      return tryAppendResent(shard, publication, packetId);
+    if (isDurableQos2) {
+      return appendUnlessInOtherStream(shard, publication, packetId);
     }
     append(shard, publication, packetId);
-    return true;
+    return WaitReason.NONE;
   }
 
-  /** A publish to a new stream must not overtake one that the catch-all stream then refuses. */
-  private boolean checkOrAwaitStaleWrites(ShardId shard) {
-    if (pendingWriteCount + pendingQos0Count == 0) {
+  WaitReason handleRelease(ByteBuffer packet, int packetBytes) {
+    int packetId =
+        context.controlDecoder.decodeAcknowledgment(output.getVersion(), packet, packetBytes);
+    if (session.arePublishesHeld()) {
+      return WaitReason.PREDECESSORS;
+    }
+    if (isAcknowledgmentWindowFull()) {
+      return WaitReason.ACKNOWLEDGMENT_WINDOW;
+    }
+    if (isDurable) {
+      return acknowledgeAfterRelease(PacketType.PUBCOMP, packetId, SUCCESS);
+    }
+    boolean wasHeld = qos2 != null && qos2.remove(packetId) != null;
+    enqueueAcknowledgment(
+        PacketType.PUBCOMP,
+        packetId,
+        wasHeld ? SUCCESS : ReasonCode.PACKET_IDENTIFIER_NOT_FOUND,
+        0);
+    return WaitReason.NONE;
+  }
+
+  private InboundQos2 getOrCreateQos2() {
+    if (qos2 == null) {
+      qos2 = new InboundQos2(connection, sessionId, connectionEpoch, List.of());
+    }
+    return qos2;
+  }
+
+  private WaitReason checkShard(ShardId shard, int packetBytes) {
+    if (hasDueWill(shard)) {
+      return WaitReason.PREDECESSORS;
+    }
+    if (!hasWritesInFlight()) {
       firstUnknownStreamId = context.publishClient.getNextStreamId();
     }
-    isWaitingForWrites = shard.streamId() >= firstUnknownStreamId;
-    return !isWaitingForWrites;
-  }
-
-  private void resumeAfterLastWrite() {
-    if (isWaitingForWrites && pendingWriteCount + pendingQos0Count == 0) {
-      isWaitingForWrites = false;
-      context.loop.execute(connection::resume);
+    // A publish to a new stream must not overtake one that the catch-all stream then refuses.
+    if (shard.streamId() >= firstUnknownStreamId) {
+      return WaitReason.EARLIER_WRITES;
     }
+    return context.capacityWaiters.checkOrAwaitCapacity(shard, packetBytes, connection)
+        ? WaitReason.NONE
+        : WaitReason.BUFFER_CAPACITY;
   }
 
-  private boolean awaitMetadata() {
-    context.loop.schedule(context.config.timeouts().sweepInterval(), connection::resume);
-    return false;
+  private WaitReason awaitMetadata() {
+    context.loop.schedule(
+        context.config.timeouts().sweepInterval(), () -> connection.resume(WaitReason.METADATA));
+    return WaitReason.METADATA;
   }
 
-  private boolean isShardUsed(ShardId shard) {
-    return (heldPacketIds != null && heldPacketIds.wasRecentlyAdded(shard))
-        || Arrays.binarySearch(usedShards, shard) >= 0;
-  }
-
-  private boolean checkOrAwaitPredecessors() {
-    isWaitingForPredecessors = session.arePublishesHeld();
-    return !isWaitingForPredecessors;
-  }
-
-  private boolean checkOrAwaitDueWills(ShardId shard) {
+  private boolean hasDueWill(ShardId shard) {
     List<String> topics = session.getDueWillTopics();
     for (int index = 0; index < topics.size(); index++) {
       ByteBuffer topic = UTF_8.encode(topics.get(index));
       Publication will = new Publication().setTopic(topic, 0, topic.limit());
-      isWaitingForPredecessors |= shard.equals(context.publishClient.resolve(will));
+      if (shard.equals(context.publishClient.resolve(will))) {
+        return true;
+      }
     }
-    return !isWaitingForPredecessors;
-  }
-
-  /** A displaced connection cannot open {@code shard}, and leaves the message to its successor. */
-  private boolean trySkipOrUseShard(ShardId shard, Publication publication) {
-    if (hasLostSession) {
-      skipped = new SkippedPublishes(context, false);
-      return skipped.trySkip(publication);
-    }
-    isWaitingForShard = true;
-    session.useShard(shard, () -> addUsedShard(shard));
     return false;
   }
 
-  private boolean needsProbe(ShardId shard, Publication publication) {
-    return isDurable
-        && (publication.isResent()
-            || resendProbe != null
-            || ResendProbe.hasCandidate(context, shard, shardsAwaitingResends));
+  private boolean isDisplaced() {
+    return connection.getPhase() == ConnectionPhase.DRAINING_INPUT;
   }
 
-  private boolean tryAppendResent(ShardId shard, Publication publication, int packetId) {
-    if (resendProbe == null || !resendProbe.isFor(shard)) {
-      List<ShardId> candidates =
-          ResendProbe.listCandidates(
-              context, shard, publication.isResent() ? usedShards : shardsAwaitingResends);
-      if (!context.capacityWaiters.checkOrAwaitCapacity(candidates, connection)) {
-        return false;
-      }
-      resendProbe = new ResendProbe(connection, shard, candidates);
-      resendProbe.sendProbes(
-          context.publishClient, publication, sessionId, connectionEpoch, packetId);
+  /** A displaced connection cannot open {@code shard}, and leaves the message to its successor. */
+  private WaitReason openShard(ShardId shard, Publication publication) {
+    if (isDisplaced()) {
+      skipped = new SkippedPublishes(context, false);
+      skipped.trySkip(publication);
+      return WaitReason.NONE;
     }
-    if (resendProbe.isPending()) {
-      return false;
+    session.useShard(shard, () -> getOrCreateQos2().addUsedShard(shard));
+    return WaitReason.SHARD_OPENING;
+  }
+
+  private WaitReason appendUnlessInOtherStream(
+      ShardId shard, Publication publication, int packetId) {
+    InboundQos2 held = getOrCreateQos2();
+    WaitReason probeWait = held.probeOtherStreams(shard, publication, packetId);
+    if (probeWait != WaitReason.NONE) {
+      return probeWait;
     }
-    boolean isFound = resendProbe.isFound();
-    isFound |= receipts.isResendAfterDeletion(context, packetId, publication, usedShards);
-    shardsAwaitingResends = resendProbe.filterShardsAwaitingResends(shardsAwaitingResends);
-    resendProbe = null;
-    if (isFound) {
-      holdPacketId(packetId, ANY_USED_SHARD, publication);
+    if (held.takeProbeResult()
+        || (publication.isResent()
+            && receipts.isResendAfterDeletion(
+                context, packetId, publication, held.getUsedShards()))) {
+      held.holdPacketId(packetId, ANY_USED_SHARD, publication);
       enqueueAcknowledgment(PacketType.PUBREC, packetId, SUCCESS, 0);
     } else {
       append(shard, publication, packetId);
     }
-    return true;
-  }
-
-  private void holdPacketId(int packetId, ShardId shard, Publication publication) {
-    if (heldPacketIds == null) {
-      heldPacketIds = new HeldPacketIds();
-    }
-    heldPacketIds.putPacketId(packetId, shard, publication.computeFingerprint());
-  }
-
-  boolean tryRelease(ByteBuffer packet, int packetBytes) {
-    int packetId =
-        context.controlDecoder.decodeAcknowledgment(output.getVersion(), packet, packetBytes);
-    if (!checkOrAwaitPredecessors() || !tryReserveAcknowledgment()) {
-      return false;
-    }
-    ShardId heldShard = heldPacketIds == null ? null : heldPacketIds.remove(packetId);
-    if (!isDurable) {
-      ReasonCode reason = heldShard == null ? ReasonCode.PACKET_IDENTIFIER_NOT_FOUND : SUCCESS;
-      enqueueAcknowledgment(PacketType.PUBCOMP, packetId, reason, 0);
-    } else if (heldShard != null && !heldShard.equals(ANY_USED_SHARD)) {
-      release(heldShard, packetId);
-      enqueueAcknowledgment(PacketType.PUBCOMP, packetId, SUCCESS, 1);
-    } else {
-      // An earlier connection sent it first, and PUBREL has no topic that would name the shard.
-      return tryReleaseEverywhere(PacketType.PUBCOMP, packetId, SUCCESS);
-    }
-    return true;
+    return WaitReason.NONE;
   }
 
   /** As {@link #prefetchState}, before a packet instead of an outcome. */
@@ -343,7 +287,7 @@ final class InboundPublisher implements PublishListener {
         + pendingWriteCount
         + (session.arePublishesHeld() ? 1 : 0)
         + acknowledgments.getSize()
-        + (heldPacketIds == null ? 0 : heldPacketIds.getSize());
+        + (qos2 == null ? 0 : qos2.getSize());
   }
 
   @Override
@@ -357,7 +301,7 @@ final class InboundPublisher implements PublishListener {
   @Override
   public void onComplete(int token, PublishOutcome outcome) {
     pendingWriteCount--;
-    resumeAfterLastWrite();
+    connection.onWriteCompleted(!hasWritesInFlight());
     closeIfFenced(outcome);
     if (connection.isClosed()) {
       if (outcome == PublishOutcome.COMMITTED) {
@@ -381,9 +325,8 @@ final class InboundPublisher implements PublishListener {
       acknowledgments.complete(token);
       context.metrics.acknowledgeStage.startStage(acknowledgments, token);
       sendReadyAcknowledgments();
-      if (isWaitingForWindow && !isWindowFull()) {
-        isWaitingForWindow = false;
-        connection.resume();
+      if (!isAcknowledgmentWindowFull()) {
+        connection.resume(WaitReason.ACKNOWLEDGMENT_WINDOW);
       }
       if (output.isCongested()) {
         connection.updateFlowControl();
@@ -409,31 +352,28 @@ final class InboundPublisher implements PublishListener {
 
   private void checkReceiveMaximum(int qos) {
     if (qos > 0 && output.isVersion5()) {
-      int qos2Count = heldPacketIds == null ? 0 : heldPacketIds.getSize();
+      int qos2Count = qos2 == null ? 0 : qos2.getSize();
       acknowledgments.checkReceiveMaximum(qos, qos2Count, context.config.client().receiveMaximum());
     }
   }
 
-  private boolean checkWindows(int qos, int packetBytes) {
-    if (qos > 0 && !tryReserveAcknowledgment()) {
-      return false;
+  private WaitReason checkWindows(int qos, int packetBytes) {
+    if (qos > 0 && isAcknowledgmentWindowFull()) {
+      return WaitReason.ACKNOWLEDGMENT_WINDOW;
     }
     if (window == null) {
       if (PublishWindow.countSlots(qos, packetBytes) == 0) {
-        return true;
+        return WaitReason.NONE;
       }
       window = new PublishWindow(context, connection, this::completeQos0Publish);
     }
-    return window.checkOrAwaitSlots(qos, packetBytes)
-        && (hasLostSession || window.checkOrAwaitPacing());
+    if (!window.checkOrAwaitSlots(qos, packetBytes)) {
+      return WaitReason.PUBLISH_WINDOW;
+    }
+    return isDisplaced() || window.checkOrAwaitPacing() ? WaitReason.NONE : WaitReason.PACING;
   }
 
-  private boolean tryReserveAcknowledgment() {
-    isWaitingForWindow = isWindowFull();
-    return !isWaitingForWindow;
-  }
-
-  private boolean isWindowFull() {
+  private boolean isAcknowledgmentWindowFull() {
     return acknowledgments.getSize() >= context.config.client().receiveMaximum();
   }
 
@@ -448,7 +388,7 @@ final class InboundPublisher implements PublishListener {
                 shard,
                 publication,
                 // Without QoS 2 state the client fence suffices, and the leader saves a lookup.
-                usedShards.length == 0 ? NO_SESSION : sessionId,
+                qos2 == null || qos2.getUsedShards().length == 0 ? NO_SESSION : sessionId,
                 connectionEpoch,
                 qos == 2 && isDurable ? packetId : NO_PACKET_ID,
                 qos == 0
@@ -473,14 +413,14 @@ final class InboundPublisher implements PublishListener {
     if (qos == 1) {
       enqueueAcknowledgment(PacketType.PUBACK, packetId, SUCCESS, 1);
     } else if (qos == 2) {
-      holdPacketId(packetId, publication.isResent() ? ANY_USED_SHARD : shard, publication);
+      getOrCreateQos2().holdPacketId(packetId, shard, publication);
       enqueueAcknowledgment(PacketType.PUBREC, packetId, SUCCESS, 1);
     }
   }
 
   private void completeQos0Publish(PublishOutcome outcome) {
     pendingQos0Count--;
-    resumeAfterLastWrite();
+    connection.onWriteCompleted(!hasWritesInFlight());
     if (outcome == PublishOutcome.COMMITTED) {
       return;
     }
@@ -514,11 +454,13 @@ final class InboundPublisher implements PublishListener {
   }
 
   /** MQTT 3.1.1 and QoS 0 have no negative acknowledgment, so there the connection is closed. */
-  private boolean tryRefuseUnauthorized(int qos, int packetId) {
+  private WaitReason refuseUnauthorizedPublish(int qos, int packetId) {
     if (!requireNonNull(context.authenticator).isUpToDate()) {
       return awaitMetadata();
     }
-    resendProbe = null;
+    if (qos2 != null) {
+      qos2.cancelProbe();
+    }
     // A user whose password has just changed must resend the message, not drop it.
     connection.checkAccess();
     if (qos == 0 || !output.isVersion5() || connection.isClosed()) {
@@ -526,42 +468,29 @@ final class InboundPublisher implements PublishListener {
     } else if (qos == 2 && isDurable) {
       // The first attempt may have been allowed. Its packet id, which the client will use again
       // without PUBREL, would make a shard drop that later message as a duplicate.
-      if (!tryReleaseEverywhere(PacketType.PUBREC, packetId, ReasonCode.NOT_AUTHORIZED)) {
-        return false;
+      WaitReason releaseWait =
+          acknowledgeAfterRelease(PacketType.PUBREC, packetId, ReasonCode.NOT_AUTHORIZED);
+      if (releaseWait != WaitReason.NONE) {
+        return releaseWait;
       }
     } else {
       PacketType type = qos == 1 ? PacketType.PUBACK : PacketType.PUBREC;
       enqueueAcknowledgment(type, packetId, ReasonCode.NOT_AUTHORIZED, 0);
     }
     context.metrics.unauthorizedPublishes.increment();
-    return true;
+    return WaitReason.NONE;
   }
 
-  /** Acknowledges once {@code packetId} is released in every shard that may hold it. */
-  private boolean tryReleaseEverywhere(PacketType type, int packetId, ReasonCode reason) {
-    // No earlier append bounds these releases, so they need capacity of their own.
-    if (!context.capacityWaiters.checkOrAwaitCapacity(Arrays.asList(usedShards), connection)) {
-      return false;
+  /** Acknowledges once {@code packetId} is released in every shard that may hold its message. */
+  private WaitReason acknowledgeAfterRelease(PacketType type, int packetId, ReasonCode reason) {
+    int writeCount =
+        getOrCreateQos2().releasePacketId(packetId, this, acknowledgments.getNextToken());
+    if (writeCount == InboundQos2.NO_CAPACITY) {
+      return WaitReason.BUFFER_CAPACITY;
     }
-    for (ShardId shard : usedShards) {
-      release(shard, packetId);
-    }
-    enqueueAcknowledgment(type, packetId, reason, usedShards.length);
-    return true;
-  }
-
-  private void release(ShardId shard, int packetId) {
-    pendingWriteCount++;
-    context.publishClient.release(
-        shard, sessionId, connectionEpoch, packetId, this, acknowledgments.getNextToken());
-  }
-
-  private void addUsedShard(ShardId shard) {
-    isWaitingForShard = false;
-    usedShards = Arrays.copyOf(usedShards, usedShards.length + 1);
-    usedShards[usedShards.length - 1] = shard;
-    Arrays.sort(usedShards);
-    connection.resume();
+    pendingWriteCount += writeCount;
+    enqueueAcknowledgment(type, packetId, reason, writeCount);
+    return WaitReason.NONE;
   }
 
   private void enqueueAcknowledgment(
@@ -580,11 +509,9 @@ final class InboundPublisher implements PublishListener {
     int sizeBefore = acknowledgments.getSize();
     while (acknowledgments.isHeadReady()) {
       PacketType type = acknowledgments.getHeadType();
-      if (type == PacketType.PUBREC
-          && acknowledgments.getHeadReason() != SUCCESS
-          && heldPacketIds != null) {
+      if (type == PacketType.PUBREC && acknowledgments.getHeadReason() != SUCCESS && qos2 != null) {
         // A negative PUBREC ends the exchange without PUBREL.
-        heldPacketIds.remove(acknowledgments.getHeadPacketId());
+        qos2.remove(acknowledgments.getHeadPacketId());
         acknowledgments.copyHeadReasonToDuplicates();
       }
       output.sendAcknowledgment(

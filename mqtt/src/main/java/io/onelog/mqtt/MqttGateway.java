@@ -93,7 +93,8 @@ public final class MqttGateway {
    */
   public boolean revokeConnections(String clientId) {
     context.connections.getConnections().forEach(connection -> connection.revokeLogin(clientId));
-    return !context.closedPublishers.hasWritesInFlight(clientId);
+    return context.drainingConnections.stream()
+        .noneMatch(connection -> connection.hasClientId(clientId));
   }
 
   /**
@@ -143,7 +144,6 @@ public final class MqttGateway {
 
   private void sweep() {
     context.metrics.reportPublishes();
-    context.closedPublishers.removeFinishedPublishers();
     context.pauseDetector.check();
     context.connections.sweep(context.loop.getMonotonicNanos());
     context.bufferBudget.enforceLimit();

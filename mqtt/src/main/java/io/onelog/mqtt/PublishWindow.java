@@ -22,14 +22,13 @@ final class PublishWindow {
   private static final int MAX_ORDINARY_SLOT_COUNT = 8 * SLOTS_PER_KIB;
 
   private final GatewayContext context;
-  private final MqttConnection connection;
+  private final PacketInput connection;
   private final PublishListener qos0Listener;
 
   /** The slots in use, and those that the current packet needs. */
   private int usedSlotCount;
 
   private int currentSlotCount;
-  private boolean isWaitingForSlots;
 
   /** The slots that large publishes have taken since {@link #pacingStartNanos}. */
   private int unpacedSlotCount;
@@ -37,7 +36,7 @@ final class PublishWindow {
   private long pacingStartNanos;
 
   PublishWindow(
-      GatewayContext context, MqttConnection connection, Consumer<PublishOutcome> onQos0Outcome) {
+      GatewayContext context, PacketInput connection, Consumer<PublishOutcome> onQos0Outcome) {
     this.qos0Listener =
         (slotCount, outcome) -> {
           onQos0Outcome.accept(outcome);
@@ -83,8 +82,7 @@ final class PublishWindow {
   /** Makes a PUBLISH the current packet. If it has to wait, the connection is resumed later. */
   boolean checkOrAwaitSlots(int qos, int packetBytes) {
     currentSlotCount = countSlots(qos, packetBytes);
-    isWaitingForSlots = currentSlotCount > 0 && usedSlotCount >= SLOT_COUNT;
-    return !isWaitingForSlots;
+    return currentSlotCount == 0 || usedSlotCount < SLOT_COUNT;
   }
 
   /** Each connection gets the same interval per MiB, so only the fastest senders wait. */
@@ -100,7 +98,8 @@ final class PublishWindow {
     pacingStartNanos = nowNanos + delayNanos;
     if (delayNanos > 0) {
       context.metrics.pacedPublishes.increment();
-      context.loop.schedule(Duration.ofNanos(delayNanos), connection::resume);
+      context.loop.schedule(
+          Duration.ofNanos(delayNanos), () -> connection.resume(WaitReason.PACING));
     }
     return delayNanos == 0;
   }
@@ -126,9 +125,8 @@ final class PublishWindow {
 
   private void releaseSlots(int slotCount) {
     usedSlotCount -= slotCount;
-    if (isWaitingForSlots && usedSlotCount <= SLOT_COUNT / 2) {
-      isWaitingForSlots = false;
-      connection.resume();
+    if (usedSlotCount <= SLOT_COUNT / 2) {
+      connection.resume(WaitReason.PUBLISH_WINDOW);
     }
   }
 }

@@ -35,6 +35,10 @@ final class FakePublishClient implements PublishClient {
   final List<Write> writes = new ArrayList<>();
   final List<Long> publishAgesNanos = new ArrayList<>();
   final List<Write> probes = new ArrayList<>();
+
+  /** Their {@code packetId} is the known count. */
+  final List<Write> countProbes = new ArrayList<>();
+
   final Set<ShardId> olderShards = new HashSet<>();
   final Set<ShardId> fullShards = new HashSet<>();
   int sharedCapacityBytes = Integer.MAX_VALUE;
@@ -162,5 +166,15 @@ final class FakePublishClient implements PublishClient {
       PublishListener listener,
       int token) {
     probes.add(new Write(shard, null, sessionId, connectionEpoch, packetId, listener, token));
+  }
+
+  @Override
+  public void probeHeldCount(
+      ShardId shard,
+      long sessionId,
+      long connectionEpoch,
+      int knownCount,
+      PublishListener listener) {
+    countProbes.add(new Write(shard, null, sessionId, connectionEpoch, knownCount, listener, 0));
   }
 }

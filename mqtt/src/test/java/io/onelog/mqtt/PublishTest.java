@@ -8,7 +8,6 @@ import static io.onelog.mqtt.TestClient.createPublish;
 import static io.onelog.mqtt.codec.PacketType.PUBREL;
 import static io.onelog.mqtt.codec.ProtocolVersion.MQTT_3_1_1;
 import static io.onelog.mqtt.codec.ProtocolVersion.MQTT_5;
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -76,9 +75,8 @@ class PublishTest {
 
     List<Long> ageSeconds =
         fixture.publisher.publishAgesNanos.stream().map(TimeUnit.NANOSECONDS::toSeconds).toList();
-    assertThat(ageSeconds).hasSize(3).endsWith(3L, 0L);
-    assertThat(ageSeconds.getFirst()).isBetween(3L, 5L);
-    expectFailure("unread-publish-outlives-expiry", () -> assertThat(ageSeconds).startsWith(5L));
+    // The kernel reports only the arrival of the last bytes. The rest equals network delay.
+    assertThat(ageSeconds).containsExactly(3L, 3L, 0L);
   }
 
   @Test
@@ -134,9 +132,13 @@ class PublishTest {
     writes.getFirst().commit();
     client.sendAcknowledgment(PUBREL, 7);
     assertThat(client.takeEvents()).containsExactly("PUBREC 7");
-    assertThat(writes).extracting(Write::shard).containsExactly(getShard("a"), getShard("a"));
-
+    assertThat(writes)
+        .extracting(Write::shard)
+        .containsExactly(getShard("a"), getShard("a"), getShard("b"));
     writes.getLast().commit();
+    assertThat(client.takeEvents()).isEmpty();
+
+    writes.get(1).commit();
 
     assertThat(client.takeEvents()).containsExactly("PUBCOMP 7");
   }
@@ -391,6 +393,7 @@ class PublishTest {
 
     assertThat(session.pendingRequests).isEmpty();
     session.arePublishesHeld = false;
+    session.listener.onPublishesResumed();
     writes.forEach(Write::commit);
     fixture.advanceSeconds(1);
     assertThat(session.pendingRequests).hasSize(1);

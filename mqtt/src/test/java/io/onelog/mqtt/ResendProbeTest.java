@@ -99,6 +99,35 @@ class ResendProbeTest {
     assertThat(publisher.probes).isEmpty();
   }
 
+  @Test
+  void shouldReleaseInheritedPacketIdInOtherShardsWithoutWaitingForThem() {
+    finishFirstPublishes();
+    publisher.olderShards.clear();
+    client.publish("b/first", 2, 9);
+    publisher.writes.removeFirst().commit();
+    client.sendAcknowledgment(PUBREL, 9);
+
+    assertThat(publisher.writes)
+        .map(Write::shard)
+        .containsExactly(getShard("b"), getShard("a"), getShard("c"));
+    publisher.writes.removeFirst().commit();
+    assertThat(client.takeEvents()).containsExactly("PUBREC 9", "PUBCOMP 9");
+  }
+
+  @Test
+  void shouldExcludeOwnPacketIdsFromQueryForInheritedOnes() {
+    finishFirstPublishes();
+    publisher.olderShards.clear();
+    client.publish("b/first", 2, 9);
+    client.publish("b/second", 2, 10);
+    assertThat(publisher.countProbes).map(Write::packetId).containsExactly(0, 0, 0);
+    completeProbes(PublishOutcome.PACKET_ID_HELD);
+
+    client.publish("c/third", 2, 11);
+
+    assertThat(publisher.countProbes).map(Write::packetId).containsExactly(0, 2, 0);
+  }
+
   private void finishFirstPublishes() {
     completeProbes(PublishOutcome.COMMITTED);
     publisher.commitAll();
@@ -107,6 +136,9 @@ class ResendProbeTest {
   }
 
   private void completeProbes(PublishOutcome outcome) {
+    while (!publisher.countProbes.isEmpty()) {
+      publisher.countProbes.removeFirst().complete(outcome);
+    }
     for (int count = publisher.probes.size(); count > 0; count--) {
       publisher.probes.removeFirst().complete(outcome);
     }

@@ -2,7 +2,6 @@ package io.onelog.simulation;
 
 import static io.onelog.simulation.ScriptedScenario.GATEWAY_ID;
 import static io.onelog.simulation.ScriptedScenario.OTHER_GATEWAY_ID;
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.simulation.client.mqtt.ScriptedDevice;
@@ -25,9 +24,7 @@ class OvertakenResendTest {
 
     assertThat(device.startExchange(TOPIC, "new", newPacketId, false)).isZero();
     assertThat(device.startExchange(TOPIC, "pulse", resentPacketId, false)).isZero();
-    long endOffset = scenario.kafka.readEndOffset(STREAM);
-    assertThat(endOffset).isBetween(2L, 3L);
-    expectFailure("overtaken-qos2-resend-stored-twice", () -> assertThat(endOffset).isEqualTo(2));
+    assertThat(scenario.kafka.readEndOffset(STREAM)).isEqualTo(2);
 
     assertThat(device.finishExchange(resentPacketId)).isZero();
     assertEqualMessageIsStored(device, resentPacketId);
@@ -43,55 +40,64 @@ class OvertakenResendTest {
 
   @ParameterizedTest
   @CsvSource({"1, 2", "65535, 1"})
-  void shouldStoreEqualMessageOfRestartedClient(int firstPacketId, int heldPacketId) {
+  void shouldCompareMessageOfRestartedClient(int firstPacketId, int heldPacketId) {
     ScriptedDevice device = resumeAfterInterruptedExchange(heldPacketId);
     assertThat(device.startExchange(TOPIC, "new", firstPacketId, false)).isZero();
 
-    assertEqualMessageIsStored(device, heldPacketId);
+    assertOnlyEqualMessageIsResend(device, heldPacketId);
   }
 
   /** Paho Python numbers the messages from before CONNACK first, and sends them last. */
   @Test
-  void shouldStoreOvertakenEqualMessageOfRestartedClient() {
+  void shouldCompareOvertakenMessageOfRestartedClient() {
     ScriptedDevice device = resumeAfterInterruptedExchange(2);
     assertThat(device.startExchange(TOPIC, "new", 3, false)).isZero();
     assertThat(device.startExchange(TOPIC, "boot", 1, false)).isZero();
 
-    assertEqualMessageIsStored(device, 2);
+    assertOnlyEqualMessageIsResend(device, 2);
   }
 
   @Test
-  void shouldStoreEqualMessageAfterCompletedExchange() {
+  void shouldCompareMessageAfterCompletedExchange() {
     ScriptedDevice device = resumeAfterInterruptedExchange(1);
     assertThat(device.startExchange(TOPIC, "new", 2, false)).isZero();
     assertThat(device.finishExchange(2)).isZero();
 
-    assertEqualMessageIsStored(device, 1);
+    assertOnlyEqualMessageIsResend(device, 1);
   }
 
   @Test
-  void shouldStoreEqualMessageAfterPacketIdsWrap() {
+  void shouldCompareMessageAfterPacketIdsWrap() {
     ScriptedDevice device = resumeAfterInterruptedExchange(60_000);
     assertThat(device.startExchange(TOPIC, "new", 1, false)).isZero();
     assertThat(device.startExchange(TOPIC, "new", 30_000, false)).isZero();
 
-    assertEqualMessageIsStored(device, 60_000);
+    assertOnlyEqualMessageIsResend(device, 60_000);
   }
 
   @Test
-  void shouldStoreEqualMessageThatReusesPacketIdOfQos1Publish() {
+  void shouldCompareMessageThatReusesPacketIdOfQos1Publish() {
     ScriptedDevice device = resumeAfterInterruptedExchange(1);
     assertThat(device.publish(TOPIC, "status", false)).isZero();
     assertThat(device.startExchange(TOPIC, "new", 2, false)).isZero();
 
-    assertEqualMessageIsStored(device, 1);
+    assertOnlyEqualMessageIsResend(device, 1);
   }
 
   @Test
-  void shouldStoreEqualMessageThatReusesPacketIdOfSubscribe() {
+  void shouldCompareMessageThatReusesPacketIdOfSubscribe() {
     ScriptedDevice device = resumeAfterInterruptedExchange(1);
     assertThat(device.subscribe("commands/#")).isEqualTo(2);
     assertThat(device.startExchange(TOPIC, "new", 2, false)).isZero();
+
+    assertOnlyEqualMessageIsResend(device, 1);
+  }
+
+  @Test
+  void shouldStoreEqualMessageAfterItsPacketIdWasReleasedInAnotherShard() {
+    ScriptedDevice device = resumeAfterInterruptedExchange(1);
+    assertThat(device.startExchange("site/door", "other", 1, false)).isZero();
+    assertThat(device.finishExchange(1)).isZero();
 
     assertEqualMessageIsStored(device, 1);
   }
@@ -109,5 +115,16 @@ class OvertakenResendTest {
     long endOffset = scenario.kafka.readEndOffset(STREAM);
     assertThat(device.startExchange(TOPIC, "pulse", packetId, false)).isZero();
     assertThat(scenario.kafka.readEndOffset(STREAM)).isEqualTo(endOffset + 1);
+  }
+
+  /** MQTT-4.3.3-10 requires the first outcome. A different message cannot be a resend. */
+  private void assertOnlyEqualMessageIsResend(ScriptedDevice device, int packetId) {
+    long endOffset = scenario.kafka.readEndOffset(STREAM);
+    assertThat(device.startExchange(TOPIC, "pulse", packetId, false)).isZero();
+    assertThat(scenario.kafka.readEndOffset(STREAM)).isEqualTo(endOffset);
+    assertThat(device.startExchange(TOPIC, "different", packetId, false)).isZero();
+    assertThat(scenario.kafka.readEndOffset(STREAM)).isEqualTo(endOffset + 1);
+    assertThat(device.finishExchange(packetId)).isZero();
+    assertEqualMessageIsStored(device, packetId);
   }
 }

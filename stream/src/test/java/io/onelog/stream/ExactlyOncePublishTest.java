@@ -5,7 +5,6 @@ import static io.onelog.stream.StreamCluster.SECOND_GATEWAY;
 import static io.onelog.stream.client.PublishClient.NO_PACKET_ID;
 import static io.onelog.stream.client.PublishOutcome.COMMITTED;
 import static io.onelog.stream.client.PublishOutcome.FENCED;
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -145,7 +144,7 @@ class ExactlyOncePublishTest {
   }
 
   @Test
-  void shouldAppendEqualMessageWithoutDuplicateFlagAfterNewMessage() {
+  void shouldRecognizeResendWithoutDuplicateFlagAfterNewMessage() {
     StreamCluster cluster = createCluster();
     Connection older = cluster.new Connection(FIRST_GATEWAY, SESSION_ID, 1);
     older.publish("pulse", 2);
@@ -157,7 +156,7 @@ class ExactlyOncePublishTest {
     newer.publish("resent", 3);
     newer.clearDuplicateFlag().publish("pulse", 2);
 
-    assertThat(cluster.readValues()).containsExactly("pulse", "resent", "new", "pulse");
+    assertThat(cluster.readValues()).containsExactly("pulse", "resent", "new");
   }
 
   @Test
@@ -257,9 +256,10 @@ class ExactlyOncePublishTest {
     assertThat(newer.probe("held", 1)).isEqualTo(PublishOutcome.PACKET_ID_HELD);
     assertThat(newer.probe("held", 2)).isEqualTo(COMMITTED);
     assertThat(newer.probe("different", 1)).isEqualTo(COMMITTED);
-    assertThat(newer.probe("any", NO_PACKET_ID)).isEqualTo(PublishOutcome.PACKET_ID_HELD);
+    assertThat(newer.probeHeldCount(0)).isEqualTo(PublishOutcome.PACKET_ID_HELD);
+    assertThat(newer.probeHeldCount(1)).isEqualTo(COMMITTED);
     newer.release(1);
-    assertThat(newer.probe("any", NO_PACKET_ID)).isEqualTo(COMMITTED);
+    assertThat(newer.probeHeldCount(0)).isEqualTo(COMMITTED);
 
     assertThat(older.publish("late", 2)).isEqualTo(PublishOutcome.FENCED);
     assertThat(cluster.readValues()).containsExactly("held");
@@ -280,19 +280,22 @@ class ExactlyOncePublishTest {
         .isEqualTo(COMMITTED);
   }
 
-  /** The device has restarted without its state, and its first reading equals its last one. */
+  /**
+   * The device has restarted without its state, and its first reading equals its last one
+   * (MQTT-4.3.3-10).
+   */
   @Test
-  void shouldAppendEqualFirstMessageWithoutDuplicateFlag() {
+  void shouldTakeEqualMessageForResendUntilItsPacketIdIsReleased() {
     StreamCluster cluster = createCluster();
     cluster.new Connection(FIRST_GATEWAY, SESSION_ID, 1).publish("pulse", 1);
     Connection newer = cluster.new Connection(SECOND_GATEWAY, SESSION_ID, 2);
 
     assertThat(newer.clearDuplicateFlag().publish("pulse", 1)).isEqualTo(COMMITTED);
 
-    var values = cluster.readValues();
-    expectFailure(
-        "equal-qos2-message-after-restart-dropped",
-        () -> assertThat(values).containsExactly("pulse", "pulse"));
+    assertThat(cluster.readValues()).containsExactly("pulse");
+    newer.release(1);
+    newer.publish("pulse", 1);
+    assertThat(cluster.readValues()).containsExactly("pulse", "pulse");
   }
 
   private static StreamCluster createCluster() {

@@ -344,6 +344,13 @@ final class StreamCluster {
                   0));
     }
 
+    PublishOutcome probeHeldCount(int knownCount) {
+      return waitForResult(
+          callback ->
+              client.probeHeldCount(
+                  shard, sessionId, epoch, knownCount, (_, outcome) -> callback.accept(outcome)));
+    }
+
     PublishOutcome release(int packetId) {
       return waitForResult(callback -> submitRelease(packetId, callback));
     }

@@ -12,6 +12,11 @@ public interface ConnectionHandler extends Prefetchable {
    */
   void onData(ByteBuffer data);
 
+  /**
+   * Called when a layer, such as TLS, has consumed the socket's bytes, which may have held no data.
+   */
+  default void onLayerInputConsumed() {}
+
   /** Called when {@link Connection#getQueuedBytes} has returned to zero. */
   default void onDrained() {}
 

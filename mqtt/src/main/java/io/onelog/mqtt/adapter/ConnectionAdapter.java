@@ -116,6 +116,13 @@ abstract class ConnectionAdapter implements Connection, ConnectionHandler {
   }
 
   @Override
+  public void onLayerInputConsumed() {
+    if (handler != null) {
+      handler.onLayerInputConsumed();
+    }
+  }
+
+  @Override
   public void onDrained() {
     getHandler().onDrained();
   }

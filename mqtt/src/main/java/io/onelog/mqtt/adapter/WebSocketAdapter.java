@@ -112,6 +112,8 @@ public final class WebSocketAdapter extends ConnectionAdapter {
     }
     if (state == State.CLOSED) {
       data.position(data.limit());
+    } else {
+      onLayerInputConsumed();
     }
   }
 

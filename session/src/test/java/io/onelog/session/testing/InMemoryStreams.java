@@ -248,6 +248,16 @@ public final class InMemoryStreams {
       }
 
       @Override
+      public void probeHeldCount(
+          ShardId shard,
+          long sessionId,
+          long connectionEpoch,
+          int knownCount,
+          PublishListener listener) {
+        throw new AssertionError("only a gateway sends probes");
+      }
+
+      @Override
       public void release(
           ShardId shard,
           long sessionId,

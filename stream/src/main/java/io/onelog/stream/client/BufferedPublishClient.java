@@ -166,4 +166,21 @@ final class BufferedPublishClient implements PublishClient {
     WriteOperation.writeIdentity(output, publication, packetId);
     channel.finishOperation(listener, token);
   }
+
+  @Override
+  public void probeHeldCount(
+      ShardId shard,
+      long sessionId,
+      long connectionEpoch,
+      int knownCount,
+      PublishListener listener) {
+    Channel channel = writer.getOrCreateChannel(shard);
+    WriteOperation.writeHeader(
+        channel.startOperation(),
+        WriteOperationType.PROBE_HELD_COUNT,
+        sessionId,
+        connectionEpoch,
+        knownCount);
+    channel.finishOperation(listener, 0);
+  }
 }

@@ -13,7 +13,6 @@ import io.onelog.stream.protocol.SequenceList;
 import io.onelog.stream.protocol.ShardBatch;
 import io.onelog.stream.protocol.ShardBatchResult;
 import io.onelog.stream.protocol.WriteFrameBatcher;
-import io.onelog.stream.protocol.WriteOperationType;
 import io.onelog.transport.Endpoint;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -244,7 +243,8 @@ final class Channel extends OperationQueue {
 
   private void completeOperations(ShardBatchResult result) {
     while (!isClosed && getFirstSequence() < result.getEndSequence()) {
-      PublishOutcome outcome = getFirstOutcome(result);
+      PublishOutcome outcome =
+          PublishOutcome.fromStatus(result.getRejections().getStatus(getFirstSequence()));
       if (outcome == PublishOutcome.OWNERSHIP_EXPIRED
           || (outcome == PublishOutcome.FENCED && getFirstType().isPublish())) {
         if (refusedConnections == null) {
@@ -258,19 +258,6 @@ final class Channel extends OperationQueue {
       refusedConnections.removeCompleted(getFirstSequence());
       refusedConnections = refusedConnections.isEmpty() ? null : refusedConnections;
     }
-  }
-
-  private PublishOutcome getFirstOutcome(ShardBatchResult result) {
-    long sequence = getFirstSequence();
-    if (result.getRefused().contains(sequence)) {
-      if (result.getFenced().contains(sequence)) {
-        return PublishOutcome.OWNERSHIP_EXPIRED;
-      }
-      return getFirstType() == WriteOperationType.PROBE
-          ? PublishOutcome.PACKET_ID_HELD
-          : PublishOutcome.RETAINED_QUOTA_EXCEEDED;
-    }
-    return result.getFenced().contains(sequence) ? PublishOutcome.FENCED : PublishOutcome.COMMITTED;
   }
 
   void onRefused(ShardBatchResult refusal) {

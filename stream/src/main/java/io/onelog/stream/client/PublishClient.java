@@ -101,8 +101,7 @@ public interface PublishClient {
 
   /**
    * Asks whether {@code publication} is a resend of the message that holds {@code packetId} in
-   * {@code shard}, and fences older connections there. With {@link #NO_PACKET_ID}, it asks whether
-   * any later publish without DUP can be such a resend. The outcome is {@link
+   * {@code shard}, and fences older connections there. The outcome is {@link
    * PublishOutcome#PACKET_ID_HELD} if so, and otherwise as for a release.
    */
   void probe(
@@ -113,4 +112,14 @@ public interface PublishClient {
       int packetId,
       PublishListener listener,
       int token);
+
+  /**
+   * As {@link #probe}, but asks whether the session holds more than {@code knownCount} packet ids.
+   */
+  void probeHeldCount(
+      ShardId shard,
+      long sessionId,
+      long connectionEpoch,
+      int knownCount,
+      PublishListener listener);
 }

@@ -1,5 +1,7 @@
 package io.onelog.stream.client;
 
+import io.onelog.stream.protocol.OperationStatus;
+
 /** How a write ended. Transient faults have no outcome: the client retries them. */
 public enum PublishOutcome {
   /** The write, or the earlier one that it duplicates, is committed. */
@@ -18,5 +20,21 @@ public enum PublishOutcome {
   /** A probe found its packet id held by a committed message. */
   PACKET_ID_HELD,
   /** The stream no longer exists. */
-  STREAM_DELETED
+  STREAM_DELETED;
+
+  static PublishOutcome fromStatus(OperationStatus status) {
+    return switch (status) {
+      case ACCEPTED -> COMMITTED;
+      case FENCED -> FENCED;
+      case OWNERSHIP_EXPIRED,
+          PREDECESSOR_REJECTED,
+          CANCELLED,
+          MISROUTED,
+          OVERSIZED,
+          PACKET_ID_MEMORY_FULL ->
+          OWNERSHIP_EXPIRED;
+      case RETAINED_QUOTA_EXCEEDED -> RETAINED_QUOTA_EXCEEDED;
+      case PACKET_ID_HELD -> PACKET_ID_HELD;
+    };
+  }
 }

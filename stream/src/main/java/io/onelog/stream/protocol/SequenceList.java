@@ -3,6 +3,7 @@ package io.onelog.stream.protocol;
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 
 /**
  * An immutable ascending list of operation sequences or connection epochs, which is nearly always
@@ -55,10 +56,7 @@ public final class SequenceList {
     return new SequenceList(joined);
   }
 
-  /** Returns the sequences that are at least {@code firstSequence}. */
-  public SequenceList withoutBefore(long firstSequence) {
-    return sequences.length == 0 || sequences[0] >= firstSequence
-        ? this
-        : new SequenceList(Arrays.stream(sequences).filter(s -> s >= firstSequence).toArray());
+  public void forEach(LongConsumer action) {
+    Arrays.stream(sequences).forEach(action);
   }
 }

@@ -8,7 +8,7 @@ import io.onelog.core.codec.WireWriter;
  *
  * <pre>
  * ChannelHeader, int8 isCommitted
- * committed: unsigned varint endSequence, sequence list fenced, sequence list refused
+ * committed: unsigned varint endSequence, RejectionList
  * refused:   unsigned varints attempt and endSequence, varint leaderTimeMillis
  * </pre>
  */
@@ -17,25 +17,18 @@ public final class ShardBatchResult extends ChannelHeader {
   private long attempt;
   private long endSequence;
   private long leaderTimeMillis;
-  private SequenceList fenced = SequenceList.EMPTY;
-  private SequenceList refused = SequenceList.EMPTY;
+  private RejectionList rejections = RejectionList.EMPTY;
 
   /**
    * Writes that every operation below {@code endSequence} is decided for good. The result is
    * cumulative, so a lost one is repaired by the next.
    *
-   * @param fenced includes every fenced operation whose outcome the writer may not know yet
-   * @param refused likewise, the retained publishes above the quota, and the probes of held packet
-   *     ids. A publish that is in both lists had an expired ownership.
+   * @param rejections includes every rejection that the writer may not know yet
    */
   public static void writeCommitted(
-      WireWriter output,
-      ChannelHeader channel,
-      long endSequence,
-      SequenceList fenced,
-      SequenceList refused) {
-    fenced.write(channel.copyChannel(output).writeBoolean(true).writeUnsignedVarint(endSequence));
-    refused.write(output);
+      WireWriter output, ChannelHeader channel, long endSequence, RejectionList rejections) {
+    rejections.write(
+        channel.copyChannel(output).writeBoolean(true).writeUnsignedVarint(endSequence));
   }
 
   /**
@@ -57,8 +50,7 @@ public final class ShardBatchResult extends ChannelHeader {
     isCommitted = input.readBoolean();
     if (isCommitted) {
       endSequence = input.readUnsignedVarint();
-      fenced = SequenceList.read(input);
-      refused = SequenceList.read(input);
+      rejections = RejectionList.read(input);
     } else {
       attempt = input.readUnsignedVarint();
       endSequence = input.readUnsignedVarint();
@@ -82,11 +74,7 @@ public final class ShardBatchResult extends ChannelHeader {
     return endSequence;
   }
 
-  public SequenceList getFenced() {
-    return fenced;
-  }
-
-  public SequenceList getRefused() {
-    return refused;
+  public RejectionList getRejections() {
+    return rejections;
   }
 }

@@ -10,13 +10,15 @@ public enum WriteOperationType {
   CLOSE_SESSION(3),
   /** A publish with the RETAIN flag. It is the only type whose record the leader parses. */
   PUBLISH_RETAINED(4),
-  /**
-   * Passes the fence and changes nothing else. It is refused if the shard holds its message;
-   * without a packet id, if the shard awaits any resend.
-   */
+  /** Passes the fence and changes nothing else. It finds whether the shard holds its message. */
   PROBE(5),
   /** A publish that only fills its sequence. It is refused, unless an earlier send was executed. */
-  PUBLISH_CANCELLED(6);
+  PUBLISH_CANCELLED(6),
+
+  /**
+   * As {@link #PROBE}, but finds whether the session holds more ids than its packet id field says.
+   */
+  PROBE_HELD_COUNT(7);
 
   private static final WriteOperationType[] BY_CODE = values();
 

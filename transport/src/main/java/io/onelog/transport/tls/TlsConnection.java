@@ -102,6 +102,9 @@ final class TlsConnection implements Connection, ConnectionHandler {
     if (deltaBytes != 0 && !isClosing) {
       onInputMemoryChanged(deltaBytes);
     }
+    if (!isClosing) {
+      requireNonNull(handler).onLayerInputConsumed();
+    }
   }
 
   private void receiveRecords(ByteBuffer records) {

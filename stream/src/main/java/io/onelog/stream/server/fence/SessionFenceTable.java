@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  *  3 SESSION_CLOSED  sessionId
  *  5 ID_RELEASED     sessionId, packetId
  * 13 MESSAGE_HELD    sessionId, packetId, int64 fingerprint
- * 14 END_OF_RESENDS  sessionId (its current connection has appended a QoS 2 message)
  * </pre>
  */
 public final class SessionFenceTable implements StatePart {
@@ -35,7 +34,6 @@ public final class SessionFenceTable implements StatePart {
   private static final byte SESSION_CLOSED = 3;
   public static final byte ID_RELEASED = 5;
   public static final byte MESSAGE_HELD = 13;
-  private static final byte END_OF_RESENDS = 14;
 
   /** The connection epoch of a session that is not open. */
   public static final long NOT_OPEN = -1;
@@ -51,17 +49,13 @@ public final class SessionFenceTable implements StatePart {
 
   private static final int EPOCH = 0;
 
-  /**
-   * One packet id in the low 16 bits, then {@link #RESENDS_ENDED}, then the size of the session's
-   * set.
-   */
+  /** One packet id in the low 16 bits, then the size of the session's set. */
   private static final int PACKET_IDS = 1;
 
   /** The fingerprint that belongs to the packet id in the row. */
   private static final int FINGERPRINT = 2;
 
-  private static final long RESENDS_ENDED = 1L << Character.SIZE;
-  private static final long ONE_IN_SET = RESENDS_ENDED << 1;
+  private static final long ONE_IN_SET = 1L << Character.SIZE;
 
   private final LongRowTable rows = new LongRowTable(3);
 
@@ -93,9 +87,6 @@ public final class SessionFenceTable implements StatePart {
   public void holdPacketId(long sessionId, int packetId, long fingerprint, WireWriter log) {
     changes.logAndApply(
         writeHeldPacketId(sessionId, packetId, fingerprint, changes.clearScratch()), log);
-    if (!haveResendsEnded(sessionId)) {
-      changes.logAndApply(changes.startChange(END_OF_RESENDS, sessionId), log);
-    }
   }
 
   public void releasePacketId(long sessionId, int packetId, WireWriter log) {
@@ -107,7 +98,7 @@ public final class SessionFenceTable implements StatePart {
 
   @Override
   public byte[] listChangeTypes() {
-    return new byte[] {SESSION_EPOCH, SESSION_CLOSED, ID_RELEASED, MESSAGE_HELD, END_OF_RESENDS};
+    return new byte[] {SESSION_EPOCH, SESSION_CLOSED, ID_RELEASED, MESSAGE_HELD};
   }
 
   @Override
@@ -118,7 +109,6 @@ public final class SessionFenceTable implements StatePart {
       case SESSION_CLOSED -> removeSession(id);
       case ID_RELEASED -> removePacketId(id, readPacketId(input));
       case MESSAGE_HELD -> addPacketId(id, readPacketId(input), input.readLong());
-      case END_OF_RESENDS -> endResends(id);
       default -> throw StateChanges.createUnknownTypeError(type);
     }
     return packetIdBytes != previousBytes;
@@ -142,32 +132,19 @@ public final class SessionFenceTable implements StatePart {
 
   /**
    * Returns whether a publish repeats the message that holds its {@code packetId}. A client that
-   * has lost its state reuses the id for a new message, and some clients resend without DUP.
+   * has lost its state reuses the id for a new message, and some clients resend without DUP. That
+   * flag decides only for an id that an earlier release holds without a fingerprint.
    */
   public boolean isResend(
       long sessionId, int packetId, long fingerprint, boolean hasDuplicateFlag) {
     long heldFingerprint = getFingerprint(sessionId, packetId);
-    return hasDuplicateFlag
-        ? heldFingerprint == fingerprint || heldFingerprint == MessageFingerprint.UNKNOWN
-        : heldFingerprint == fingerprint && !haveResendsEnded(sessionId);
+    return heldFingerprint == fingerprint
+        || (hasDuplicateFlag && heldFingerprint == MessageFingerprint.UNKNOWN);
   }
 
-  /**
-   * Returns whether the session's connection has appended a QoS 2 message. A client resends in its
-   * original order, so no message after that one has been appended before.
-   */
-  boolean haveResendsEnded(long sessionId) {
-    return (getPacketIds(sessionId) & RESENDS_ENDED) != 0;
-  }
-
-  /** Returns whether {@link #isResend} can be true for a publish without DUP. */
-  public boolean awaitsResend(long sessionId) {
-    return getPacketIds(sessionId) != NO_PACKET_ID && !haveResendsEnded(sessionId);
-  }
-
-  private void endResends(long sessionId) {
-    int row = rows.addRow(sessionId);
-    rows.setValue(row, PACKET_IDS, rows.getValue(row, PACKET_IDS) | RESENDS_ENDED);
+  public int countHeldPacketIds(long sessionId) {
+    long packetIds = getPacketIds(sessionId);
+    return (int) (packetIds / ONE_IN_SET) + ((char) packetIds == NO_PACKET_ID ? 0 : 1);
   }
 
   private long getFingerprint(long sessionId, int packetId) {
@@ -189,7 +166,6 @@ public final class SessionFenceTable implements StatePart {
     int row = rows.addRow(sessionId);
     if (connectionEpoch > rows.getValue(row, EPOCH)) {
       rows.setValue(row, EPOCH, connectionEpoch);
-      rows.setValue(row, PACKET_IDS, rows.getValue(row, PACKET_IDS) & ~RESENDS_ENDED);
     }
   }
 
@@ -240,9 +216,6 @@ public final class SessionFenceTable implements StatePart {
         index -> {
           writeSessionEpoch(sessionIds[index], epochs[index], log);
           writePacketIds(sessionIds[index], packetIds[index], fingerprints[index], sets, log);
-          if ((packetIds[index] & RESENDS_ENDED) != 0) {
-            StateChanges.startChange(END_OF_RESENDS, sessionIds[index], log);
-          }
         });
     if (snapshot.isSliced()) {
       setsOfSnapshot = sets;

@@ -2,7 +2,7 @@ package io.onelog.stream.server.shard;
 
 import io.onelog.core.codec.WireWriter;
 import io.onelog.stream.protocol.ChannelHeader;
-import io.onelog.stream.protocol.SequenceList;
+import io.onelog.stream.protocol.RejectionList;
 import io.onelog.stream.protocol.ShardBatchResult;
 import io.onelog.stream.protocol.WriteFrameBatcher.Frame;
 import java.nio.ByteBuffer;
@@ -34,11 +34,10 @@ final class PendingResults {
       Frame frame,
       ChannelHeader channel,
       long endSequence,
-      SequenceList fenced,
-      SequenceList refused) {
+      RejectionList rejections) {
     frames.add(frame);
     int start = results.writeLong(entryIndex).writeInt(0).getSize();
-    ShardBatchResult.writeCommitted(results, channel, endSequence, fenced, refused);
+    ShardBatchResult.writeCommitted(results, channel, endSequence, rejections);
     results.reserve(0).putInt(start - Integer.BYTES, results.getSize() - start);
   }
 

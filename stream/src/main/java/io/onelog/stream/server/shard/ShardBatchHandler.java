@@ -1,11 +1,15 @@
 package io.onelog.stream.server.shard;
 
+import static io.onelog.stream.protocol.OperationStatus.ACCEPTED;
+
 import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.replication.Replica;
 import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.protocol.ChannelHeader;
 import io.onelog.stream.protocol.ConnectionEpochs;
-import io.onelog.stream.protocol.SequenceList;
+import io.onelog.stream.protocol.OperationStatus;
+import io.onelog.stream.protocol.RejectionList;
+import io.onelog.stream.protocol.RejectionList.Rejection;
 import io.onelog.stream.protocol.ShardBatch;
 import io.onelog.stream.protocol.WriteFrameBatcher.Frame;
 import io.onelog.stream.protocol.WriteOperation;
@@ -20,7 +24,8 @@ import io.onelog.stream.server.shard.ShardMetrics.ShardBatchRefusal;
 import io.onelog.stream.server.state.LongRowTable;
 import io.onelog.stream.server.writer.WriterTable;
 import java.nio.ByteBuffer;
-import org.agrona.collections.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
 import org.agrona.collections.LongHashSet;
 
 /**
@@ -39,8 +44,7 @@ final class ShardBatchHandler {
   private final PendingResults pendingResults = new PendingResults();
 
   // Empty between shard batches.
-  private final LongArrayList newlyFenced = new LongArrayList();
-  private final LongArrayList newlyRefused = new LongArrayList();
+  private final List<Rejection> newRejections = new ArrayList<>();
   private final LongHashSet newlyRefusedEpochs = new LongHashSet();
 
   ShardBatchHandler(
@@ -89,9 +93,8 @@ final class ShardBatchHandler {
       context.refuseShardBatch(response, batch, ShardBatchRefusal.STALE_METADATA);
     } else {
       transfers.logStreamChanges(context.view().getMetadata());
-      SequenceList fenced = isNewEpoch ? SequenceList.EMPTY : writers.getFenced(row);
-      SequenceList refused = isNewEpoch ? SequenceList.EMPTY : writers.getRefused(row);
-      executeShardBatch(response, batch, maxDelayNanos, endSequence, fenced, refused);
+      RejectionList rejections = isNewEpoch ? RejectionList.EMPTY : writers.getRejections(row);
+      executeShardBatch(response, batch, maxDelayNanos, endSequence, rejections);
     }
   }
 
@@ -104,8 +107,7 @@ final class ShardBatchHandler {
       ShardBatch batch,
       long maxDelayNanos,
       long firstNewSequence,
-      SequenceList knownFenced,
-      SequenceList knownRefused) {
+      RejectionList knownRejections) {
     for (long sequence = batch.getFirstSequence();
         sequence < firstNewSequence && batch.hasOperation();
         sequence++) {
@@ -113,9 +115,8 @@ final class ShardBatchHandler {
       context.metrics().duplicateOperations.increment();
     }
     long endSequence = firstNewSequence;
-    SequenceList fenced = knownFenced.withoutBefore(batch.getCompletedSequence());
-    SequenceList refused = knownRefused.withoutBefore(batch.getCompletedSequence());
-    if (batch.hasOperation() && !fenced.isEmpty()) {
+    RejectionList rejections = knownRejections.withoutBefore(batch.getCompletedSequence());
+    if (batch.hasOperation() && rejections.endsAnyConnection()) {
       // Only a writer that knows of a refusal names the connection whose later publishes must be
       // refused too. It learns of it by resending its oldest operation.
       context.refuseShardBatch(response, batch, ShardBatchRefusal.SEQUENCE_GAP);
@@ -125,26 +126,31 @@ final class ShardBatchHandler {
     do {
       EntryBuffer entry = appender.getOpenEntry(maxDelayNanos);
       orderGuard.advanceTime(context.loop().getCycleNanos(), entry.changes());
-      boolean areAllAccepted = true;
       for (; batch.hasOperation() && !appender.isFull(); endSequence++) {
-        areAllAccepted &= executeOperation(batch.readOperation(), entry, batch, endSequence);
+        WriteOperation operation = batch.readOperation();
+        OperationStatus status = admitOperation(operation, entry, batch);
+        if (status == ACCEPTED) {
+          status = executeOperation(operation, entry, batch);
+        } else {
+          recordRefusedAdmission(operation);
+        }
+        if (status != ACCEPTED) {
+          newRejections.add(new Rejection(endSequence, status));
+        }
       }
-      if (!areAllAccepted) {
-        fenced = drainSequences(newlyFenced, fenced);
-        refused = drainSequences(newlyRefused, refused);
-      }
+      rejections = rejections.withAppended(newRejections);
+      newRejections.clear();
       state
           .getWriters()
           .putWriter(
               batch.getWriterId(),
               batch.getWriterEpoch(),
               endSequence,
-              fenced,
-              refused,
+              rejections,
               entry.changes());
       long entryIndex = appender.getLastAcceptedIndex();
       context.metrics().publishAppendStage.startStage(appender, entryIndex);
-      pendingResults.addResult(entryIndex, response, batch, endSequence, fenced, refused);
+      pendingResults.addResult(entryIndex, response, batch, endSequence, rejections);
       if (appender.isFull()) {
         appender.flush();
       }
@@ -152,34 +158,33 @@ final class ShardBatchHandler {
     newlyRefusedEpochs.clear();
   }
 
-  private static SequenceList drainSequences(LongArrayList added, SequenceList known) {
-    if (added.isEmpty()) {
-      return known;
+  private OperationStatus admitOperation(
+      WriteOperation operation, EntryBuffer entry, ShardBatch batch) {
+    WriteOperationType type = operation.getType();
+    if (type == WriteOperationType.OPEN_SESSION || type == WriteOperationType.CLOSE_SESSION) {
+      return ACCEPTED;
     }
-
-    SequenceList joined = known.withAppended(added.toLongArray());
-    added.clear();
-    return joined;
+    if (!passFence(operation, entry)) {
+      return OperationStatus.FENCED;
+    }
+    if (!type.isPublish()) {
+      return ACCEPTED;
+    }
+    OperationStatus status = checkClientFence(operation, entry, batch);
+    return status == ACCEPTED ? admitPacketId(operation, entry) : status;
   }
 
-  /** Returns false if it has added {@code sequence} to the newly fenced or refused ones. */
-  private boolean executeOperation(
-      WriteOperation operation, EntryBuffer entry, ShardBatch channel, long sequence) {
-    long sessionId = operation.getSessionId();
-    WriteOperationType type = operation.getType();
-    if (type != WriteOperationType.OPEN_SESSION
-        && type != WriteOperationType.CLOSE_SESSION
-        && !(passFence(operation, entry)
-            && passClientFence(operation, entry, channel, sequence)
-            && admitPacketId(operation, entry, sequence))) {
-      context.metrics().fencedOperations.increment();
-      newlyFenced.addLong(sequence);
-      if (type.isPublish()) {
-        newlyRefusedEpochs.add(operation.getConnectionEpoch());
-      }
-      return false;
+  private void recordRefusedAdmission(WriteOperation operation) {
+    context.metrics().fencedOperations.increment();
+    if (operation.getType().isPublish()) {
+      newlyRefusedEpochs.add(operation.getConnectionEpoch());
     }
-    switch (type) {
+  }
+
+  private OperationStatus executeOperation(
+      WriteOperation operation, EntryBuffer entry, ShardBatch channel) {
+    long sessionId = operation.getSessionId();
+    switch (operation.getType()) {
       case PUBLISH -> appendUnlessHeld(operation, entry, channel);
       case PUBLISH_RETAINED -> {
         if (isResend(operation, channel) || reserveRetainedSpace(operation, entry, channel)) {
@@ -187,24 +192,21 @@ final class ShardBatchHandler {
           appendUnlessHeld(operation, entry, channel);
         } else {
           context.metrics().refusedRetainedMessages.increment();
-          newlyRefused.addLong(sequence);
-          return false;
+          return OperationStatus.RETAINED_QUOTA_EXCEEDED;
         }
       }
       case PUBLISH_CANCELLED -> {
-        newlyFenced.addLong(sequence);
-        newlyRefused.addLong(sequence);
-        return false;
+        return OperationStatus.CANCELLED;
       }
       case PROBE -> {
-        if (operation.getPacketId() == 0 && state.getSessions().awaitsResend(sessionId)) {
-          newlyRefused.addLong(sequence);
-          return false;
-        }
         if (isResend(operation, channel)) {
           context.metrics().duplicatePacketIds.increment();
-          newlyRefused.addLong(sequence);
-          return false;
+          return OperationStatus.PACKET_ID_HELD;
+        }
+      }
+      case PROBE_HELD_COUNT -> {
+        if (state.getSessions().countHeldPacketIds(sessionId) > operation.getPacketId()) {
+          return OperationStatus.PACKET_ID_HELD;
         }
       }
       case RELEASE ->
@@ -215,7 +217,7 @@ final class ShardBatchHandler {
               .raiseSessionEpoch(sessionId, operation.getConnectionEpoch(), entry.changes());
       case CLOSE_SESSION -> state.getSessions().closeSession(sessionId, entry.changes());
     }
-    return true;
+    return ACCEPTED;
   }
 
   /** A session shard never reuses the packet id of a will, so that id identifies the message. */
@@ -269,45 +271,38 @@ final class ShardBatchHandler {
     return epoch >= fenceEpoch;
   }
 
-  /** Returns whether the operation keeps the order of its client id's connections. */
-  private boolean passClientFence(
-      WriteOperation operation, EntryBuffer entry, ShardBatch channel, long sequence) {
-    if (!operation.getType().isPublish()) {
-      return true;
-    }
+  /** Accepts the publish {@code operation} if it keeps the order of its client id's connections. */
+  private OperationStatus checkClientFence(
+      WriteOperation operation, EntryBuffer entry, ShardBatch channel) {
     if (channel.isFromSessionShard()) {
       orderGuard.admitWill(operation, entry.changes());
-      return !orderGuard.isSuperseded(operation) && !isOversized(operation);
+      return orderGuard.isSuperseded(operation) || isOversized(operation)
+          ? OperationStatus.FENCED
+          : ACCEPTED;
     }
     long epoch = operation.getConnectionEpoch();
     if (operation.getClientKey() != Publication.NO_CLIENT
         && (channel.isConnectionRefused(epoch) || newlyRefusedEpochs.contains(epoch))) {
-      newlyRefused.addLong(sequence);
-      return false;
+      return OperationStatus.PREDECESSOR_REJECTED;
     }
     return switch (orderGuard.admitPublish(operation, entry.changes())) {
-      case ACCEPT, ACCEPT_AND_RAISE_FENCE -> admitRecord(operation, entry, channel, sequence);
-      case SUPERSEDED -> false;
-      case OWNERSHIP_EXPIRED -> {
-        newlyRefused.addLong(sequence);
-        yield false;
-      }
+      case ACCEPT, ACCEPT_AND_RAISE_FENCE -> admitRecord(operation, entry, channel);
+      case SUPERSEDED -> OperationStatus.FENCED;
+      case OWNERSHIP_EXPIRED -> OperationStatus.OWNERSHIP_EXPIRED;
     };
   }
 
   /**
-   * Returns whether the publish belongs in this stream, and fits. Otherwise it fences the
+   * Accepts {@code publish} if it belongs in this stream, and fits. Otherwise it fences the
    * connection, so that the device resends it and every later one.
    */
-  private boolean admitRecord(
-      WriteOperation publish, EntryBuffer entry, ShardBatch batch, long sequence) {
+  private OperationStatus admitRecord(WriteOperation publish, EntryBuffer entry, ShardBatch batch) {
     if (!isOversized(publish)
         && (!transfers.isCatchAll() || !context.misroutedPublishes().isMisrouted(batch))) {
-      return true;
+      return ACCEPTED;
     }
     orderGuard.excludeConnection(publish, publish.getConnectionEpoch(), entry.changes());
-    newlyRefused.addLong(sequence);
-    return false;
+    return isOversized(publish) ? OperationStatus.OVERSIZED : OperationStatus.MISROUTED;
   }
 
   /** Its sender accepted it before a storage node registered with a lower limit. */
@@ -316,16 +311,14 @@ final class ShardBatchHandler {
   }
 
   /**
-   * Returns whether there is memory for the packet id, if any, that the operation holds. Otherwise
-   * it fences the connection, so that no later publish overtakes this one before the device resends
-   * it.
+   * Accepts {@code operation} if there is memory for its packet id. Otherwise it fences the
+   * connection, so that no later publish overtakes this one before the device resends it.
    */
-  private boolean admitPacketId(WriteOperation operation, EntryBuffer entry, long sequence) {
+  private OperationStatus admitPacketId(WriteOperation operation, EntryBuffer entry) {
     if (operation.getPacketId() == 0
-        || !operation.getType().isPublish()
         || state.getSessions().hasSlotFor(operation.getSessionId(), operation.getPacketId())
         || packetIds.hasSharedOrReservedRoom(1)) {
-      return true;
+      return ACCEPTED;
     }
     packetIds.countRefusal();
     long epoch = operation.getConnectionEpoch();
@@ -338,8 +331,7 @@ final class ShardBatchHandler {
       // A client fence lets a PUBREL behind this publish free the memory for its resend.
       orderGuard.excludeConnection(operation, epoch, entry.changes());
     }
-    newlyRefused.addLong(sequence);
-    return false;
+    return OperationStatus.PACKET_ID_MEMORY_FULL;
   }
 
   private void appendUnlessHeld(WriteOperation operation, EntryBuffer entry, ShardBatch channel) {

@@ -2,7 +2,7 @@ package io.onelog.stream.server.writer;
 
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
-import io.onelog.stream.protocol.SequenceList;
+import io.onelog.stream.protocol.RejectionList;
 import io.onelog.stream.server.state.ChangeDispatcher;
 import io.onelog.stream.server.state.LongRowTable;
 import io.onelog.stream.server.state.SnapshotEncoder;
@@ -16,13 +16,11 @@ import org.agrona.collections.Long2ObjectHashMap;
  * getters take the result of {@link #findRow}.
  *
  * <pre>
- *  1 WRITER           writerId, epoch, endSequence, SequenceList fenced
- * 10 WRITER_REFUSALS  as WRITER, then SequenceList refused (used only if that is not empty)
+ * 80 WRITER  writerId, epoch, endSequence, RejectionList
  * </pre>
  */
 public final class WriterTable implements StatePart {
-  public static final byte WRITER = 1;
-  private static final byte WRITER_REFUSALS = 10;
+  public static final byte WRITER = 80;
 
   private static final int EPOCH = 0;
   private static final int END_SEQUENCE = 1;
@@ -30,12 +28,8 @@ public final class WriterTable implements StatePart {
   /** 1 if the writer has an entry in {@link #rejectionsByWriterId}, which few have. */
   private static final int HAS_REJECTIONS = 2;
 
-  private record Rejections(SequenceList fenced, SequenceList refused) {
-    static final Rejections NONE = new Rejections(SequenceList.EMPTY, SequenceList.EMPTY);
-  }
-
   private final LongRowTable rows = new LongRowTable(3);
-  private final Long2ObjectHashMap<Rejections> rejectionsByWriterId = new Long2ObjectHashMap<>();
+  private final Long2ObjectHashMap<RejectionList> rejectionsByWriterId = new Long2ObjectHashMap<>();
   private final ChangeDispatcher changes;
 
   public WriterTable(ChangeDispatcher changes) {
@@ -60,42 +54,30 @@ public final class WriterTable implements StatePart {
   }
 
   /**
-   * Returns the fenced operations whose outcome the writer has not confirmed, so that a resend gets
-   * the original outcome even after the session has been closed.
+   * Returns the rejections that the writer has not confirmed, so that a resend gets the original
+   * status even after the session has been closed.
    */
-  public SequenceList getFenced(int row) {
-    return getRejections(row).fenced();
-  }
-
-  /** Likewise returns the retained publishes above the quota, and the probes of held packet ids. */
-  public SequenceList getRefused(int row) {
-    return getRejections(row).refused();
+  public RejectionList getRejections(int row) {
+    return rows.getValue(row, HAS_REJECTIONS) == 0
+        ? RejectionList.EMPTY
+        : rejectionsByWriterId.getOrDefault(rows.getKey(row), RejectionList.EMPTY);
   }
 
   public void putWriter(
-      long writerId,
-      long epoch,
-      long endSequence,
-      SequenceList fenced,
-      SequenceList refused,
-      WireWriter log) {
+      long writerId, long epoch, long endSequence, RejectionList rejections, WireWriter log) {
     changes.logAndApply(
-        writeWriter(writerId, epoch, endSequence, fenced, refused, changes.clearScratch()), log);
+        writeWriter(writerId, epoch, endSequence, rejections, changes.clearScratch()), log);
   }
 
   @Override
   public byte[] listChangeTypes() {
-    return new byte[] {WRITER, WRITER_REFUSALS};
+    return new byte[] {WRITER};
   }
 
   @Override
   public boolean applyChange(byte type, long id, WireReader input) {
     applyWriter(
-        id,
-        input.readUnsignedVarint(),
-        input.readUnsignedVarint(),
-        SequenceList.read(input),
-        type == WRITER ? SequenceList.EMPTY : SequenceList.read(input));
+        id, input.readUnsignedVarint(), input.readUnsignedVarint(), RejectionList.read(input));
     return false;
   }
 
@@ -104,12 +86,11 @@ public final class WriterTable implements StatePart {
     return 0;
   }
 
-  private void applyWriter(
-      long writerId, long epoch, long endSequence, SequenceList fenced, SequenceList refused) {
+  private void applyWriter(long writerId, long epoch, long endSequence, RejectionList rejections) {
     int row = rows.addRow(writerId);
-    boolean hasRejections = !fenced.isEmpty() || !refused.isEmpty();
+    boolean hasRejections = !rejections.isEmpty();
     if (hasRejections) {
-      rejectionsByWriterId.put(writerId, new Rejections(fenced, refused));
+      rejectionsByWriterId.put(writerId, rejections);
     } else if (rows.getValue(row, HAS_REJECTIONS) != 0) {
       rejectionsByWriterId.remove(writerId);
     }
@@ -122,32 +103,17 @@ public final class WriterTable implements StatePart {
   public void addToSnapshot(SnapshotEncoder snapshot, WireWriter log) {
     for (long writerId : Arrays.stream(rows.copyKeys()).sorted().toArray()) {
       int row = findRow(writerId);
-      writeWriter(
-          writerId, getEpoch(row), getEndSequence(row), getFenced(row), getRefused(row), log);
+      writeWriter(writerId, getEpoch(row), getEndSequence(row), getRejections(row), log);
     }
-  }
-
-  private Rejections getRejections(int row) {
-    return rows.getValue(row, HAS_REJECTIONS) == 0
-        ? Rejections.NONE
-        : rejectionsByWriterId.getOrDefault(rows.getKey(row), Rejections.NONE);
   }
 
   private static WireWriter writeWriter(
-      long writerId,
-      long epoch,
-      long endSequence,
-      SequenceList fenced,
-      SequenceList refused,
-      WireWriter log) {
-    boolean hasRefusals = !refused.isEmpty();
-    StateChanges.startChange(hasRefusals ? WRITER_REFUSALS : WRITER, writerId, log)
+      long writerId, long epoch, long endSequence, RejectionList rejections, WireWriter log) {
+
+    StateChanges.startChange(WRITER, writerId, log)
         .writeUnsignedVarint(epoch)
         .writeUnsignedVarint(endSequence);
-    fenced.write(log);
-    if (hasRefusals) {
-      refused.write(log);
-    }
+    rejections.write(log);
     return log;
   }
 }

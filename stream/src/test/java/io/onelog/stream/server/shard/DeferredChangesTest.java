@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.codec.WireWriter;
 import io.onelog.metadata.TopicTemplate;
-import io.onelog.stream.protocol.SequenceList;
+import io.onelog.stream.protocol.OperationStatus;
+import io.onelog.stream.protocol.RejectionList;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -43,9 +45,12 @@ class DeferredChangesTest {
     }
     state.getSessions().holdPacketId(1, random.nextInt(1, 9), random.nextLong(), log);
     state.getSessions().releasePacketId(1, random.nextInt(1, 9), log);
-    SequenceList fenced =
-        SequenceList.EMPTY.withAppended(index % 700 == 0 ? new long[] {1} : new long[0]);
-    state.getWriters().putWriter(random.nextInt(3), 1, index, fenced, SequenceList.EMPTY, log);
+    RejectionList rejections =
+        RejectionList.EMPTY.withAppended(
+            index % 700 == 0
+                ? List.of(new RejectionList.Rejection(1, OperationStatus.FENCED))
+                : List.of());
+    state.getWriters().putWriter(random.nextInt(3), 1, index, rejections, log);
     return log.getView();
   }
 }

@@ -5,7 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.metadata.TopicTemplate;
-import io.onelog.stream.protocol.SequenceList;
+import io.onelog.stream.protocol.OperationStatus;
+import io.onelog.stream.protocol.RejectionList;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
@@ -35,7 +36,6 @@ class StateChangesTest {
             "01"
                 + "020708"
                 + "0d07090000000000000001"
-                + "0e07"
                 + "0d07090000000000000002"
                 + "050709"
                 + "0307");
@@ -43,15 +43,20 @@ class StateChangesTest {
 
   @Test
   void shouldApplyChangesAroundOneThatExceedsScratchBuffer() {
-    SequenceList fenced = SequenceList.EMPTY.withAppended(LongStream.range(0, 1000).toArray());
+    RejectionList rejections =
+        RejectionList.EMPTY.withAppended(
+            LongStream.range(0, 1000)
+                .mapToObj(sequence -> new RejectionList.Rejection(sequence, OperationStatus.FENCED))
+                .toList());
     state.getSessions().raiseSessionEpoch(SESSION_ID, 1, log);
-    state.getWriters().putWriter(1, 1, 1000, fenced, SequenceList.EMPTY, log);
+    state.getWriters().putWriter(1, 1, 1000, rejections, log);
     state.getSessions().holdPacketId(SESSION_ID, 9, 1, log);
     StreamShardState follower = new StreamShardState(TopicTemplate.NONE);
 
     follower.apply(log.getView());
 
-    assertThat(state.getWriters().getFenced(state.getWriters().findRow(1)).contains(999)).isTrue();
+    assertThat(state.getWriters().getRejections(state.getWriters().findRow(1)).getStatus(999))
+        .isEqualTo(OperationStatus.FENCED);
     assertThat(state.getSessions().isPacketIdHeld(SESSION_ID, 9)).isTrue();
     assertThat(follower.takeSnapshot()).isEqualTo(state.takeSnapshot());
   }
@@ -66,6 +71,21 @@ class StateChangesTest {
       assertThat(restored.getSessions().isResend(SESSION_ID, packetId, 1, true)).isTrue();
       assertThat(restored.getSessions().isResend(SESSION_ID, packetId, 1, false)).isFalse();
     }
+  }
+
+  /** Writer 1 has fenced sequences 2 and 3, and refused sequences 3 and 4. */
+  @Test
+  void shouldConvertWriterListsOfEarlierRelease() {
+    state.apply(
+        ByteBuffer.wrap(HexFormat.of().parseHex("01" + "0a010509" + "020201" + "020301" + "0e07")));
+
+    RejectionList rejections = state.getWriters().getRejections(state.getWriters().findRow(1));
+    assertThat(LongStream.range(1, 5).mapToObj(rejections::getStatus))
+        .containsExactly(
+            OperationStatus.ACCEPTED,
+            OperationStatus.FENCED,
+            OperationStatus.OWNERSHIP_EXPIRED,
+            OperationStatus.RETAINED_QUOTA_EXCEEDED);
   }
 
   @Test

@@ -7,7 +7,8 @@ import io.onelog.core.codec.DecodeException;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.replication.RemovedRecords;
-import io.onelog.stream.protocol.SequenceList;
+import io.onelog.stream.protocol.OperationStatus;
+import io.onelog.stream.protocol.RejectionList;
 import io.onelog.stream.server.compaction.CompactedChunkIndex;
 import io.onelog.stream.server.compaction.PassResult;
 import io.onelog.stream.server.compaction.RemovalAges;
@@ -25,7 +26,12 @@ class StreamShardStateFuzzTest {
     state
         .getWriters()
         .putWriter(
-            1, 2, 9, SequenceList.EMPTY, SequenceList.EMPTY.withAppended(new long[] {3}), log);
+            1,
+            2,
+            9,
+            RejectionList.EMPTY.withAppended(
+                List.of(new RejectionList.Rejection(3, OperationStatus.RETAINED_QUOTA_EXCEEDED))),
+            log);
     state.getSessions().raiseSessionEpoch(4, 5, log);
     state.getSessions().holdPacketId(4, 6, 7, log);
     state.getClientFences().raiseFence(-1, 1, 5, 5, log);

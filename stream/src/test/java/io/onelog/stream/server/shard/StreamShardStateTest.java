@@ -7,7 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.replication.SlicedTask;
-import io.onelog.stream.protocol.SequenceList;
+import io.onelog.stream.protocol.OperationStatus;
+import io.onelog.stream.protocol.RejectionList;
 import io.onelog.stream.record.InvalidBatchException;
 import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.record.RecordBatch;
@@ -276,10 +277,12 @@ class StreamShardStateTest {
     boolean isOpen = leader.getSessions().getConnectionEpoch(id) != SessionFenceTable.NOT_OPEN;
     switch (random.nextInt(isOpen ? 12 : 5)) {
       case 0 -> {
-        SequenceList fenced = SequenceList.EMPTY.withAppended(new long[] {number, 300});
-        leader
-            .getWriters()
-            .putWriter(id, number, 301, fenced, number % 2 == 0 ? fenced : SequenceList.EMPTY, log);
+        RejectionList rejections =
+            RejectionList.EMPTY.withAppended(
+                List.of(
+                    new RejectionList.Rejection(number, OperationStatus.FENCED),
+                    new RejectionList.Rejection(300, OperationStatus.MISROUTED)));
+        leader.getWriters().putWriter(id, number, 301, rejections, log);
       }
       case 1 -> leader.getSessions().raiseSessionEpoch(id, number, log);
       case 2 -> leader.getSessions().closeSession(id, log);
