@@ -82,7 +82,7 @@ function renderNodes(nodes, coresByNode) {
     },
     { title: "Cores", isNumber: true, render: (n) => coresByNode.get(n.id)?.toFixed(2) ?? UNKNOWN },
     { title: "Uptime", isNumber: true, render: (n) => formatDuration(n.load?.uptime_ms ?? null) },
-    { title: "Version", isNumber: true, render: (n) => n.load?.version ?? UNKNOWN },
+    { title: "Build", isNumber: true, render: (n) => n.build || UNKNOWN },
   ]);
   updateElement("nodes", table);
 }

@@ -11,7 +11,7 @@ type GaugeName = "mqtt_connections" | "kafka_connections" | "pending_deliveries"
 type HistogramName = "acknowledgment_latency_counts" | "delivery_latency_counts";
 
 type Load = Record<CounterName | GaugeName | "uptime_ms" | "disk_total_bytes" | "disk_free_bytes", number> &
-  Record<HistogramName, number[]> & { version: string };
+  Record<HistogramName, number[]>;
 
 interface ClusterNode {
   id: number;
@@ -20,6 +20,7 @@ interface ClusterNode {
   is_controller: boolean;
   rack: string;
   incarnation: number;
+  build: string;
   cluster_address: string;
   replica_count: number;
   leader_count: number;

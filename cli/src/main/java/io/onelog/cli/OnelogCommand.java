@@ -1,5 +1,8 @@
 package io.onelog.cli;
 
+import io.onelog.cli.membership.UpgradeCommand;
+import io.onelog.server.BuildName;
+import io.onelog.metadata.NodeRefusedException;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.bench.BenchCommand;
@@ -55,7 +58,7 @@ public final class OnelogCommand implements CommandLine.IVersionProvider {
           LogCommand.class,
           TlsCommand.class,
           NodeCommand.class,
-          VoterCommand.class,
+          VoterCommand.class, UpgradeCommand.class,
           UserCommand.class,
           RuleCommand.class,
           BenchCommand.class);
@@ -117,7 +120,7 @@ public final class OnelogCommand implements CommandLine.IVersionProvider {
           case CommandException e -> e.getExitCode();
           // A service manager does not retry after ExitCodes.USAGE.
           case ConfigException e when e.isRetriable() -> ExitCodes.FAILURE;
-          case ConfigException _ -> ExitCodes.USAGE;
+          case ConfigException _, NodeRefusedException _ -> ExitCodes.USAGE;
           case IOException _, UncheckedIOException _ -> ExitCodes.FAILURE;
           default -> throw failure;
         };
@@ -136,6 +139,6 @@ public final class OnelogCommand implements CommandLine.IVersionProvider {
 
   @Override
   public String[] getVersion() {
-    return new String[] {"onelog " + getClass().getPackage().getImplementationVersion()};
+    return new String[] {"onelog " + getClass().getPackage().getImplementationVersion(), "build " + BuildName.computeName()};
   }
 }

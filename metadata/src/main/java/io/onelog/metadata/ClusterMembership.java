@@ -1,5 +1,6 @@
 package io.onelog.metadata;
 
+import io.onelog.core.codec.ClusterVersion;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -16,9 +17,9 @@ public record ClusterMembership(
     List<Integer> drainingIds,
     List<Integer> releasedIds,
     List<Integer> removedIds,
-    boolean isBalancing) {
+    boolean isBalancing, UpgradeState upgrade) {
   public static final ClusterMembership EMPTY =
-      new ClusterMembership(VoterSet.EMPTY, List.of(), List.of(), List.of(), true);
+      new ClusterMembership(VoterSet.EMPTY, List.of(), List.of(), List.of(), true, UpgradeState.ofActiveVersion(ClusterVersion.OLDEST.getNumber()));
 
   public ClusterMembership {
     drainingIds = List.copyOf(drainingIds);
@@ -39,7 +40,7 @@ public record ClusterMembership(
   }
 
   public ClusterMembership withVoters(VoterSet newVoters) {
-    return new ClusterMembership(newVoters, drainingIds, releasedIds, removedIds, isBalancing);
+    return new ClusterMembership(newVoters, drainingIds, releasedIds, removedIds, isBalancing, upgrade);
   }
 
   public ClusterMembership withDraining(int nodeId, boolean isDraining) {
@@ -48,12 +49,12 @@ public record ClusterMembership(
         isDraining ? addId(drainingIds, nodeId) : removeId(drainingIds, nodeId),
         isDraining ? releasedIds : removeId(releasedIds, nodeId),
         removedIds,
-        isBalancing);
+        isBalancing, upgrade);
   }
 
   public ClusterMembership withDevicesReleased(int nodeId) {
     return new ClusterMembership(
-        voters, drainingIds, addId(releasedIds, nodeId), removedIds, isBalancing);
+        voters, drainingIds, addId(releasedIds, nodeId), removedIds, isBalancing, upgrade);
   }
 
   public ClusterMembership withRemoved(int nodeId) {
@@ -62,11 +63,15 @@ public record ClusterMembership(
         removeId(drainingIds, nodeId),
         removeId(releasedIds, nodeId),
         addId(removedIds, nodeId),
-        isBalancing);
+        isBalancing, upgrade);
   }
 
   public ClusterMembership withBalancing(boolean isEnabled) {
-    return new ClusterMembership(voters, drainingIds, releasedIds, removedIds, isEnabled);
+    return new ClusterMembership(voters, drainingIds, releasedIds, removedIds, isEnabled, upgrade);
+  }
+
+  public ClusterMembership withUpgrade(UpgradeState newUpgrade) {
+    return new ClusterMembership(voters, drainingIds, releasedIds, removedIds, isBalancing, newUpgrade);
   }
 
   private static List<Integer> addId(List<Integer> nodeIds, int nodeId) {

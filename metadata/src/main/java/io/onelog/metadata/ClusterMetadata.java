@@ -1,5 +1,6 @@
 package io.onelog.metadata;
 
+import java.time.Duration;
 import io.onelog.core.ShardId;
 import io.onelog.metadata.access.AccessControl;
 import java.util.ArrayList;
@@ -140,6 +141,18 @@ public final class ClusterMetadata {
   /** Returns the largest encoded key, value and headers that every storage node can store. */
   public int getMaxRecordBytes() {
     return maxRecordBytes;
+  }
+
+  /**
+   * Returns the longest time for which a node trusts its image after a heartbeat, and at least
+   * {@code localLease}.
+   */
+  public Duration getLongestLease(Duration localLease) {
+    long leaseMs = localLease.toMillis();
+    for (NodeInfo node : nodes) {
+      leaseMs = Math.max(leaseMs, node.descriptor().build().leaseMs());
+    }
+    return Duration.ofMillis(leaseMs);
   }
 
   public ClusterMembership getMembership() {

@@ -168,6 +168,17 @@ public sealed interface Command {
   @TypeId(45)
   record SetBalancing(boolean isEnabled) implements MembershipCommand {}
 
+  /**
+   * Starts to raise the cluster version to {@code version}, which every node must be running a
+   * build for. From then on, builds that lack it are refused.
+   */
+  @TypeId(1351)
+  record FinalizeUpgrade(int version) implements MembershipCommand {}
+
+  /** Tells that the sender's data directory refuses builds that lack {@code version}. */
+  @TypeId(1352)
+  record ReportVersionPrepared(int version) implements MembershipCommand {}
+
   /** The {@link AcceptDataLoss} of earlier releases, which is only replayed. */
   @TypeId(49)
   record AcceptDataLossV1(List<Integer> nodeIds) implements MembershipCommand {}

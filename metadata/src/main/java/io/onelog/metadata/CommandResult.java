@@ -40,8 +40,10 @@ public record CommandResult(Status status, long value, String message) {
      * The commit would lower an offset that the member has since written through another
      * connection.
      */
-    SUPERSEDED
-  }
+    SUPERSEDED,
+ /** The command needs a later cluster version. */
+ VERSION_INACTIVE
+ }
 
   public static CommandResult createSuccess(long value) {
     return new CommandResult(Status.OK, value, "");

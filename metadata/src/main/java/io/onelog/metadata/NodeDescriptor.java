@@ -23,7 +23,7 @@ public record NodeDescriptor(
     @Nullable HostPort mqttAddress,
     @Nullable HostPort httpAddress,
     @AddedIn(formatVersion = 4) long heapBytes,
-    @AddedIn(formatVersion = 5) int maxRecordBytes) {
+    @AddedIn(formatVersion = 5) int maxRecordBytes, NodeBuild build) {
   /** For a node that last registered with version 0.1.0. It limits nothing. */
   public static final long UNKNOWN_HEAP_BYTES = 0;
 
@@ -48,8 +48,7 @@ public record NodeDescriptor(
         kafkaAddress,
         mqttAddress,
         httpAddress,
-        UNKNOWN_HEAP_BYTES,
-        0);
+        UNKNOWN_HEAP_BYTES, 0, NodeBuild.UNKNOWN);
   }
 
   public NodeDescriptor withHeapBytes(long bytes) {
@@ -61,13 +60,16 @@ public record NodeDescriptor(
         kafkaAddress,
         mqttAddress,
         httpAddress,
-        bytes,
-        maxRecordBytes);
+        bytes, maxRecordBytes, build);
   }
 
   public NodeDescriptor withMaxRecordBytes(int bytes) {
     return new NodeDescriptor(
-        id, roles, rack, clusterAddress, kafkaAddress, mqttAddress, httpAddress, heapBytes, bytes);
+        id, roles, rack, clusterAddress, kafkaAddress, mqttAddress, httpAddress, heapBytes, bytes, build);
+  }
+
+  public NodeDescriptor withBuild(NodeBuild newBuild) {
+    return new NodeDescriptor(id, roles, rack, clusterAddress, kafkaAddress, mqttAddress, httpAddress, heapBytes, maxRecordBytes, newBuild);
   }
 
   public boolean hasRole(NodeRole role) {

@@ -11,14 +11,14 @@ import java.util.Map;
 final class GatewayLeaseMonitor {
   private final EventLoop loop;
   private final MetadataView view;
-  private final long failureTimeoutNanos;
+  private final Duration failureTimeout;
   private final Map<Integer, Long> deathNanosByNodeId = new HashMap<>();
   private long upToDateNanos;
 
   GatewayLeaseMonitor(EventLoop loop, MetadataView view, Duration failureTimeout) {
     this.loop = loop;
     this.view = view;
-    failureTimeoutNanos = failureTimeout.toNanos();
+    this.failureTimeout = failureTimeout;
     view.addListener(image -> deathNanosByNodeId.keySet().removeIf(image::isAlive));
     loop.schedulePeriodic(GatewayLease.CHECK_INTERVAL, this::recordDeaths);
   }
@@ -29,7 +29,8 @@ final class GatewayLeaseMonitor {
    * third failure timeout allows for different clock rates.
    */
   boolean hasLeaseExpired(int nodeId, long sinceNanos) {
-    Long deathNanos = deathNanosByNodeId.get(nodeId);
+    long failureTimeoutNanos = view.getMetadata().getLongestLease(failureTimeout).toNanos();
+ Long deathNanos = deathNanosByNodeId.get(nodeId);
     return deathNanos != null
         && upToDateNanos - sinceNanos >= 2 * failureTimeoutNanos
         && upToDateNanos - deathNanos >= GatewayLease.DURATION.toNanos() + 3 * failureTimeoutNanos;

@@ -1,5 +1,15 @@
 package io.onelog.server;
 
+import io.onelog.transport.migration.UnversionedHello;
+import io.onelog.transport.migration.UnversionedPeerProbe;
+import java.util.OptionalInt;
+import io.onelog.metadata.NodeRefusedException;
+import io.onelog.core.codec.ClusterVersion;
+import io.onelog.metadata.service.VersionMarker;
+import java.util.TreeMap;
+import io.onelog.core.codec.VersionGate;
+import java.util.Map;
+import io.onelog.core.HostPort;
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.Gauge;
@@ -80,16 +90,19 @@ public final class Server implements AutoCloseable {
     mainLoop =
         mainGroup.createLoop("main", transport.minPollInterval(), transport.minPollInterval());
     Environment environment = new Environment(mainLoop, metrics);
+    VersionGate versionGate = environment.getShared(VersionGate.class, () -> new VersionGate(BuildName.computeName(), ClusterVersion.NEWEST));
     Path dataDirectory = config.dataDirectory();
     FileSystem fileSystem =
         dataDirectory == null ? null : LocalFileSystem.open(dataDirectory, mainLoop);
-    node =
-        mainLoop.call(
+    Network network = mainLoop.call(() -> networks.createForMainLoop(mainLoop));
+    if (fileSystem == null || VersionMarker.readSupportedVersion(fileSystem, versionGate) == VersionMarker.NO_VERSION) {
+      refuseUnversionedCluster(config, network);
+    }
+    node = mainLoop.call(
             () ->
                 new Node(
                     config,
-                    environment,
-                    networks.createForMainLoop(mainLoop),
+                    environment, network,
                     new NativeLoopFactory(mainGroup, networks, transport.minPollInterval()),
                     fileSystem,
                     messenger ->
@@ -117,7 +130,20 @@ public final class Server implements AutoCloseable {
     NodeMetrics.registerGauges(metrics, mainLoop, node);
     Gauge.builder("onelog.mqtt.connections", this::countConnections).register(metrics);
     httpApi = startHttpApi(config, bootstrap);
-    LOGGER.info("Node {} started with roles {}", config.nodeId(), config.roles());
+    LOGGER.info("Node {} started with roles {} on build {}", config.nodeId(), config.roles(), versionGate.getBuild());
+  }
+
+  /** Opening the data directory converts it, after which the older build could not return. */
+  private void refuseUnversionedCluster(NodeConfig config, Network network) {
+    Map<Integer, HostPort> peers = new TreeMap<>(config.voters());
+    peers.remove(config.nodeId());
+    int shardLoopCount = config.modules().transport().shardLoopCount();
+    CompletableFuture<OptionalInt> result = new CompletableFuture<>();
+    mainLoop.execute(() -> UnversionedPeerProbe.findUnversionedPeer(mainLoop, network, config.nodeId(), shardLoopCount, peers, result::complete));
+    OptionalInt peerId = result.join();
+    if (peerId.isPresent()) {
+      throw new NodeRefusedException("cannot join node %d: %s".formatted(peerId.getAsInt(), UnversionedHello.INCOMPATIBILITY));
+    }
   }
 
   private HttpApi startHttpApi(NodeConfig config, AdministratorBootstrap bootstrap) {

@@ -46,7 +46,7 @@ public final class NodesCommand extends ApiCommand {
           load == null || load.diskTotalBytes() == 0 ? null : formatBytes(load.diskFreeBytes()),
           load == null ? null : load.mqttConnections(),
           load == null ? null : formatDuration(load.uptimeMs()),
-          load == null ? null : load.version());
+          node.build());
     }
     output.printResult(listing, table);
     return ExitCodes.OK;

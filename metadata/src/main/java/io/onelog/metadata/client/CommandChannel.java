@@ -1,5 +1,8 @@
 package io.onelog.metadata.client;
 
+import io.onelog.core.codec.InactiveVersionException;
+import io.onelog.core.codec.VersionGate;
+import static java.util.Objects.requireNonNull;
 import io.micrometer.core.instrument.Counter;
 import io.onelog.core.Environment;
 import io.onelog.core.codec.RecordCodec;
@@ -44,7 +47,8 @@ final class CommandChannel {
   private static final int SCANNING_COMMAND_COST_BYTES = 16 << 10;
 
   private final EventLoop loop;
-  private final MetadataConfig config;
+  private final VersionGate versionGate;
+ private final MetadataConfig config;
   private final int nodeId;
   private final long bootId;
   private final CommandLane lane;
@@ -63,7 +67,7 @@ final class CommandChannel {
   private long leaderTerm;
   private long leaderOffsetNanos;
 
-  private static final class Submission {
+  private final class Submission {
     final Command command;
     final int sizeBytes;
     final long metadataVersion;
@@ -78,7 +82,7 @@ final class CommandChannel {
         Consumer<CommandResult> callback) {
       this.metadataVersion = metadataVersion;
       this.command = command;
-      this.sizeBytes = COMMAND_CODEC.encode(command).length;
+      this.sizeBytes = COMMAND_CODEC.measureBytes(command, versionGate.getActiveVersion());
       this.deadlineNanos = deadlineNanos;
       this.callback = callback;
     }
@@ -100,7 +104,8 @@ final class CommandChannel {
       CommandLane lane,
       Consumer<CommandRequest> sender) {
     this.loop = environment.loop();
-    this.config = config;
+    this.versionGate = environment.getVersionGate();
+ this.config = config;
     this.nodeId = nodeId;
     this.bootId = bootId;
     this.lane = lane;
@@ -130,20 +135,21 @@ final class CommandChannel {
 
   /** {@code metadataVersion} is that of the image on which the sender based {@code command}. */
   void submit(Command command, long metadataVersion, Consumer<CommandResult> callback) {
-    Submission submission =
-        new Submission(
-            command,
-            metadataVersion,
-            loop.getMonotonicNanos() + config.commandTimeout().toNanos(),
-            callback);
+    long deadlineNanos = loop.getMonotonicNanos() + config.commandTimeout().toNanos();
+    Submission submission;
+    try {
+      submission = new Submission(command, metadataVersion, deadlineNanos, callback);
+    } catch (InactiveVersionException e) {
+      // An unregistered node does not know the cluster's version yet.
+      refuse(callback, isOpen ? Status.VERSION_INACTIVE : Status.OVERLOADED,
+          isOpen ? requireNonNull(e.getMessage()) : "this node has not reached the controller");
+      return;
+    }
     if (submission.sizeBytes > MAX_BATCH_BYTES) {
-      refuse(
-          submission,
-          Status.LIMIT_EXCEEDED,
+      refuse(callback, Status.LIMIT_EXCEEDED,
           "sizeBytes=" + submission.sizeBytes + " exceeds " + MAX_BATCH_BYTES);
     } else if (queue.size() >= config.maxQueuedCommands() || queuedBytes >= MAX_QUEUED_BYTES) {
-      refuse(
-          submission, Status.OVERLOADED, queue.size() + " commands are waiting for the controller");
+      refuse(callback, Status.OVERLOADED, queue.size() + " commands are waiting for the controller");
     } else {
       queue.add(submission);
       queuedBytes += submission.sizeBytes;
@@ -266,9 +272,9 @@ final class CommandChannel {
     return submission;
   }
 
-  private void refuse(Submission submission, Status status, String message) {
+  private void refuse(Consumer<CommandResult> callback, Status status, String message) {
     refusals.increment();
-    loop.execute(() -> submission.complete(CommandResult.createFailure(status, message)));
+    loop.execute(() -> callback.accept(CommandResult.createFailure(status, message)));
   }
 
   private void reportTimeout(Submission submission) {

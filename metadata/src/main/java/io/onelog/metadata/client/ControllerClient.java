@@ -1,5 +1,7 @@
 package io.onelog.metadata.client;
 
+import io.onelog.core.codec.VersionGate;
+import io.onelog.metadata.NodeBuild;
 import static io.onelog.metadata.ShardInfo.NO_NODE;
 import static java.util.Objects.requireNonNull;
 
@@ -55,7 +57,8 @@ public final class ControllerClient implements MetadataClient {
 
   private final EventLoop loop;
   private final MetadataConfig config;
-  private final NodeDescriptor node;
+  private final VersionGate versionGate;
+ private final NodeDescriptor node;
   private final VoterTracker voterTracker;
   private final Messenger messenger;
   private final @Nullable IdentityManager identityManager;
@@ -104,7 +107,8 @@ public final class ControllerClient implements MetadataClient {
       @Nullable IdentityManager identityManager) {
     this.loop = environment.loop();
     this.config = config;
-    this.node = node;
+    this.versionGate = environment.getVersionGate();
+    this.node = node.withBuild(new NodeBuild(versionGate.getBuild(), versionGate.getNewestVersion().getNumber(), config.failureTimeout().toMillis()));
     this.voterTracker = voterTracker;
     this.messenger = messenger;
     this.identityManager = identityManager;
@@ -400,7 +404,8 @@ public final class ControllerClient implements MetadataClient {
       if (refusal != null) {
         throw new NodeRefusedException(refusal);
       }
-      voteReporter.removeObsoleteVotes(received);
+      NodeAdmission.adoptVersion(received.getMembership(), versionGate);
+ voteReporter.removeObsoleteVotes(received);
       publishMetadata();
     } else {
       sendStateToLoops(getMetadata());

@@ -38,7 +38,7 @@ public final class ImagePropagation {
   private static final Duration QUERY_INTERVAL = Duration.ofMillis(10);
 
   private final EventLoop loop;
-  private final long failureTimeoutNanos;
+  private final Duration localLease;
   private final Messenger messenger;
   private final MetadataView view;
   private final CoalescingTimer queryTimer;
@@ -51,7 +51,7 @@ public final class ImagePropagation {
 
   ImagePropagation(EventLoop loop, MetadataConfig config, Messenger messenger, MetadataView view) {
     this.loop = loop;
-    this.failureTimeoutNanos = config.failureTimeout().toNanos();
+    this.localLease = config.failureTimeout();
     this.messenger = messenger;
     this.view = view;
     queryTimer = new CoalescingTimer(loop, QUERY_INTERVAL, this::sendQueries);
@@ -73,7 +73,7 @@ public final class ImagePropagation {
 
   private void delaySuccess(CommandResult result, Consumer<CommandResult> callback) {
     if (result.isOk()) {
-      long deadlineNanos = loop.getMonotonicNanos() + 3 * failureTimeoutNanos;
+      long deadlineNanos = loop.getMonotonicNanos() + 3 * getLeaseNanos();
       waiters.add(
           new Waiter(
               view.getMetadata().getVersion(), deadlineNanos, () -> callback.accept(result)));
@@ -119,13 +119,18 @@ public final class ImagePropagation {
   /** A deposed controller may renew a dead node's lease for one more failure timeout. */
   private List<Integer> listPendingNodeIds(Waiter waiter) {
     long nowNanos = loop.getMonotonicNanos();
-    long version = Math.max(waiter.version(), lastDeathVersion);
+    long leaseNanos = getLeaseNanos();
+ long version = Math.max(waiter.version(), lastDeathVersion);
     return view.getMetadata().getNodes().stream()
         .map(NodeInfo::id)
         .filter(id -> versionsByNodeId.getOrDefault(id, 0L) < version)
         .filter(
             id ->
-                nowNanos - deathNanosByNodeId.getOrDefault(id, nowNanos) < 2 * failureTimeoutNanos)
+                nowNanos - deathNanosByNodeId.getOrDefault(id, nowNanos) < 2 * leaseNanos)
         .toList();
+  }
+
+  private long getLeaseNanos() {
+    return view.getMetadata().getLongestLease(localLease).toNanos();
   }
 }

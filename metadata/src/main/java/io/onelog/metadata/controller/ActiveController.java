@@ -44,6 +44,7 @@ final class ActiveController {
   private final RandomGenerator random;
   private final MetadataConfig config;
   private final long clusterId;
+ private final int newestVersion;
   private final ControllerStateMachine stateMachine;
   private final FailureDetector detector;
   private final ProposalQueue proposals;
@@ -79,13 +80,13 @@ final class ActiveController {
     this.random = loop.getRandom();
     this.config = config;
     this.clusterId = clusterId;
+ this.newestVersion = environment.getVersionGate().getNewestVersion().getNumber();
     this.stateMachine = stateMachine;
     this.detector = detector;
     this.publisher = publisher;
     this.voterReconciler = voterReconciler;
     this.proposals =
-        new ProposalQueue(
-            loop, config, log, stateMachine.getRunningTimeMs(), stateMachine.getActivityTimeMs());
+        new ProposalQueue(environment, config, log, stateMachine.getRunningTimeMs(), stateMachine.getActivityTimeMs());
     this.elections = new ElectionCoordinator(loop, config, proposals, isNodeStarting);
     this.nodeFailures = environment.metrics().counter("onelog.metadata.node.failures");
     this.electionCount = environment.metrics().counter("onelog.metadata.elections");
@@ -170,7 +171,7 @@ final class ActiveController {
     if (!stateMachine.isInitialized()) {
       proposals.proposeOnce(
           new ControllerRecord.InitializeCluster(
-              clusterId, config.clusterSettings(), voterReconciler.getInitialVoters()));
+              clusterId, config.clusterSettings(), voterReconciler.getInitialVoters(), newestVersion));
       return;
     }
     detector.detectOwnPause();
@@ -253,10 +254,10 @@ final class ActiveController {
     ClusterMembership membership = delta.membership();
     if (membership != null) {
       LOG.info(
-          "Membership: drainingIds={}, removedIds={}, isBalancing={}",
+          "Membership: drainingIds={}, removedIds={}, isBalancing={}, {}",
           membership.drainingIds(),
           membership.removedIds(),
-          membership.isBalancing());
+          membership.isBalancing(), membership.upgrade());
     }
     for (NodeInfo node : delta.nodes()) {
       LOG.info(

@@ -44,7 +44,7 @@ public final class Controller implements ConsensusLog.Listener {
   private final Messenger messenger;
   private final IdentityManager identityManager;
   private final ConsensusLog log;
-  private final ControllerStateMachine stateMachine = new ControllerStateMachine();
+  private final ControllerStateMachine stateMachine;
   private final FailureDetector detector;
   private final ConnectivityMonitor connectivityMonitor;
   private final Counter foreignHeartbeats;
@@ -73,7 +73,8 @@ public final class Controller implements ConsensusLog.Listener {
     this.messenger = messenger;
     this.identityManager = identityManager;
     this.log = log;
-    this.detector = new FailureDetector(environment.loop(), config);
+    this.stateMachine = new ControllerStateMachine(environment.getVersionGate());
+ this.detector = new FailureDetector(environment.loop(), config);
     this.connectivityMonitor = new ConnectivityMonitor(messenger, stateMachine, detector, log);
     this.foreignHeartbeats = environment.metrics().counter("onelog.metadata.heartbeats.foreign");
     this.termsLed = environment.metrics().counter("onelog.metadata.controller.terms");
@@ -157,7 +158,7 @@ public final class Controller implements ConsensusLog.Listener {
 
   @Override
   public void onCommitted(long index, byte[] bytes) {
-    ControllerEntry entry = ControllerEntry.CODEC.decode(bytes);
+    ControllerEntry entry = ControllerEntry.CODEC.decode(bytes, environment.getVersionGate());
     if (active == null) {
       stateMachine.apply(index, entry, (_, _) -> {});
     } else {

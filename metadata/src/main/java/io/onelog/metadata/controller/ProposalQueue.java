@@ -1,5 +1,7 @@
 package io.onelog.metadata.controller;
 
+import io.onelog.core.codec.VersionGate;
+import io.onelog.core.Environment;
 import io.onelog.core.codec.RecordCodec;
 import io.onelog.core.loop.CoalescingTimer;
 import io.onelog.core.loop.EventLoop;
@@ -27,7 +29,8 @@ final class ProposalQueue {
   private static final int FLUSH_THRESHOLD_BYTES = ConsensusLog.MAX_ENTRY_BYTES / 4;
 
   private final EventLoop loop;
-  private final ConsensusLog log;
+  private final VersionGate versionGate;
+ private final ConsensusLog log;
   private final long retryIntervalNanos;
   private final long groupProtectionAgeMs;
   private final long runningTimeOriginMs;
@@ -39,13 +42,13 @@ final class ProposalQueue {
   private boolean isClosed;
 
   /** {@code runningTimeMs} and {@code activityTimeMs} are the values at the start of the term. */
-  ProposalQueue(
-      EventLoop loop,
+  ProposalQueue(Environment environment,
       MetadataConfig config,
       ConsensusLog log,
       long runningTimeMs,
       long activityTimeMs) {
-    this.loop = loop;
+    this.loop = environment.loop();
+ this.versionGate = environment.getVersionGate();
     this.log = log;
     this.groupProtectionAgeMs = config.groupProtectionAge().toMillis();
     this.retryIntervalNanos = config.retryInterval().toNanos();
@@ -95,7 +98,7 @@ final class ProposalQueue {
 
     void add(ControllerRecord record) {
       records.add(record);
-      sizeBytes += RECORD_CODEC.encode(record).length;
+      sizeBytes += RECORD_CODEC.measureBytes(record, versionGate.getActiveVersion());
       if (sizeBytes >= FLUSH_THRESHOLD_BYTES) {
         flush();
       } else {
@@ -113,7 +116,7 @@ final class ProposalQueue {
                 runningTimeMs + activityLeadMs);
         log.append(
             ControllerEntry.CODEC.encode(
-                new ControllerEntry(runningTimeMs, records, groupProtectionAgeMs, activityTimeMs)));
+                new ControllerEntry(runningTimeMs, records, groupProtectionAgeMs, activityTimeMs), versionGate.getActiveVersion()));
       }
       records.clear();
       sizeBytes = 0;

@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's metadata client, with its disk identity and its controller voter if it has them. */
 public final class MetadataService {
-  private final ControllerClient client;
+  private final Messenger messenger;
+ private final ControllerClient client;
   private final @Nullable IdentityManager identityManager;
   private final @Nullable Controller controller;
   private final @Nullable ConsensusLog log;
@@ -58,7 +59,8 @@ public final class MetadataService {
               .formatted(node.id(), node.roles(), voters));
     }
     VoterTracker voterTracker = new VoterTracker(environment.loop(), config, messenger, voters);
-    this.log = log;
+    this.messenger = messenger;
+ this.log = log;
     this.identityManager =
         hasControllerRole || node.hasRole(NodeRole.STORAGE)
             ? new IdentityManager(
@@ -76,10 +78,10 @@ public final class MetadataService {
                 environment, config, voterTracker, messenger, requireNonNull(identityManager), log);
     this.client =
         new ControllerClient(environment, config, node, voterTracker, messenger, identityManager);
-    this.savedImage =
+    new VersionPreparer(environment, config, client, identityManager == null ? null : fileSystem).start();
+ this.savedImage =
         identityManager != null
-            ? new SavedImage(
-                environment.loop(),
+            ? new SavedImage(environment,
                 config,
                 node,
                 client,
@@ -143,6 +145,11 @@ public final class MetadataService {
     return savedImage == null
         ? client.getMetadata().getAccessControl().version()
         : savedImage.getSavedAccessVersion();
+  }
+
+  /** See {@link Messenger#getIncompatibleNodes}. */
+  public Map<Integer, String> getIncompatibleNodes() {
+    return messenger.getIncompatibleNodes();
   }
 
   /** Returns whether this node leads the controller. */

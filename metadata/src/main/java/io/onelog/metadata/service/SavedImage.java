@@ -1,5 +1,7 @@
 package io.onelog.metadata.service;
 
+import io.onelog.core.Environment;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.codec.DecodeException;
 import io.onelog.core.disk.FileSystem;
 import io.onelog.core.disk.IoExecutor;
@@ -47,7 +49,8 @@ final class SavedImage {
   record Contents(long diskId, MetadataDelta image) {}
 
   private final EventLoop loop;
-  private final MetadataConfig config;
+  private final VersionGate versionGate;
+ private final MetadataConfig config;
   private final NodeDescriptor node;
   private final MetadataClient client;
   private final FileSystem fileSystem;
@@ -65,8 +68,7 @@ final class SavedImage {
    * replayFactory} gives the task that stands in for a missing file, which release 0.1.0 did not
    * write.
    */
-  SavedImage(
-      EventLoop loop,
+  SavedImage(Environment environment,
       MetadataConfig config,
       NodeDescriptor node,
       MetadataClient client,
@@ -74,7 +76,8 @@ final class SavedImage {
       LongSupplier unrefutedDiskId,
       Supplier<IoExecutor.Task<Optional<ClusterMetadata>>> replayFactory) {
     this.replayFactory = replayFactory;
-    this.loop = loop;
+    this.loop = environment.loop();
+ this.versionGate = environment.getVersionGate();
     this.config = config;
     this.node = node;
     this.client = client;
@@ -180,7 +183,7 @@ final class SavedImage {
     try {
       return Optional.ofNullable(fileSystem.readFile(path))
           .map(ChecksumFrame::unwrap)
-          .map(CODEC::decode)
+          .map(payload -> CODEC.decode(payload, versionGate))
           .orElseThrow(() -> new IOException(path + " is missing or damaged"));
     } catch (DecodeException failure) {
       throw new IOException(failure);
@@ -221,7 +224,7 @@ final class SavedImage {
     long diskId = unrefutedDiskId.getAsLong();
     executor.submit(
         () -> {
-          ByteBuffer frame = ChecksumFrame.wrap(CODEC.encode(createContents(diskId, image)));
+          ByteBuffer frame = ChecksumFrame.wrap(CODEC.encode(createContents(diskId, image), versionGate.getActiveVersion()));
           fileSystem.replaceFile(PATH, frame.duplicate());
           fileSystem.replaceFile(COPY_PATH, frame);
           return true;

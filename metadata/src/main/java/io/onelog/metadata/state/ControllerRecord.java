@@ -11,10 +11,9 @@ import java.util.List;
 /** One change in the controller's log. Applying a record again, or too late, has no effect. */
 public sealed interface ControllerRecord {
 
-  /** The first record of a cluster. */
+  /** The first record of a cluster, which starts at the newest version of the proposer's build. */
   @TypeId(1)
-  record InitializeCluster(long clusterId, ClusterSettings settings, VoterSet voters)
-      implements ControllerRecord {}
+  record InitializeCluster(long clusterId, ClusterSettings settings, VoterSet voters, @AddedIn(formatVersion = 6, defaultValue = 1) int clusterVersion) implements ControllerRecord {}
 
   /**
    * Commands from one node. A node has at most one batch per lane in flight.

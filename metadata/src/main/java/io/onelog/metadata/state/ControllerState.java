@@ -1,5 +1,7 @@
 package io.onelog.metadata.state;
 
+import io.onelog.core.codec.ClusterVersion;
+import io.onelog.core.codec.VersionGate;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.ShardId;
@@ -104,8 +106,8 @@ final class ControllerState {
       @AddedIn(formatVersion = 5) List<StreamDeletion> recentDeletions,
       @AddedIn(formatVersion = 5) List<IdentifierSkip> identifierSkips) {}
 
-  static ControllerState decodeSnapshot(byte[] bytes) {
-    Snapshot snapshot = SNAPSHOT_CODEC.decode(bytes);
+  static ControllerState decodeSnapshot(byte[] bytes, VersionGate versionGate) {
+    Snapshot snapshot = SNAPSHOT_CODEC.decode(bytes, versionGate);
     ControllerState state = new ControllerState();
     snapshot.nodes().forEach(state::putNode);
     snapshot.streams().forEach(state::putStream);
@@ -132,7 +134,7 @@ final class ControllerState {
   }
 
   /** Returns an encoder of the current state that any thread may run later. */
-  Supplier<byte[]> captureSnapshot() {
+  Supplier<byte[]> captureSnapshot(ClusterVersion clusterVersion) {
     Snapshot snapshot =
         new Snapshot(
             version,
@@ -156,7 +158,7 @@ final class ControllerState {
             retiredIncarnation,
             recentDeletions,
             identifierSkips);
-    return () -> SNAPSHOT_CODEC.encode(snapshot);
+    return () -> SNAPSHOT_CODEC.encode(snapshot, clusterVersion);
   }
 
   void initialize(long newClusterId, ClusterSettings newSettings, VoterSet voters) {

@@ -1,5 +1,8 @@
 package io.onelog.metadata.state;
 
+import io.onelog.core.codec.VersionGate;
+import io.onelog.metadata.UpgradeState;
+import static io.onelog.core.Invariants.checkInvariant;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
@@ -19,7 +22,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies the consensus log's entries to the controller's state. */
 public final class ControllerStateMachine {
+  private final VersionGate versionGate;
   private ControllerState state = new ControllerState();
+
+  /** Creates a state machine that belongs to no running node. */
+  public ControllerStateMachine() {
+    this(new VersionGate());
+  }
+
+  /** The state machine activates the cluster's version in {@code versionGate}. */
+  public ControllerStateMachine(VersionGate versionGate) {
+    this.versionGate = versionGate;
+  }
 
   /** Returns the index of the last applied entry. */
   public long getVersion() {
@@ -62,7 +76,7 @@ public final class ControllerStateMachine {
 
   /** Returns an encoder of the current state that any thread may run later. */
   public Supplier<byte[]> captureSnapshot() {
-    return state.captureSnapshot();
+    return state.captureSnapshot(versionGate.getActiveVersion());
   }
 
   /** Replaces the state, unless it is already more recent than {@code snapshot}. */
@@ -72,10 +86,11 @@ public final class ControllerStateMachine {
 
   /** Decodes {@code snapshot} on any thread, and returns the rest of {@link #restoreSnapshot}. */
   public Runnable decodeSnapshot(byte[] snapshot) {
-    ControllerState restored = ControllerState.decodeSnapshot(snapshot);
+    ControllerState restored = ControllerState.decodeSnapshot(snapshot, versionGate);
     return () -> {
       if (restored.version > state.version) {
         state = restored;
+ NodeAdmission.adoptVersion(state.getMembership(), versionGate);
       }
     };
   }
@@ -93,6 +108,8 @@ public final class ControllerStateMachine {
     if (index <= state.version) {
       return;
     }
+    checkInvariant(entry.rulesVersion() <= ControllerEntry.RULES_VERSION,
+        "rulesVersion=%d of index=%d is unknown to this build", entry.rulesVersion(), index);
     state.version = index;
     state.rulesVersion = entry.rulesVersion();
     state.groupProtectionAgeMs = entry.groupProtectionAgeMs();
@@ -103,6 +120,7 @@ public final class ControllerStateMachine {
         case ControllerRecord.InitializeCluster initialize -> {
           if (!isInitialized()) {
             state.initialize(initialize.clusterId(), initialize.settings(), initialize.voters());
+ UpgradeRules.setUpgrade(state, UpgradeState.ofActiveVersion(initialize.clusterVersion()));
           }
         }
         case CommandBatch batch -> applyBatch(batch, resultListener);
@@ -114,9 +132,8 @@ public final class ControllerStateMachine {
             DataLossRules.skipIdentifiers(state, skip.count());
         case ControllerRecord.StartMove move -> MoveRules.startPlannedMove(state, move);
         case ControllerRecord.CompleteVoterChange change ->
-            VoterRules.completeChange(state, change);
-      }
-    }
+            VoterRules.completeChange(state, change); } }
+    NodeAdmission.adoptVersion(state.getMembership(), versionGate);
   }
 
   private void applyBatch(

@@ -31,6 +31,8 @@ final class MembershipRules {
       case Command.AcceptDataLoss loss -> DataLossRules.acceptDataLoss(state, loss.nodeIds());
       case Command.AcceptLastCopyDamage acceptance ->
           DataLossRules.acceptLastCopyDamage(state, acceptance.nodeIds());
+      case Command.FinalizeUpgrade upgrade -> UpgradeRules.finalizeUpgrade(state, upgrade.version());
+      case Command.ReportVersionPrepared report -> UpgradeRules.recordPreparation(state, senderId, report.version());
       case Command.SetBalancing balancing -> {
         state.setMembership(state.getMembership().withBalancing(balancing.isEnabled()));
         yield CommandResult.OK;
@@ -113,6 +115,7 @@ final class MembershipRules {
             : CommandResult.createFailure(Status.UNSAFE, blocker);
     if (validation.isOk()) {
       state.removeNode(nodeId);
+ UpgradeRules.activateIfPrepared(state);
     }
     return validation;
   }

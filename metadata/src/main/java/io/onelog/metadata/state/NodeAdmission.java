@@ -1,5 +1,9 @@
 package io.onelog.metadata.state;
 
+import io.onelog.metadata.NodeRefusedException;
+import io.onelog.core.codec.ClusterVersion;
+import io.onelog.core.codec.VersionGate;
+import io.onelog.metadata.UpgradeState;
 import io.onelog.metadata.ClusterMembership;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.NodeDescriptor;
@@ -20,6 +24,11 @@ public final class NodeAdmission {
       return "node %d has been removed from the cluster; to join again, use a new node_id and an empty data directory"
           .formatted(node.id());
     }
+    // Builds without cluster versions have logged registrations in what is now version 1.
+    int newestVersion = Math.max(node.build().newestVersion(), ClusterVersion.OLDEST.getNumber());
+    if (newestVersion < membership.upgrade().targetVersion()) {
+      return describeOldBuild(membership.upgrade(), node.build().name(), newestVersion);
+    }
     if (!node.hasRole(NodeRole.CONTROLLER) && membership.voters().contains(node.id())) {
       return "node %d is a voter, so it needs the controller role until `onelog voter remove %d` has completed"
           .formatted(node.id(), node.id());
@@ -33,5 +42,20 @@ public final class NodeAdmission {
           .formatted(node.id(), node.id());
     }
     return null;
+  }
+
+  /** Activates the cluster's version, or throws {@link NodeRefusedException} on too old a build. */
+  public static void adoptVersion(ClusterMembership membership, VersionGate gate) {
+    UpgradeState upgrade = membership.upgrade();
+    int newestVersion = gate.getNewestVersion().getNumber();
+    if (newestVersion < upgrade.targetVersion()) {
+      throw new NodeRefusedException(describeOldBuild(upgrade, gate.getBuild(), newestVersion));
+    }
+    gate.markActive(ClusterVersion.of(upgrade.activeVersion()));
+  }
+
+  private static String describeOldBuild(UpgradeState upgrade, String build, int newestVersion) {
+    return "cluster version %d is finalized, and build %s supports versions up to %d; start a newer build"
+        .formatted(upgrade.targetVersion(), build, newestVersion);
   }
 }

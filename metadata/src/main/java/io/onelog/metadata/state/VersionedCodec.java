@@ -1,16 +1,18 @@
 package io.onelog.metadata.state;
 
+import io.onelog.core.codec.VersionGate;
+import io.onelog.core.codec.FormatHeader;
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.AddedIn;
 import io.onelog.core.codec.DecodeException;
 import io.onelog.core.codec.RecordCodec;
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
 
-/** A {@link RecordCodec} for stored data: one byte for the format version, then the record. */
+/** A {@link RecordCodec} for stored data: a {@link FormatHeader}, then the record. */
 public final class VersionedCodec<T> {
   private final RecordCodec<T> codec;
-  private final int oldestFormatVersion;
-  private final int formatVersion;
+  private final FormatHeader header;
 
   public VersionedCodec(Class<T> type, int formatVersion) {
     this(type, formatVersion, formatVersion);
@@ -18,27 +20,28 @@ public final class VersionedCodec<T> {
 
   /** Also decodes older versions, which lack the components marked with {@link AddedIn}. */
   public VersionedCodec(Class<T> type, int oldestFormatVersion, int formatVersion) {
-    this.oldestFormatVersion = oldestFormatVersion;
     this.codec = RecordCodec.of(type);
-    this.formatVersion = formatVersion;
+    this.header = new FormatHeader(oldestFormatVersion, formatVersion);
   }
 
+  /** Encodes a format that no cluster version has changed. */
   public byte[] encode(T value) {
-    WireWriter writer = new WireWriter();
-    writer.writeByte(formatVersion);
+    return encode(value, ClusterVersion.OLDEST);
+  }
+
+  public byte[] encode(T value, ClusterVersion version) {
+    WireWriter writer = header.write(new WireWriter(), version);
     codec.write(writer, value);
     return writer.toByteArray();
   }
 
-  /** Throws {@link DecodeException} if {@code bytes} has an unsupported version. */
+  /** Decodes a format that no cluster version has changed, or the data of a stopped node. */
   public T decode(byte[] bytes) {
-    WireReader reader = new WireReader(bytes);
-    int actualVersion = reader.readByte();
-    if (actualVersion < oldestFormatVersion || actualVersion > formatVersion) {
-      throw new DecodeException(
-          "expected formatVersion=" + formatVersion + ", got " + actualVersion);
-    }
-    reader.setFormatVersion(actualVersion);
-    return codec.read(reader);
+    return decode(bytes, new VersionGate());
+  }
+
+  /** Throws {@link DecodeException} if {@code bytes} has an unsupported version. */
+  public T decode(byte[] bytes, VersionGate gate) {
+    return codec.read(header.read(new WireReader(bytes), gate));
   }
 }

@@ -35,7 +35,7 @@ abstract class StateMachineTestBase {
 
   StateMachineTestBase(ClusterSettings settings, VoterSet voters, NodeRole... roles) {
     this.roles = roles;
-    applyRecord(new ControllerRecord.InitializeCluster(7, settings.withShardCounts(3, 3), voters));
+    applyRecord(new ControllerRecord.InitializeCluster(7, settings.withShardCounts(3, 3), voters, 1));
     for (int nodeId = 0; nodeId < 3; nodeId++) {
       registerNode(nodeId, 1);
     }

@@ -1,5 +1,6 @@
 package io.onelog.server.admin;
 
+import io.onelog.core.Environment;
 import static java.util.Objects.requireNonNullElse;
 
 import io.micrometer.core.instrument.MeterRegistry;
@@ -18,17 +19,19 @@ import org.jspecify.annotations.Nullable;
 /** Takes {@link LoadSample}s. It blocks on the disk and on gauges, so no loop may call it. */
 final class LoadSampler {
   private final MeterRegistry metrics;
+ private final String build;
   private final @Nullable File dataDirectory;
   private final long startNanos = System.nanoTime();
 
-  LoadSampler(MeterRegistry metrics, @Nullable Path dataDirectory) {
+  LoadSampler(String build, MeterRegistry metrics, @Nullable Path dataDirectory) {
     this.metrics = metrics;
+ this.build = build;
     this.dataDirectory = dataDirectory == null ? null : dataDirectory.toFile();
   }
 
   LoadSample takeSample() {
     return new LoadSample(
-        requireNonNullElse(getClass().getPackage().getImplementationVersion(), "unknown"),
+        build,
         TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
         ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toMillis(),
         dataDirectory == null ? 0 : dataDirectory.getTotalSpace(),

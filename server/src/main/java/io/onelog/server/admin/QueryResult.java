@@ -30,6 +30,7 @@ public sealed interface QueryResult {
    * The state of one node.
    *
    * @param incompleteShardIds the replicas that are still copying lost segment files
+   * @param incompatibleNodes by node id, why its handshake with this node was refused
    */
   @TypeId(4)
   record NodeReport(
@@ -43,7 +44,7 @@ public sealed interface QueryResult {
       List<ReplicaReport> replicas,
       List<ShardId> incompleteShardIds,
       RetentionReport retention,
-      LoadSample load)
+      LoadSample load, Map<Integer, String> incompatibleNodes)
       implements QueryResult {}
 
   /** One replica of a node. */

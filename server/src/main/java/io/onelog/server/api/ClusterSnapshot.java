@@ -77,6 +77,10 @@ final class ClusterSnapshot {
     return metadata;
   }
 
+  Map<Integer, QueryResult.NodeReport> getReports() {
+    return reports;
+  }
+
   /** Returns null if the node is dead or did not answer. */
   QueryResult.@Nullable NodeReport findReport(int nodeId) {
     return reports.get(nodeId);

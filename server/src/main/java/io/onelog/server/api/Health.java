@@ -33,7 +33,7 @@ public record Health(
     int answeredBy,
     List<Problem> problems,
     List<Problem> warnings,
-    @Nullable Long secondsUntilDiskFull) {
+    @Nullable Long secondsUntilDiskFull, int clusterVersion, List<UpgradeStatus.NodeVersion> builds) {
   private static final int MAX_NAMED_ITEMS = 5;
 
   public Health {
@@ -67,7 +67,8 @@ public record Health(
           new Problem(
               Status.UNAVAILABLE, "not_formed", "the cluster waits for its initial storage nodes"));
     }
-    problems.addAll(DiskProblems.listProblems(snapshot));
+    problems.addAll(UpgradeFindings.listProblems(snapshot));
+ problems.addAll(DiskProblems.listProblems(snapshot));
     checkShards(snapshot, problems);
     checkNodes(snapshot, problems);
     checkClocks(snapshot, problems);
@@ -77,6 +78,8 @@ public record Health(
       (finding.severity() == Status.HEALTHY ? warnings : problems).add(finding);
     }
     checkVoterRacks(snapshot.getMetadata(), warnings);
+ warnings.addAll(UpgradeFindings.listWarnings(snapshot.getMetadata()));
+ UpgradeStatus upgrade = UpgradeStatus.of(snapshot.getMetadata());
     problems.sort(Comparator.comparing(Problem::severity).reversed());
     return new Health(
         problems.isEmpty() ? Status.HEALTHY : problems.getFirst().severity(),
@@ -84,7 +87,7 @@ public record Health(
         snapshot.getLocalNodeId(),
         problems,
         warnings,
-        retention.getSecondsUntilFull());
+        retention.getSecondsUntilFull(), upgrade.activeVersion(), upgrade.nodes());
   }
 
   private static void checkShards(ClusterSnapshot snapshot, List<Problem> problems) {

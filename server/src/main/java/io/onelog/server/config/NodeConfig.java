@@ -1,5 +1,6 @@
 package io.onelog.server.config;
 
+import io.onelog.metadata.NodeBuild;
 import io.onelog.core.HostPort;
 import io.onelog.metadata.NodeDescriptor;
 import io.onelog.metadata.NodeRole;
@@ -41,7 +42,7 @@ public record NodeConfig(
     return roles.contains(role);
   }
 
-  /** Returns what this node registers with the controller. */
+  /** Returns what this node registers with the controller, whose client adds the build. */
   public NodeDescriptor toDescriptor() {
     return new NodeDescriptor(
         nodeId,
@@ -52,6 +53,6 @@ public record NodeConfig(
         hasRole(NodeRole.GATEWAY) ? mqtt.advertised() : null,
         http.advertised(),
         budget.resources().heapBytes(),
-        hasRole(NodeRole.STORAGE) ? modules.computeStorableRecordBytes() : 0);
+        hasRole(NodeRole.STORAGE) ? modules.computeStorableRecordBytes() : 0, NodeBuild.UNKNOWN);
   }
 }

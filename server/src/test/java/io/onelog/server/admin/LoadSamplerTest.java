@@ -12,7 +12,7 @@ class LoadSamplerTest {
     SimpleMeterRegistry metrics = new SimpleMeterRegistry();
     AtomicInteger isLow = metrics.gauge("onelog.storage.disk.low", new AtomicInteger(1));
     metrics.counter("onelog.storage.disk.full").increment();
-    LoadSampler sampler = new LoadSampler(metrics, null);
+    LoadSampler sampler = new LoadSampler("test", metrics, null);
     assertThat(sampler.takeSample().isDiskFull()).isTrue();
 
     isLow.set(0);

@@ -1,5 +1,6 @@
 package io.onelog.server.api;
 
+import java.util.Map;
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.RecordCodec;
 import io.onelog.metadata.DiskStatus;
@@ -66,7 +67,6 @@ final class NodeReports {
         RecordCodec.of(ClockReport.class).decode(new byte[64]),
         List.of(),
         incompleteShardIds,
-        new RetentionReport(holds, List.of(), List.of(), List.of(), 1, MIN_FREE_BYTES),
-        load);
+        new RetentionReport(holds, List.of(), List.of(), List.of(), 1, MIN_FREE_BYTES), load, Map.of());
   }
 }
