@@ -24,7 +24,11 @@ public final class VersionedCodec<T> {
     this.header = new FormatHeader(oldestFormatVersion, formatVersion);
   }
 
-  /** Encodes a format that no cluster version has changed. */
+  public FormatHeader getHeader() {
+ return header;
+ }
+
+ /** Encodes a format that no cluster version has changed. */
   public byte[] encode(T value) {
     return encode(value, ClusterVersion.OLDEST);
   }
