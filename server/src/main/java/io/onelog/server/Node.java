@@ -221,14 +221,18 @@ public final class Node {
   }
 
   /**
-   * Releases the devices, moves this node's leaderships to other nodes, closes the Kafka listener,
-   * then runs {@code onDone}. The leaderships go last, or they would return while devices are
-   * released.
+   * Moves this node's leaderships to other nodes, releases the devices, closes the Kafka listener,
+   * then runs {@code onDone}. The shards go before the controller, whose elections they need.
    */
   public void prepareStop(Runnable onDone) {
     Runnable finish =
         hasDataDirectory() ? () -> metadata.getIdentityManager().recordPlannedStop(onDone) : onDone;
-    deviceRelease.releaseForStop(storage == null ? finish : () -> storage.drain(finish));
+    if (storage == null) {
+      metadata.handOverController(() -> deviceRelease.releaseForStop(finish));
+    } else {
+      Runnable releaseDevices = () -> deviceRelease.releaseForStop(() -> storage.closeAfterDelay(finish));
+      storage.handOverLeaderships(() -> metadata.handOverController(releaseDevices));
+    }
   }
 
   /** Thread-safe. */

@@ -55,7 +55,7 @@ import org.slf4j.LoggerFactory;
 /** Runs a {@link Node} and its gateways on real threads, sockets and files. */
 public final class Server implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Server.class);
-  private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(6);
 
   private record Gateway(NativeEventLoop loop, GatewayRole role) {}
 

@@ -196,18 +196,17 @@ final class StorageRole {
         lists -> callback.accept(lists.stream().flatMap(List::stream).toList()));
   }
 
-  /** Hands over again after the delay, in which a leadership may have returned. */
-  void drain(Runnable onDone) {
+  /** Follows {@link #handOverLeaderships}, and repeats it for those that an election has returned. */
+  void closeAfterDelay(Runnable onDone) {
     Runnable closeKafka =
         () -> {
           kafka.close();
           onDone.run();
         };
-    handOverLeaderships(
-        () -> mainLoop.schedule(KAFKA_CLOSE_DELAY, () -> handOverLeaderships(closeKafka)));
+    mainLoop.schedule(KAFKA_CLOSE_DELAY, () -> handOverLeaderships(closeKafka));
   }
 
-  private void handOverLeaderships(Runnable onDone) {
+  void handOverLeaderships(Runnable onDone) {
     LoopCalls.awaitAll(
         mainLoop,
         shardLoops,

@@ -35,6 +35,7 @@ public final class MetadataService {
   private final @Nullable ConsensusLog log;
   private final @Nullable VoterLagMonitor lagMonitor;
   private final @Nullable SavedImage savedImage;
+ private final @Nullable ControllerHandover handover;
 
   /**
    * Creates the components. The service keeps the addresses in {@code messenger} up to date.
@@ -89,7 +90,8 @@ public final class MetadataService {
                 identityManager::getUnrefutedDiskId,
                 this::createLogReplay)
             : null;
-    this.lagMonitor =
+    this.handover = controller == null ? null : new ControllerHandover(environment.loop(), client, controller, requireNonNull(log));
+ this.lagMonitor =
         controller == null
             ? null
             : new VoterLagMonitor(
@@ -192,6 +194,15 @@ public final class MetadataService {
             controller.start(identity, client::start);
           }
         });
+  }
+
+  /** Asks another voter to lead the controller if this node does, then runs {@code onDone}. */
+  public void handOverController(Runnable onDone) {
+    if (handover == null) {
+      onDone.run();
+    } else {
+      handover.start(onDone);
+    }
   }
 
   /** Stops the voter. The other components end with the loop. */

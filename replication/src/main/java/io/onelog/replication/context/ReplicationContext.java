@@ -49,6 +49,7 @@ public final class ReplicationContext {
   private final StageSampler syncStage;
   private long tickNanos;
   private long linkStateVersion;
+ private boolean isStopping;
 
   public ReplicationContext(
       Environment environment,
@@ -183,6 +184,16 @@ public final class ReplicationContext {
   /** Returns whether a read of the local disk has run for longer than the transfer timeout. */
   public boolean hasStalledRead() {
     return getStore().hasReadOlderThan(getTimeouts().transferTimeout());
+  }
+
+  /** Makes this loop decline leaderships for the rest of its life. */
+  public void markStopping() {
+    isStopping = true;
+  }
+
+  /** Returns whether this loop would be a poor leader: it stops, replays, or cannot read. */
+  public boolean declinesLeadership() {
+    return isStopping || hasStalledRead() || !restoringShards.isEmpty();
   }
 
   /** Returns the mutable set of this loop's shards whose state is being rebuilt from a snapshot. */

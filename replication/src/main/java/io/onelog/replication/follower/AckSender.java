@@ -21,7 +21,7 @@ public final class AckSender {
     final List<Ack> acks = new ArrayList<>();
     WriteCapacity reportedCapacity = WriteCapacity.NORMAL;
     long reportedWritableBytes;
-    boolean hasReportedStalledRead;
+    boolean hasDeclinedLeadership;
     int reportedDisconnectedNodeCount;
 
     Outbox(int nodeId) {
@@ -50,18 +50,18 @@ public final class AckSender {
   public void sendFrames() {
     WriteCapacity capacity = context.getStore().getWriteCapacity();
     long writableBytes = context.getStore().getWritableBytes();
-    boolean hasStalledRead = context.hasStalledRead() || !context.getRestoringShards().isEmpty();
+    boolean declinesLeadership = context.declinesLeadership();
     int disconnectedNodeCount = context.getReachability().getDisconnectedNodeCount();
     long incarnation = context.getMetadataClient().getIncarnation();
     for (Outbox outbox : outboxes) {
       if (!outbox.acks.isEmpty()
           || outbox.reportedCapacity != capacity
-          || outbox.hasReportedStalledRead != hasStalledRead
+          || outbox.hasDeclinedLeadership != declinesLeadership
           || ((Math.abs(writableBytes - outbox.reportedWritableBytes) >= MIN_SPACE_CHANGE_BYTES
                   || outbox.reportedDisconnectedNodeCount != disconnectedNodeCount)
               && context.getMetadata().isAlive(outbox.nodeId))) {
         outbox.reportedWritableBytes = writableBytes;
-        outbox.hasReportedStalledRead = hasStalledRead;
+        outbox.hasDeclinedLeadership = declinesLeadership;
         outbox.reportedDisconnectedNodeCount = disconnectedNodeCount;
         outbox.reportedCapacity = capacity;
         context.send(
@@ -71,7 +71,7 @@ public final class AckSender {
                 incarnation,
                 capacity,
                 writableBytes,
-                hasStalledRead,
+                declinesLeadership,
                 disconnectedNodeCount,
                 outbox.acks));
         outbox.acks.clear();

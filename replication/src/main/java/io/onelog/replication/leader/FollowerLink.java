@@ -165,8 +165,8 @@ final class FollowerLink {
     return channel.getWritableBytes();
   }
 
-  boolean hasStalledRead() {
-    return channel.hasStalledRead();
+  boolean declinesLeadership() {
+    return channel.declinesLeadership();
   }
 
   int getDisconnectedNodeCount() {

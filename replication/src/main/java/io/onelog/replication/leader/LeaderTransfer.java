@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * ordinary elections, so the leader may safely resume writes if the controller does not answer.
  */
 final class LeaderTransfer {
+  private static final int RETURN_STEP_COUNT = 16;
+  private static final int RETURN_STEPS_PER_DELAY = 8;
+
   private final ReplicationContext context;
   private final ShardLog log;
   private final List<FollowerLink> links;
@@ -86,7 +89,7 @@ final class LeaderTransfer {
     Duration delay =
         inSyncSet.isLeaderReplaced()
             ? context.getTimeouts().responseTimeout()
-            : context.getTimeouts().preferredLeaderDelay();
+            : computeReturnDelay();
     ReachabilityMonitor reachability = context.getReachability();
     for (FollowerLink link : inSyncSet.getIntactMembers()) {
       if (link.getNodeId() == inSyncSet.getShard().getPreferredLeaderId()
@@ -121,9 +124,19 @@ final class LeaderTransfer {
     observedLastIndex = log.getLastIndex();
   }
 
+  /**
+   * A restarted node interprets its leader code at first, so it gets its leaderships back in steps,
+   * between one and three times the configured delay.
+   */
+  private Duration computeReturnDelay() {
+    long delayMillis = context.getTimeouts().preferredLeaderDelay().toMillis();
+    int step = log.getShardId().index() / (links.size() + 1) % RETURN_STEP_COUNT;
+    return Duration.ofMillis(delayMillis + delayMillis * step / RETURN_STEPS_PER_DELAY);
+  }
+
   private void beginHandover(FollowerLink candidate, Duration requiredTracking) {
     if (successor == null
-        && ((candidate.hasDiskSpace() && !candidate.hasStalledRead())
+        && ((candidate.hasDiskSpace() && !candidate.declinesLeadership())
             || inSyncSet.isLeaderReplaced())
         && candidate.hasTrackedFor(requiredTracking)
         && context.getMetadata().isAlive(candidate.getNodeId())

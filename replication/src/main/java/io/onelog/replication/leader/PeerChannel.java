@@ -29,7 +29,7 @@ public final class PeerChannel {
   private long inFlightBytes;
   private WriteCapacity writeCapacity = WriteCapacity.NORMAL;
   private long writableBytes;
-  private boolean hasStalledRead;
+  private boolean declinesLeadership;
   private int disconnectedNodeCount;
   private boolean blockedByWindow;
 
@@ -45,7 +45,7 @@ public final class PeerChannel {
   /** Records what the node's latest acknowledgment frame said about its disk and its links. */
   public void setNodeState(AckFrame ackFrame) {
     writableBytes = ackFrame.writableBytes();
-    hasStalledRead = ackFrame.hasStalledRead();
+    declinesLeadership = ackFrame.declinesLeadership();
     disconnectedNodeCount = ackFrame.disconnectedNodeCount();
     if (ackFrame.writeCapacity() != writeCapacity) {
       writeCapacity = ackFrame.writeCapacity();
@@ -61,8 +61,8 @@ public final class PeerChannel {
     return writableBytes;
   }
 
-  boolean hasStalledRead() {
-    return hasStalledRead;
+  boolean declinesLeadership() {
+    return declinesLeadership;
   }
 
   int getDisconnectedNodeCount() {

@@ -163,12 +163,13 @@ public final class ReplicationService implements ReadableReplicas {
   }
 
   /**
-   * Hands over every leadership before a planned stop.
+   * Hands over every leadership before a planned stop, and declines them from now on.
    *
    * @param completion runs when none is left that could be handed over, or after a timeout
    */
   public void handOverLeaderships(Runnable completion) {
-    pollHandovers(context.getTickNanos(), completion);
+    context.markStopping();
+ pollHandovers(context.getTickNanos(), completion);
   }
 
   private void pollHandovers(long startNanos, Runnable completion) {
