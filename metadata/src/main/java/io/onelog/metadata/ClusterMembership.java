@@ -1,5 +1,10 @@
 package io.onelog.metadata;
 
+import org.jspecify.annotations.Nullable;
+import java.util.TreeMap;
+import java.util.Map;
+import io.onelog.core.codec.Since;
+import java.util.Collections;
 import io.onelog.core.codec.ClusterVersion;
 import java.util.List;
 import java.util.stream.Stream;
@@ -17,14 +22,15 @@ public record ClusterMembership(
     List<Integer> drainingIds,
     List<Integer> releasedIds,
     List<Integer> removedIds,
-    boolean isBalancing, UpgradeState upgrade) {
+    boolean isBalancing, UpgradeState upgrade, @Since(ClusterVersion.V2) Map<Integer, StopLease> stopLeases) {
   public static final ClusterMembership EMPTY =
-      new ClusterMembership(VoterSet.EMPTY, List.of(), List.of(), List.of(), true, UpgradeState.ofActiveVersion(ClusterVersion.OLDEST.getNumber()));
+      new ClusterMembership(VoterSet.EMPTY, List.of(), List.of(), List.of(), true, UpgradeState.ofActiveVersion(ClusterVersion.OLDEST.getNumber()), Map.of());
 
   public ClusterMembership {
     drainingIds = List.copyOf(drainingIds);
     releasedIds = List.copyOf(releasedIds);
     removedIds = List.copyOf(removedIds);
+ stopLeases = Collections.unmodifiableMap(new TreeMap<>(stopLeases));
   }
 
   public boolean isDraining(int nodeId) {
@@ -35,12 +41,16 @@ public record ClusterMembership(
     return releasedIds.contains(nodeId);
   }
 
+  public boolean hasStopLease(int nodeId) {
+    return stopLeases.containsKey(nodeId);
+  }
+
   public boolean isRemoved(int nodeId) {
     return removedIds.contains(nodeId);
   }
 
   public ClusterMembership withVoters(VoterSet newVoters) {
-    return new ClusterMembership(newVoters, drainingIds, releasedIds, removedIds, isBalancing, upgrade);
+    return new ClusterMembership(newVoters, drainingIds, releasedIds, removedIds, isBalancing, upgrade, stopLeases);
   }
 
   public ClusterMembership withDraining(int nodeId, boolean isDraining) {
@@ -49,12 +59,12 @@ public record ClusterMembership(
         isDraining ? addId(drainingIds, nodeId) : removeId(drainingIds, nodeId),
         isDraining ? releasedIds : removeId(releasedIds, nodeId),
         removedIds,
-        isBalancing, upgrade);
+        isBalancing, upgrade, stopLeases);
   }
 
   public ClusterMembership withDevicesReleased(int nodeId) {
     return new ClusterMembership(
-        voters, drainingIds, addId(releasedIds, nodeId), removedIds, isBalancing, upgrade);
+        voters, drainingIds, addId(releasedIds, nodeId), removedIds, isBalancing, upgrade, stopLeases);
   }
 
   public ClusterMembership withRemoved(int nodeId) {
@@ -63,15 +73,22 @@ public record ClusterMembership(
         removeId(drainingIds, nodeId),
         removeId(releasedIds, nodeId),
         addId(removedIds, nodeId),
-        isBalancing, upgrade);
+        isBalancing, upgrade, stopLeases);
   }
 
   public ClusterMembership withBalancing(boolean isEnabled) {
-    return new ClusterMembership(voters, drainingIds, releasedIds, removedIds, isEnabled, upgrade);
+    return new ClusterMembership(voters, drainingIds, releasedIds, removedIds, isEnabled, upgrade, stopLeases);
   }
 
   public ClusterMembership withUpgrade(UpgradeState newUpgrade) {
-    return new ClusterMembership(voters, drainingIds, releasedIds, removedIds, isBalancing, newUpgrade);
+    return new ClusterMembership(voters, drainingIds, releasedIds, removedIds, isBalancing, newUpgrade, stopLeases);
+  }
+
+  /** A null {@code lease} ends that of {@code nodeId}. */
+  public ClusterMembership withStopLease(int nodeId, @Nullable StopLease lease) {
+    Map<Integer, StopLease> leases = new TreeMap<>(stopLeases);
+    leases.compute(nodeId, (_, _) -> lease);
+    return new ClusterMembership(voters, drainingIds, releasedIds, removedIds, isBalancing, upgrade, leases);
   }
 
   private static List<Integer> addId(List<Integer> nodeIds, int nodeId) {

@@ -1,5 +1,7 @@
 package io.onelog.metadata;
 
+import io.onelog.core.codec.Since;
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.AddedIn;
 import io.onelog.core.codec.TypeId;
@@ -178,6 +180,26 @@ public sealed interface Command {
   /** Tells that the sender's data directory refuses builds that lack {@code version}. */
   @TypeId(1352)
   record ReportVersionPrepared(int version) implements MembershipCommand {}
+
+  /**
+   * Grants or renews a {@link StopLease}. Unless it is forced, it is refused with {@code UNSAFE} if
+   * the cluster needs the node beside those that hold a lease.
+   *
+   * @param workingVoterIds the nodes whose voters the sender has just found to work
+   * @param workingStorageIds those whose replicas it has found able to replace the node's
+   */
+  @Since(ClusterVersion.V2)
+  @TypeId(1353)
+  record AcquireStopLease(int nodeId, boolean isForced, List<Integer> workingVoterIds, List<Integer> workingStorageIds) implements MembershipCommand {
+    public static AcquireStopLease createForced(int nodeId) {
+      return new AcquireStopLease(nodeId, true, List.of(), List.of());
+    }
+  }
+
+  /** Ends a node's {@link StopLease}, unless its id exceeds {@code maxLeaseId}. */
+  @Since(ClusterVersion.V2)
+  @TypeId(1354)
+  record ReleaseStopLease(int nodeId, long maxLeaseId) implements MembershipCommand {}
 
   /** The {@link AcceptDataLoss} of earlier releases, which is only replayed. */
   @TypeId(49)

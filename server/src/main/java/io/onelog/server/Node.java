@@ -1,5 +1,6 @@
 package io.onelog.server;
 
+import io.onelog.core.codec.VersionGate;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.Environment;
@@ -54,6 +55,7 @@ public final class Node {
   private final @Nullable StorageRole storage;
   private final MetadataView readableView;
   private final DeviceRelease deviceRelease;
+ private final StopLeaseHolder stopLeaseHolder;
   private final GatewayLinkMonitor linkMonitor;
 
   /**
@@ -117,7 +119,8 @@ public final class Node {
             environment.loop(),
             metadata.getClient(),
             config.hasRole(NodeRole.GATEWAY) ? config.gatewayThreadCount() : 0);
-    linkMonitor = new GatewayLinkMonitor(messenger, metadata.getClient());
+    stopLeaseHolder = new StopLeaseHolder(environment, metadata.getClient());
+ linkMonitor = new GatewayLinkMonitor(messenger, metadata.getClient());
     linkMonitor.registerHandlers();
     if (config.hasRole(NodeRole.GATEWAY)) {
       linkMonitor.start(environment.loop());
@@ -140,7 +143,12 @@ public final class Node {
     return metadata;
   }
 
-  public ClockReport getClockReport() {
+  /** Thread-safe. */
+ public VersionGate getVersionGate() {
+ return environment.getVersionGate();
+ }
+
+ public ClockReport getClockReport() {
     return clock.getReport();
   }
 
@@ -225,7 +233,8 @@ public final class Node {
    * then runs {@code onDone}. The shards go before the controller, whose elections they need.
    */
   public void prepareStop(Runnable onDone) {
-    Runnable finish =
+    stopLeaseHolder.announceStop();
+ Runnable finish =
         hasDataDirectory() ? () -> metadata.getIdentityManager().recordPlannedStop(onDone) : onDone;
     if (storage == null) {
       metadata.handOverController(() -> deviceRelease.releaseForStop(finish));

@@ -1,7 +1,7 @@
 package io.onelog.simulation;
 
 import io.onelog.metadata.NodeRole;
-import io.onelog.metadata.placement.StopCheck;
+import io.onelog.metadata.state.StopCheck;
 import io.onelog.simulation.client.ClientContext;
 import io.onelog.simulation.client.Workload;
 import io.onelog.simulation.client.kafka.StandaloneConsumer;

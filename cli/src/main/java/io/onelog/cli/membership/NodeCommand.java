@@ -26,7 +26,7 @@ import picocli.CommandLine.Parameters;
       NodeCommand.Undrain.class,
       NodeCommand.Remove.class,
       AcceptLossCommand.class,
-      NodeCommand.CanStop.class,
+      StopCommands.CanStop.class, StopCommands.ReserveStop.class, StopCommands.CancelStop.class,
       NodeCommand.Balance.class,
       NodeCommand.Move.class
     })
@@ -89,7 +89,10 @@ public final class NodeCommand {
         output.printTable(moves);
       }
       output.printLine("");
-      if (!status.balancing()) {
+      if (!status.stopLeases().isEmpty()) {
+ output.printLine("Nodes " + status.stopLeases() + " hold stop leases.");
+ }
+ if (!status.balancing()) {
         output.printLine("Automatic balancing is off.");
       }
       output.printLine(
@@ -197,34 +200,6 @@ public final class NodeCommand {
           ChangeCommand.sendChange(client, "DELETE", "/v1/nodes/%s", nodeId),
           "Node " + nodeId + " is removed.");
       return ExitCodes.OK;
-    }
-  }
-
-  @Command(
-      name = "can-stop",
-      description = "Exits with 0 if the cluster would accept every write without this node.")
-  static final class CanStop extends ApiCommand {
-    @Parameters(paramLabel = "ID", description = "The node's id.")
-    private int nodeId;
-
-    @Mixin private WaitOptions waitOptions = new WaitOptions();
-
-    @Override
-    protected int runCommand(ApiClient client, Output output) throws InterruptedException {
-      Supplier<StopVerdict> fetcher =
-          () ->
-              client.fetchDocument(
-                  ApiClient.formatPath("/v1/nodes/%s/stop-check", nodeId), StopVerdict.class);
-      StopVerdict verdict =
-          waitOptions.isWaiting()
-              ? waitOptions.getWaiter().waitUntilComplete(output, fetcher, StopVerdict::reasons)
-              : fetcher.get();
-      output.printResult(
-          verdict,
-          verdict.stoppable()
-              ? "Node " + nodeId + " may stop."
-              : "Node " + nodeId + " must not stop: " + String.join("; ", verdict.reasons()) + ".");
-      return verdict.stoppable() ? ExitCodes.OK : ExitCodes.FAILURE;
     }
   }
 

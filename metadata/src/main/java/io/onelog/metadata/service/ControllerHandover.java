@@ -32,6 +32,7 @@ final class ControllerHandover {
     List<Integer> successorIds =
         metadata.getMembership().voters().getNodeIds().stream()
             .filter(id -> id != client.getNodeId() && metadata.isAlive(id))
+.filter(id -> !metadata.getMembership().hasStopLease(id))
             .limit(MAX_SUCCESSOR_COUNT)
             .toList();
     pollLeadership(successorIds, 0, onDone);

@@ -33,6 +33,8 @@ final class MembershipRules {
           DataLossRules.acceptLastCopyDamage(state, acceptance.nodeIds());
       case Command.FinalizeUpgrade upgrade -> UpgradeRules.finalizeUpgrade(state, upgrade.version());
       case Command.ReportVersionPrepared report -> UpgradeRules.recordPreparation(state, senderId, report.version());
+      case Command.AcquireStopLease request -> StopLeaseRules.acquireLease(state, request);
+      case Command.ReleaseStopLease request -> StopLeaseRules.releaseLease(state, request);
       case Command.SetBalancing balancing -> {
         state.setMembership(state.getMembership().withBalancing(balancing.isEnabled()));
         yield CommandResult.OK;
@@ -115,6 +117,7 @@ final class MembershipRules {
             : CommandResult.createFailure(Status.UNSAFE, blocker);
     if (validation.isOk()) {
       state.removeNode(nodeId);
+ StopLeaseRules.endLease(state, nodeId);
  UpgradeRules.activateIfPrepared(state);
     }
     return validation;

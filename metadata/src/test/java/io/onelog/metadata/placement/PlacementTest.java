@@ -2,6 +2,7 @@ package io.onelog.metadata.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.onelog.metadata.state.StopCheck;
 import io.onelog.core.HostPort;
 import io.onelog.core.ShardId;
 import io.onelog.metadata.NodeDescriptor;

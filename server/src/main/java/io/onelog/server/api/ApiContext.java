@@ -1,5 +1,8 @@
 package io.onelog.server.api;
 
+import io.onelog.core.codec.ClusterVersion;
+import io.onelog.core.codec.InactiveVersionException;
+import static java.util.Objects.requireNonNull;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.Command;
@@ -74,6 +77,15 @@ public record ApiContext(
       fetchCurrentMetadata();
       return handler.handleRequest(request);
     };
+  }
+
+  /** Refuses a request for {@code feature} until {@code version} is active. */
+  void requireVersion(ClusterVersion version, String feature) {
+    try {
+      node.getVersionGate().requireActive(version, feature);
+    } catch (InactiveVersionException e) {
+      throw new ApiException(ApiException.Code.CONFLICT, requireNonNull(e.getMessage()));
+    }
   }
 
   boolean isControllerReachable() {

@@ -27,8 +27,7 @@ final class MembershipRoutes {
         "/v1/membership",
         Permission.DESCRIBE_CLUSTER,
         _ -> describeMembership(context.requireMetadata()));
-    routes.addRoute(
-        "GET", "/v1/nodes/{id}/stop-check", Permission.DESCRIBE_CLUSTER, this::checkStop);
+    addChange(routes, "DELETE", "/v1/nodes/{id}/stop-lease", request -> new Command.ReleaseStopLease(getNodeId(request), Long.MAX_VALUE));
     addChange(
         routes,
         "PUT",
@@ -57,27 +56,6 @@ final class MembershipRoutes {
         request ->
             new Command.SetBalancing(request.readBody(MembershipStatus.Balancing.class).enabled()));
     addChange(routes, "PUT", "/v1/streams/{name}/shards/{index}/replicas", this::createMove);
-  }
-
-  /**
-   * Judges by metadata that is newer than the request, since another node may just have stopped.
-   */
-  private MembershipStatus.StopVerdict checkStop(ApiRequest request) {
-    int nodeId = getNodeId(request);
-    if (!context.isControllerReachable()) {
-      return new MembershipStatus.StopVerdict(false, List.of(describeUnreachableController()));
-    }
-    context.mainLoop().submitCommand(new Command.Barrier());
-    ClusterMetadata metadata = context.mainLoop().getMetadata();
-    if (metadata.getNode(nodeId) == null) {
-      throw new ApiException(
-          ApiException.Code.NOT_FOUND, "node " + nodeId + " is not part of the cluster");
-    }
-    List<String> reasons =
-        NodeConditions.awaitVoters(context, ClusterQueries.REPORT_TIMEOUT)
-            .probeLogs(context.queries())
-            .findStopBlockers(nodeId);
-    return new MembershipStatus.StopVerdict(reasons.isEmpty(), reasons);
   }
 
   private void addChange(

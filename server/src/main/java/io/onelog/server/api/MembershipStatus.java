@@ -24,7 +24,7 @@ public record MembershipStatus(
     boolean balancing,
     List<Integer> voters,
     List<Integer> targetVoters,
-    List<Integer> removedNodes,
+    List<Integer> removedNodes, List<Integer> stopLeases,
     List<Member> nodes,
     List<Move> moves,
     List<String> pendingWork) {
@@ -51,7 +51,10 @@ public record MembershipStatus(
   /** The body of {@code GET /v1/nodes/ID/stop-check}. */
   public record StopVerdict(boolean stoppable, List<String> reasons) {}
 
-  /** The body of {@code PUT /v1/balancing}. */
+  /** The body of {@code PUT /v1/nodes/ID/stop-lease}. */
+ public record StopLeaseRequest(boolean force) {}
+
+ /** The body of {@code PUT /v1/balancing}. */
   public record Balancing(Boolean enabled) {
     public Balancing {
       ApiRequest.requireField(enabled, "enabled");
@@ -82,7 +85,7 @@ public record MembershipStatus(
         membership.isBalancing(),
         membership.voters().voterIds(),
         membership.voters().targetIds(),
-        membership.removedIds(),
+        membership.removedIds(), List.copyOf(membership.stopLeases().keySet()),
         NodeSummary.summarizeNodes(metadata).stream()
             .map(MembershipStatus::describeMember)
             .toList(),

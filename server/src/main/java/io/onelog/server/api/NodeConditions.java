@@ -1,9 +1,10 @@
 package io.onelog.server.api;
 
+import io.onelog.metadata.Command;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
-import io.onelog.metadata.placement.StopCheck;
+import io.onelog.metadata.state.StopCheck;
 import io.onelog.server.admin.Query;
 import io.onelog.server.admin.QueryResult;
 import io.onelog.server.admin.QueryResult.NodeReport;
@@ -99,6 +100,13 @@ record NodeConditions(
       blockers.addAll(listIncompleteNodes());
     }
     return blockers;
+  }
+
+  /** Returns the request with which the controller repeats {@link #findStopBlockers}. */
+  Command.AcquireStopLease createLeaseRequest(int nodeId) {
+    return new Command.AcquireStopLease(nodeId, false,
+        nodeIds.stream().filter(this::canVote).toList(),
+        nodeIds.stream().filter(id -> canReplace(id, nodeId)).toList());
   }
 
   /** Describes each node that does not answer, or whose voter lags. */

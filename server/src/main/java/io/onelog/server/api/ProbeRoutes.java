@@ -43,12 +43,6 @@ final class ProbeRoutes {
         Permission.NONE,
         _ -> createVerdict(waitForAllShards(), "writable"));
     routes.addRoute("GET", "/health/synced", Permission.NONE, _ -> getSynchronization());
-    StopProbe stopProbe = new StopProbe(context);
-    routes.addRoute(
-        "GET",
-        "/health/stoppable",
-        Permission.NONE,
-        _ -> stopProbe.fetchVerdict(System.nanoTime()));
     routes.addRoute("GET", "/metrics", Permission.READ_METRICS, _ -> getMetrics());
   }
 

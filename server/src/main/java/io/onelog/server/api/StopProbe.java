@@ -1,5 +1,7 @@
 package io.onelog.server.api;
 
+import io.onelog.server.http.ApiException;
+import java.util.function.Supplier;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
@@ -8,21 +10,27 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers {@code /health/stoppable}. A check writes to every node's disk and needs no credentials,
+ * Answers a probe that runs a stop check. A check writes to every node's disk and needs no credentials,
  * so it names no shard, concurrent requests share it, and its rate is limited. Thread-safe.
  */
 final class StopProbe {
   private static final Duration MIN_CHECK_INTERVAL = Duration.ofMillis(100);
 
   private final ApiContext context;
+ private final Supplier<MembershipStatus.StopVerdict> stopCheck;
   private long checkStartNanos = System.nanoTime();
   private @Nullable String refusal;
 
-  StopProbe(ApiContext context) {
+  StopProbe(ApiContext context, Supplier<MembershipStatus.StopVerdict> stopCheck) {
+ this.stopCheck = stopCheck;
     this.context = context;
   }
 
-  /** Returns the verdict of a check that has started after {@code arrivalNanos}. */
+  static ApiResponse createApproval() {
+ return ApiResponse.createText(HTTP_OK, "stoppable\n");
+ }
+
+ /** Returns the verdict of a check that has started after {@code arrivalNanos}. */
   synchronized ApiResponse fetchVerdict(long arrivalNanos) {
     if (checkStartNanos - arrivalNanos <= 0) {
       ClusterQueries.waitFor(MIN_CHECK_INTERVAL.minusNanos(System.nanoTime() - checkStartNanos));
@@ -31,7 +39,7 @@ final class StopProbe {
       checkStartNanos = startNanos;
     }
     return refusal == null
-        ? ApiResponse.createText(HTTP_OK, "stoppable\n")
+        ? createApproval()
         : ApiResponse.createText(HTTP_UNAVAILABLE, refusal);
   }
 
@@ -39,12 +47,13 @@ final class StopProbe {
     if (!context.isControllerReachable()) {
       return "not stoppable: no controller\n";
     }
-    boolean isStoppable =
-        context.synchronizeMetadata()
-            && NodeConditions.awaitVoters(context, ClusterQueries.REPORT_TIMEOUT)
-                .probeLogs(context.queries())
-                .findStopBlockers(context.config().nodeId())
-                .isEmpty();
+    boolean isStoppable;
+    try {
+      isStoppable = stopCheck.get().stoppable();
+    } catch (ApiException _) {
+      // The controller has not answered.
+      isStoppable = false;
+    }
     return isStoppable ? null : "not stoppable\n";
   }
 }

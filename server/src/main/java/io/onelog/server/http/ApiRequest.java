@@ -1,5 +1,6 @@
 package io.onelog.server.http;
 
+import java.net.InetAddress;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonParseException;
@@ -16,18 +17,19 @@ import org.jspecify.annotations.Nullable;
 /** A routed and authenticated request. Its methods throw {@link ApiException} on bad input. */
 public final class ApiRequest {
   private final Caller caller;
+ private final String clientHost;
   private final Map<String, String> pathParameters;
   private final Map<String, String> queryParameters;
   private final byte[] body;
   private String changeDescription = "";
   private boolean isChangeStored;
 
-  ApiRequest(
-      Caller caller,
+  ApiRequest(Caller caller, String clientHost,
       Map<String, String> pathParameters,
       Map<String, String> queryParameters,
       byte[] body) {
     this.caller = caller;
+ this.clientHost = clientHost;
     this.pathParameters = pathParameters;
     this.queryParameters = queryParameters;
     this.body = body;
@@ -37,7 +39,11 @@ public final class ApiRequest {
     return caller;
   }
 
-  /** Tells the {@link ChangeLog} what the path does not. It must hold no secret. */
+  public boolean isFromLoopback() {
+ return InetAddress.ofLiteral(clientHost).isLoopbackAddress();
+ }
+
+ /** Tells the {@link ChangeLog} what the path does not. It must hold no secret. */
   public void setChangeDescription(String description) {
     changeDescription = description;
   }

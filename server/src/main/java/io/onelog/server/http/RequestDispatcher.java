@@ -80,8 +80,7 @@ final class RequestDispatcher {
       return callHandler(
           route,
           uri.getRawPath(),
-          new ApiRequest(
-              caller,
+          new ApiRequest(caller, exchange.getClientHost(),
               match.pathParameters(),
               RequestParser.parseQuery(uri),
               exchange.readBody(bodyBytes)));

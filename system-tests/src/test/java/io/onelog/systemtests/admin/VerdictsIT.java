@@ -167,7 +167,15 @@ class VerdictsIT {
 
     int exitCode = runPreStopHook(1);
 
-    expectFailure("two-pods-pass-pre-stop", () -> assertThat(exitCode).isNotZero());
+    assertThat(exitCode).isNotZero();
+    assertThat(cli.runCommand(1, "node", "can-stop", "1").output()).contains("node 0 holds a stop lease");
+
+    cli.runCommand(0, "node", "reserve-stop", "1", "--force");
+    assertThat(runPreStopHook(1)).isZero();
+
+    cli.runCommand(0, "node", "cancel-stop", "0");
+    cli.runCommand(0, "node", "cancel-stop", "1");
+    cli.runCommand(0, "node", "can-stop", "2", "--wait");
   }
 
   private void assertStatuses(Map<String, String> bodiesByRequest, int expectedStatus) {

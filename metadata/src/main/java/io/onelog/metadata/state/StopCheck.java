@@ -1,4 +1,4 @@
-package io.onelog.metadata.placement;
+package io.onelog.metadata.state;
 
 import static java.util.Objects.requireNonNull;
 
@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 
-/** Tells whether the cluster keeps accepting every write while one node is stopped. */
+/** Tells whether the cluster keeps accepting every write without a node and the holders of stop leases. */
 public final class StopCheck {
   private StopCheck() {}
 
@@ -21,7 +21,7 @@ public final class StopCheck {
    */
   public static List<String> findBlockers(
       ClusterMetadata metadata, int nodeId, IntPredicate canVote, IntPredicate canStore) {
-    IntPredicate isRemaining = id -> id != nodeId && metadata.isAlive(id);
+    IntPredicate isRemaining = id -> id != nodeId && metadata.isAlive(id) && !metadata.getMembership().hasStopLease(id);
     List<String> blockers = new ArrayList<>();
     VoterSet voters = metadata.getMembership().voters();
     if (voters.contains(nodeId) && !voters.isQuorum(isRemaining.and(canVote))) {
@@ -47,6 +47,11 @@ public final class StopCheck {
       blockers.add(
           "%d shards would have too few replicas in sync, the first being %s"
               .formatted(endangeredShards.size(), endangeredShards.getFirst()));
+    }
+    if (!blockers.isEmpty()) {
+      metadata.getMembership().stopLeases().keySet().stream()
+          .filter(id -> id != nodeId && metadata.isAlive(id))
+          .forEach(id -> blockers.add("node %d holds a stop lease".formatted(id)));
     }
     return blockers;
   }

@@ -1,0 +1,1 @@
+../helm/onelog/files/wait-until-stoppable.sh

@@ -1,0 +1,44 @@
+package io.onelog.metadata.state;
+
+import io.onelog.metadata.Command;
+import io.onelog.metadata.StopLease;
+import io.onelog.metadata.CommandResult;
+import java.util.List;
+
+/** Grants and ends {@link StopLease}s. The log orders concurrent requests. */
+final class StopLeaseRules {
+  private StopLeaseRules() {}
+
+  static CommandResult acquireLease(ControllerState state, Command.AcquireStopLease request) {
+    int nodeId = request.nodeId();
+    if (state.getNode(nodeId) == null) {
+      return MembershipRules.createNodeNotFound(state, nodeId);
+    }
+    StopLease held = state.getMembership().stopLeases().get(nodeId);
+    boolean isForced = request.isForced() || (held != null && held.isForced());
+    List<String> blockers = isForced ? List.of()
+        : StopCheck.findBlockers(state.getMetadata(), nodeId, request.workingVoterIds()::contains, request.workingStorageIds()::contains);
+    if (!blockers.isEmpty()) {
+      return CommandResult.createFailure(CommandResult.Status.UNSAFE, String.join("; ", blockers));
+    }
+    state.setMembership(state.getMembership().withStopLease(nodeId, new StopLease(state.version, isForced)));
+    return CommandResult.OK;
+  }
+
+  static CommandResult releaseLease(ControllerState state, Command.ReleaseStopLease request) {
+    if (state.getNode(request.nodeId()) == null) {
+      return MembershipRules.createNodeNotFound(state, request.nodeId());
+    }
+    StopLease held = state.getMembership().stopLeases().get(request.nodeId());
+    if (held != null && held.id() <= request.maxLeaseId()) {
+      endLease(state, request.nodeId());
+    }
+    return CommandResult.OK;
+  }
+
+  static void endLease(ControllerState state, int nodeId) {
+    if (state.getMembership().hasStopLease(nodeId)) {
+      state.setMembership(state.getMembership().withStopLease(nodeId, null));
+    }
+  }
+}
