@@ -1,8 +1,5 @@
 package io.onelog.cli;
 
-import io.onelog.cli.membership.UpgradeCommand;
-import io.onelog.server.BuildName;
-import io.onelog.metadata.NodeRefusedException;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.bench.BenchCommand;
@@ -21,8 +18,11 @@ import io.onelog.cli.client.ExitCodes;
 import io.onelog.cli.client.Output;
 import io.onelog.cli.client.TerminalText;
 import io.onelog.cli.membership.NodeCommand;
+import io.onelog.cli.membership.UpgradeCommand;
 import io.onelog.cli.membership.VoterCommand;
 import io.onelog.cli.tls.TlsCommand;
+import io.onelog.metadata.NodeRefusedException;
+import io.onelog.server.BuildName;
 import io.onelog.server.config.ConfigException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -58,7 +58,8 @@ public final class OnelogCommand implements CommandLine.IVersionProvider {
           LogCommand.class,
           TlsCommand.class,
           NodeCommand.class,
-          VoterCommand.class, UpgradeCommand.class,
+          VoterCommand.class,
+          UpgradeCommand.class,
           UserCommand.class,
           RuleCommand.class,
           BenchCommand.class);
@@ -139,6 +140,9 @@ public final class OnelogCommand implements CommandLine.IVersionProvider {
 
   @Override
   public String[] getVersion() {
-    return new String[] {"onelog " + getClass().getPackage().getImplementationVersion(), "build " + BuildName.computeName()};
+    return new String[] {
+      "onelog " + getClass().getPackage().getImplementationVersion(),
+      "build " + BuildName.computeName()
+    };
   }
 }

@@ -1,13 +1,13 @@
 package io.onelog.metadata;
 
-import org.jspecify.annotations.Nullable;
-import java.util.TreeMap;
-import java.util.Map;
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.Since;
 import java.util.Collections;
-import io.onelog.core.codec.ClusterVersion;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster's voters, and what operators have decided about its nodes.
@@ -22,15 +22,24 @@ public record ClusterMembership(
     List<Integer> drainingIds,
     List<Integer> releasedIds,
     List<Integer> removedIds,
-    boolean isBalancing, UpgradeState upgrade, @Since(ClusterVersion.V2) Map<Integer, StopLease> stopLeases) {
+    boolean isBalancing,
+    UpgradeState upgrade,
+    @Since(ClusterVersion.V2) Map<Integer, StopLease> stopLeases) {
   public static final ClusterMembership EMPTY =
-      new ClusterMembership(VoterSet.EMPTY, List.of(), List.of(), List.of(), true, UpgradeState.ofActiveVersion(ClusterVersion.OLDEST.getNumber()), Map.of());
+      new ClusterMembership(
+          VoterSet.EMPTY,
+          List.of(),
+          List.of(),
+          List.of(),
+          true,
+          UpgradeState.ofActiveVersion(ClusterVersion.OLDEST.getNumber()),
+          Map.of());
 
   public ClusterMembership {
     drainingIds = List.copyOf(drainingIds);
     releasedIds = List.copyOf(releasedIds);
     removedIds = List.copyOf(removedIds);
- stopLeases = Collections.unmodifiableMap(new TreeMap<>(stopLeases));
+    stopLeases = Collections.unmodifiableMap(new TreeMap<>(stopLeases));
   }
 
   public boolean isDraining(int nodeId) {
@@ -50,7 +59,8 @@ public record ClusterMembership(
   }
 
   public ClusterMembership withVoters(VoterSet newVoters) {
-    return new ClusterMembership(newVoters, drainingIds, releasedIds, removedIds, isBalancing, upgrade, stopLeases);
+    return new ClusterMembership(
+        newVoters, drainingIds, releasedIds, removedIds, isBalancing, upgrade, stopLeases);
   }
 
   public ClusterMembership withDraining(int nodeId, boolean isDraining) {
@@ -59,12 +69,20 @@ public record ClusterMembership(
         isDraining ? addId(drainingIds, nodeId) : removeId(drainingIds, nodeId),
         isDraining ? releasedIds : removeId(releasedIds, nodeId),
         removedIds,
-        isBalancing, upgrade, stopLeases);
+        isBalancing,
+        upgrade,
+        stopLeases);
   }
 
   public ClusterMembership withDevicesReleased(int nodeId) {
     return new ClusterMembership(
-        voters, drainingIds, addId(releasedIds, nodeId), removedIds, isBalancing, upgrade, stopLeases);
+        voters,
+        drainingIds,
+        addId(releasedIds, nodeId),
+        removedIds,
+        isBalancing,
+        upgrade,
+        stopLeases);
   }
 
   public ClusterMembership withRemoved(int nodeId) {
@@ -73,22 +91,27 @@ public record ClusterMembership(
         removeId(drainingIds, nodeId),
         removeId(releasedIds, nodeId),
         addId(removedIds, nodeId),
-        isBalancing, upgrade, stopLeases);
+        isBalancing,
+        upgrade,
+        stopLeases);
   }
 
   public ClusterMembership withBalancing(boolean isEnabled) {
-    return new ClusterMembership(voters, drainingIds, releasedIds, removedIds, isEnabled, upgrade, stopLeases);
+    return new ClusterMembership(
+        voters, drainingIds, releasedIds, removedIds, isEnabled, upgrade, stopLeases);
   }
 
   public ClusterMembership withUpgrade(UpgradeState newUpgrade) {
-    return new ClusterMembership(voters, drainingIds, releasedIds, removedIds, isBalancing, newUpgrade, stopLeases);
+    return new ClusterMembership(
+        voters, drainingIds, releasedIds, removedIds, isBalancing, newUpgrade, stopLeases);
   }
 
   /** A null {@code lease} ends that of {@code nodeId}. */
   public ClusterMembership withStopLease(int nodeId, @Nullable StopLease lease) {
     Map<Integer, StopLease> leases = new TreeMap<>(stopLeases);
     leases.compute(nodeId, (_, _) -> lease);
-    return new ClusterMembership(voters, drainingIds, releasedIds, removedIds, isBalancing, upgrade, leases);
+    return new ClusterMembership(
+        voters, drainingIds, releasedIds, removedIds, isBalancing, upgrade, leases);
   }
 
   private static List<Integer> addId(List<Integer> nodeIds, int nodeId) {

@@ -1,8 +1,8 @@
 package io.onelog.metadata;
 
-import java.time.Duration;
 import io.onelog.core.ShardId;
 import io.onelog.metadata.access.AccessControl;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;

@@ -1,9 +1,9 @@
 package io.onelog.metadata;
 
-import io.onelog.core.codec.Since;
-import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.AddedIn;
+import io.onelog.core.codec.ClusterVersion;
+import io.onelog.core.codec.Since;
 import io.onelog.core.codec.TypeId;
 import io.onelog.metadata.access.AccessChange;
 import java.util.List;
@@ -190,7 +190,9 @@ public sealed interface Command {
    */
   @Since(ClusterVersion.V2)
   @TypeId(1353)
-  record AcquireStopLease(int nodeId, boolean isForced, List<Integer> workingVoterIds, List<Integer> workingStorageIds) implements MembershipCommand {
+  record AcquireStopLease(
+      int nodeId, boolean isForced, List<Integer> workingVoterIds, List<Integer> workingStorageIds)
+      implements MembershipCommand {
     public static AcquireStopLease createForced(int nodeId) {
       return new AcquireStopLease(nodeId, true, List.of(), List.of());
     }

@@ -41,9 +41,9 @@ public record CommandResult(Status status, long value, String message) {
      * connection.
      */
     SUPERSEDED,
- /** The command needs a later cluster version. */
- VERSION_INACTIVE
- }
+    /** The command needs a later cluster version. */
+    VERSION_INACTIVE
+  }
 
   public static CommandResult createSuccess(long value) {
     return new CommandResult(Status.OK, value, "");

@@ -23,7 +23,8 @@ public record NodeDescriptor(
     @Nullable HostPort mqttAddress,
     @Nullable HostPort httpAddress,
     @AddedIn(formatVersion = 4) long heapBytes,
-    @AddedIn(formatVersion = 5) int maxRecordBytes, NodeBuild build) {
+    @AddedIn(formatVersion = 5) int maxRecordBytes,
+    NodeBuild build) {
   /** For a node that last registered with version 0.1.0. It limits nothing. */
   public static final long UNKNOWN_HEAP_BYTES = 0;
 
@@ -48,7 +49,9 @@ public record NodeDescriptor(
         kafkaAddress,
         mqttAddress,
         httpAddress,
-        UNKNOWN_HEAP_BYTES, 0, NodeBuild.UNKNOWN);
+        UNKNOWN_HEAP_BYTES,
+        0,
+        NodeBuild.UNKNOWN);
   }
 
   public NodeDescriptor withHeapBytes(long bytes) {
@@ -60,16 +63,37 @@ public record NodeDescriptor(
         kafkaAddress,
         mqttAddress,
         httpAddress,
-        bytes, maxRecordBytes, build);
+        bytes,
+        maxRecordBytes,
+        build);
   }
 
   public NodeDescriptor withMaxRecordBytes(int bytes) {
     return new NodeDescriptor(
-        id, roles, rack, clusterAddress, kafkaAddress, mqttAddress, httpAddress, heapBytes, bytes, build);
+        id,
+        roles,
+        rack,
+        clusterAddress,
+        kafkaAddress,
+        mqttAddress,
+        httpAddress,
+        heapBytes,
+        bytes,
+        build);
   }
 
   public NodeDescriptor withBuild(NodeBuild newBuild) {
-    return new NodeDescriptor(id, roles, rack, clusterAddress, kafkaAddress, mqttAddress, httpAddress, heapBytes, maxRecordBytes, newBuild);
+    return new NodeDescriptor(
+        id,
+        roles,
+        rack,
+        clusterAddress,
+        kafkaAddress,
+        mqttAddress,
+        httpAddress,
+        heapBytes,
+        maxRecordBytes,
+        newBuild);
   }
 
   public boolean hasRole(NodeRole role) {

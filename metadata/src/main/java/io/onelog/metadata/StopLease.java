@@ -1,7 +1,7 @@
 package io.onelog.metadata;
 
-import io.onelog.core.codec.Since;
 import io.onelog.core.codec.ClusterVersion;
+import io.onelog.core.codec.Since;
 
 /**
  * A node's permission to stop. Stop checks count its holder as stopped. It ends when the node

@@ -1,8 +1,8 @@
 package io.onelog.metadata;
 
 import io.onelog.core.codec.AddedIn;
-import java.util.List;
 import io.onelog.core.codec.ClusterVersion;
+import java.util.List;
 
 /**
  * The cluster's version, as numbers of {@link ClusterVersion}. A finalization raises {@code

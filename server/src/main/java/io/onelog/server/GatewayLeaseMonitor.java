@@ -30,7 +30,7 @@ final class GatewayLeaseMonitor {
    */
   boolean hasLeaseExpired(int nodeId, long sinceNanos) {
     long failureTimeoutNanos = view.getMetadata().getLongestLease(failureTimeout).toNanos();
- Long deathNanos = deathNanosByNodeId.get(nodeId);
+    Long deathNanos = deathNanosByNodeId.get(nodeId);
     return deathNanos != null
         && upToDateNanos - sinceNanos >= 2 * failureTimeoutNanos
         && upToDateNanos - deathNanos >= GatewayLease.DURATION.toNanos() + 3 * failureTimeoutNanos;

@@ -1,10 +1,10 @@
 package io.onelog.server;
 
-import io.onelog.core.codec.VersionGate;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.disk.FileSystem;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.core.net.Network;
@@ -55,7 +55,7 @@ public final class Node {
   private final @Nullable StorageRole storage;
   private final MetadataView readableView;
   private final DeviceRelease deviceRelease;
- private final StopLeaseHolder stopLeaseHolder;
+  private final StopLeaseHolder stopLeaseHolder;
   private final GatewayLinkMonitor linkMonitor;
 
   /**
@@ -120,7 +120,7 @@ public final class Node {
             metadata.getClient(),
             config.hasRole(NodeRole.GATEWAY) ? config.gatewayThreadCount() : 0);
     stopLeaseHolder = new StopLeaseHolder(environment, metadata.getClient());
- linkMonitor = new GatewayLinkMonitor(messenger, metadata.getClient());
+    linkMonitor = new GatewayLinkMonitor(messenger, metadata.getClient());
     linkMonitor.registerHandlers();
     if (config.hasRole(NodeRole.GATEWAY)) {
       linkMonitor.start(environment.loop());
@@ -144,11 +144,11 @@ public final class Node {
   }
 
   /** Thread-safe. */
- public VersionGate getVersionGate() {
- return environment.getVersionGate();
- }
+  public VersionGate getVersionGate() {
+    return environment.getVersionGate();
+  }
 
- public ClockReport getClockReport() {
+  public ClockReport getClockReport() {
     return clock.getReport();
   }
 
@@ -234,12 +234,13 @@ public final class Node {
    */
   public void prepareStop(Runnable onDone) {
     stopLeaseHolder.announceStop();
- Runnable finish =
+    Runnable finish =
         hasDataDirectory() ? () -> metadata.getIdentityManager().recordPlannedStop(onDone) : onDone;
     if (storage == null) {
       metadata.handOverController(() -> deviceRelease.releaseForStop(finish));
     } else {
-      Runnable releaseDevices = () -> deviceRelease.releaseForStop(() -> storage.closeAfterDelay(finish));
+      Runnable releaseDevices =
+          () -> deviceRelease.releaseForStop(() -> storage.closeAfterDelay(finish));
       storage.handOverLeaderships(() -> metadata.handOverController(releaseDevices));
     }
   }

@@ -1,28 +1,23 @@
 package io.onelog.server;
 
-import io.onelog.transport.migration.UnversionedHello;
-import io.onelog.transport.migration.UnversionedPeerProbe;
-import java.util.OptionalInt;
-import io.onelog.metadata.NodeRefusedException;
-import io.onelog.core.codec.ClusterVersion;
-import io.onelog.metadata.service.VersionMarker;
-import java.util.TreeMap;
-import io.onelog.core.codec.VersionGate;
-import java.util.Map;
-import io.onelog.core.HostPort;
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.onelog.core.Environment;
+import io.onelog.core.HostPort;
+import io.onelog.core.codec.ClusterVersion;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.disk.FileSystem;
 import io.onelog.core.net.Network;
 import io.onelog.core.time.BootClock;
 import io.onelog.core.time.ClusterClock;
 import io.onelog.metadata.MetadataView;
+import io.onelog.metadata.NodeRefusedException;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ratis.RatisConsensusLog;
+import io.onelog.metadata.service.VersionMarker;
 import io.onelog.mqtt.ReleaseConfig;
 import io.onelog.server.api.ApiContext;
 import io.onelog.server.api.ApiRoutes;
@@ -37,6 +32,8 @@ import io.onelog.server.http.PendingResetAuthenticator;
 import io.onelog.server.http.UserHttpAuthenticator;
 import io.onelog.storage.disk.LocalFileSystem;
 import io.onelog.transport.TransportConfig;
+import io.onelog.transport.migration.UnversionedHello;
+import io.onelog.transport.migration.UnversionedPeerProbe;
 import io.onelog.transport.netty.LoopGroup;
 import io.onelog.transport.netty.NativeEventLoop;
 import java.io.IOException;
@@ -45,6 +42,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -90,19 +90,26 @@ public final class Server implements AutoCloseable {
     mainLoop =
         mainGroup.createLoop("main", transport.minPollInterval(), transport.minPollInterval());
     Environment environment = new Environment(mainLoop, metrics);
-    VersionGate versionGate = environment.getShared(VersionGate.class, () -> new VersionGate(BuildName.computeName(), ClusterVersion.NEWEST));
+    VersionGate versionGate =
+        environment.getShared(
+            VersionGate.class,
+            () -> new VersionGate(BuildName.computeName(), ClusterVersion.NEWEST));
     Path dataDirectory = config.dataDirectory();
     FileSystem fileSystem =
         dataDirectory == null ? null : LocalFileSystem.open(dataDirectory, mainLoop);
     Network network = mainLoop.call(() -> networks.createForMainLoop(mainLoop));
-    if (fileSystem == null || VersionMarker.readSupportedVersion(fileSystem, versionGate) == VersionMarker.NO_VERSION) {
+    if (fileSystem == null
+        || VersionMarker.readSupportedVersion(fileSystem, versionGate)
+            == VersionMarker.NO_VERSION) {
       refuseUnversionedCluster(config, network);
     }
-    node = mainLoop.call(
+    node =
+        mainLoop.call(
             () ->
                 new Node(
                     config,
-                    environment, network,
+                    environment,
+                    network,
                     new NativeLoopFactory(mainGroup, networks, transport.minPollInterval()),
                     fileSystem,
                     messenger ->
@@ -130,7 +137,11 @@ public final class Server implements AutoCloseable {
     NodeMetrics.registerGauges(metrics, mainLoop, node);
     Gauge.builder("onelog.mqtt.connections", this::countConnections).register(metrics);
     httpApi = startHttpApi(config, bootstrap);
-    LOGGER.info("Node {} started with roles {} on build {}", config.nodeId(), config.roles(), versionGate.getBuild());
+    LOGGER.info(
+        "Node {} started with roles {} on build {}",
+        config.nodeId(),
+        config.roles(),
+        versionGate.getBuild());
   }
 
   /** Opening the data directory converts it, after which the older build could not return. */
@@ -139,10 +150,14 @@ public final class Server implements AutoCloseable {
     peers.remove(config.nodeId());
     int shardLoopCount = config.modules().transport().shardLoopCount();
     CompletableFuture<OptionalInt> result = new CompletableFuture<>();
-    mainLoop.execute(() -> UnversionedPeerProbe.findUnversionedPeer(mainLoop, network, config.nodeId(), shardLoopCount, peers, result::complete));
+    mainLoop.execute(
+        () ->
+            UnversionedPeerProbe.findUnversionedPeer(
+                mainLoop, network, config.nodeId(), shardLoopCount, peers, result::complete));
     OptionalInt peerId = result.join();
     if (peerId.isPresent()) {
-      throw new NodeRefusedException("cannot join node %d: %s".formatted(peerId.getAsInt(), UnversionedHello.INCOMPATIBILITY));
+      throw new NodeRefusedException(
+          "cannot join node %d: %s".formatted(peerId.getAsInt(), UnversionedHello.INCOMPATIBILITY));
     }
   }
 

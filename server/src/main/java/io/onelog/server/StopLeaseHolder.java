@@ -1,14 +1,14 @@
 package io.onelog.server;
 
-import io.onelog.metadata.Command;
-import io.onelog.metadata.ClusterMetadata;
-import io.onelog.metadata.StopLease;
-import io.onelog.core.codec.ClusterVersion;
-import java.time.Duration;
-import io.onelog.core.loop.EventLoop;
 import io.onelog.core.Environment;
-import io.onelog.metadata.MetadataClient;
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.VersionGate;
+import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.Command;
+import io.onelog.metadata.MetadataClient;
+import io.onelog.metadata.StopLease;
+import java.time.Duration;
 
 /**
  * Manages this node's {@link StopLease}. Only the holder knows that it is not stopping, so it

@@ -196,7 +196,9 @@ final class StorageRole {
         lists -> callback.accept(lists.stream().flatMap(List::stream).toList()));
   }
 
-  /** Follows {@link #handOverLeaderships}, and repeats it for those that an election has returned. */
+  /**
+   * Follows {@link #handOverLeaderships}, and repeats it for those that an election has returned.
+   */
   void closeAfterDelay(Runnable onDone) {
     Runnable closeKafka =
         () -> {

@@ -1,5 +1,6 @@
 package io.onelog.simulation;
 
+import io.onelog.metadata.Command;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.state.StopCheck;
 import io.onelog.simulation.client.ClientContext;
@@ -60,6 +61,10 @@ final class RandomScenario {
   }
 
   void run() {
+    boolean needsUpgrade = Draws.drawChance(random, 20);
+    if (needsUpgrade) {
+      cluster.getNodes().forEach(node -> node.installBuild(UpgradePhase.PREVIOUS_VERSION));
+    }
     workload.addRandomClients();
     if (Draws.drawChance(random, 30)) {
       CredentialOperator.addClients(workload, cluster);
@@ -71,6 +76,9 @@ final class RandomScenario {
     }
     simulation.recover();
     workload.setLoadEnabled(true);
+    if (needsUpgrade) {
+      new UpgradePhase(simulation, random).run();
+    }
     for (int remaining = random.nextInt(1, 4); remaining > 0; remaining--) {
       switch (random.nextInt(15)) {
         case 0, 1 -> runNodeLoss();
@@ -176,6 +184,42 @@ final class RandomScenario {
           "restart",
           () -> node.getMetadata().isAlive(node.getId()) ? null : node + " has not registered");
     }
+    simulation.recover();
+    runConcurrentStops();
+  }
+
+  /** Every node asks for a stop lease at once, and clients must be served without the holders. */
+  private void runConcurrentStops() {
+    workload.reduceLoadAfter(Duration.ZERO);
+    List<Integer> nodeIds = cluster.getNodes().stream().map(SimulatedNode::getId).toList();
+    int keptGatewayId = cluster.listClientNodeIds(NodeRole.GATEWAY).getFirst();
+    List<SimulatedNode> holders = new ArrayList<>();
+    for (SimulatedNode node : cluster.getNodes()) {
+      if (node.getId() != keptGatewayId) {
+        node.submitCommand(
+            new Command.AcquireStopLease(node.getId(), false, nodeIds, nodeIds),
+            result -> {
+              simulation
+                  .getCoverage()
+                  .increment("stop_lease." + (result.isOk() ? "granted" : "refused"));
+              if (result.isOk()) {
+                holders.add(node);
+              }
+            });
+      }
+    }
+    simulator.runFor(Duration.ofSeconds(1));
+    List<SimulatedNode> stoppedNodes = List.copyOf(holders);
+    stoppedNodes.forEach(node -> faults.injectFault(Fault.GRACEFUL_STOP, node));
+    simulation.waitUntilResolved(
+        "stop-lease",
+        () ->
+            stoppedNodes.stream().anyMatch(SimulatedNode::isRunning)
+                ? stoppedNodes + " do not stop"
+                : null);
+    workload.startBurst();
+    simulator.runFor(Duration.ofSeconds(2));
+    simulation.waitUntilResolved("stop-lease", simulation::findSlowRequest);
   }
 
   /** Stops all storage nodes but one, reads from it, and restarts it or one of the others. */

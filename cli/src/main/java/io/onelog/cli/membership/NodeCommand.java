@@ -7,9 +7,7 @@ import io.onelog.cli.client.ExitCodes;
 import io.onelog.cli.client.Output;
 import io.onelog.cli.client.Table;
 import io.onelog.server.api.MembershipStatus;
-import io.onelog.server.api.MembershipStatus.StopVerdict;
 import java.util.List;
-import java.util.function.Supplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -26,7 +24,9 @@ import picocli.CommandLine.Parameters;
       NodeCommand.Undrain.class,
       NodeCommand.Remove.class,
       AcceptLossCommand.class,
-      StopCommands.CanStop.class, StopCommands.ReserveStop.class, StopCommands.CancelStop.class,
+      StopCommands.CanStop.class,
+      StopCommands.ReserveStop.class,
+      StopCommands.CancelStop.class,
       NodeCommand.Balance.class,
       NodeCommand.Move.class
     })
@@ -90,9 +90,9 @@ public final class NodeCommand {
       }
       output.printLine("");
       if (!status.stopLeases().isEmpty()) {
- output.printLine("Nodes " + status.stopLeases() + " hold stop leases.");
- }
- if (!status.balancing()) {
+        output.printLine("Nodes " + status.stopLeases() + " hold stop leases.");
+      }
+      if (!status.balancing()) {
         output.printLine("Automatic balancing is off.");
       }
       output.printLine(

@@ -1,12 +1,12 @@
 package io.onelog.cli.membership;
 
-import io.onelog.cli.client.ExitCodes;
+import io.onelog.cli.client.ApiClient;
 import io.onelog.cli.client.ApiCommand;
+import io.onelog.cli.client.ExitCodes;
 import io.onelog.cli.client.Output;
 import io.onelog.server.api.MembershipStatus;
-import java.util.function.Supplier;
-import io.onelog.cli.client.ApiClient;
 import io.onelog.server.api.MembershipStatus.StopVerdict;
+import java.util.function.Supplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -30,29 +30,45 @@ final class StopCommands {
     @Override
     protected final int runCommand(ApiClient client, Output output) throws InterruptedException {
       Supplier<StopVerdict> fetcher = () -> fetchVerdict(client, nodeId);
-      StopVerdict verdict = waitOptions.isWaiting() ? waitOptions.getWaiter().waitUntilComplete(output, fetcher, StopVerdict::reasons) : fetcher.get();
-      output.printResult(verdict, verdict.stoppable() ? "Node " + nodeId + " may stop."
+      StopVerdict verdict =
+          waitOptions.isWaiting()
+              ? waitOptions.getWaiter().waitUntilComplete(output, fetcher, StopVerdict::reasons)
+              : fetcher.get();
+      output.printResult(
+          verdict,
+          verdict.stoppable()
+              ? "Node " + nodeId + " may stop."
               : "Node " + nodeId + " must not stop: " + String.join("; ", verdict.reasons()) + ".");
       return verdict.stoppable() ? ExitCodes.OK : ExitCodes.FAILURE;
     }
   }
 
-  @Command(name = "can-stop", description = "Exits with 0 if the cluster would accept every write without this node.")
+  @Command(
+      name = "can-stop",
+      description = "Exits with 0 if the cluster would accept every write without this node.")
   static final class CanStop extends VerdictCommand {
     @Override
     StopVerdict fetchVerdict(ApiClient client, int stoppingNodeId) {
-      return client.fetchDocument(ApiClient.formatPath("/v1/nodes/%s/stop-check", stoppingNodeId), StopVerdict.class);
+      return client.fetchDocument(
+          ApiClient.formatPath("/v1/nodes/%s/stop-check", stoppingNodeId), StopVerdict.class);
     }
   }
 
-  @Command(name = "reserve-stop", description = "Like can-stop, and gives the node a stop lease: other checks count it as stopped until it has restarted.")
+  @Command(
+      name = "reserve-stop",
+      description =
+          "Like can-stop, and gives the node a stop lease: other checks count it as stopped until it has restarted.")
   static final class ReserveStop extends VerdictCommand {
     @Option(names = "--force", description = "Skips the check, as before a stop of all nodes.")
     private boolean isForced;
 
     @Override
     StopVerdict fetchVerdict(ApiClient client, int stoppingNodeId) {
-      return client.sendRequest("PUT", ApiClient.formatPath(LEASE_PATH, stoppingNodeId), new MembershipStatus.StopLeaseRequest(isForced), StopVerdict.class);
+      return client.sendRequest(
+          "PUT",
+          ApiClient.formatPath(LEASE_PATH, stoppingNodeId),
+          new MembershipStatus.StopLeaseRequest(isForced),
+          StopVerdict.class);
     }
   }
 
@@ -63,7 +79,9 @@ final class StopCommands {
 
     @Override
     protected int runCommand(ApiClient client, Output output) {
-      output.printResult(ChangeCommand.sendChange(client, "DELETE", LEASE_PATH, nodeId), "Node " + nodeId + " holds no stop lease.");
+      output.printResult(
+          ChangeCommand.sendChange(client, "DELETE", LEASE_PATH, nodeId),
+          "Node " + nodeId + " holds no stop lease.");
       return ExitCodes.OK;
     }
   }

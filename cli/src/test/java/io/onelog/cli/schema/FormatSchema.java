@@ -1,17 +1,17 @@
 package io.onelog.cli.schema;
 
 import io.onelog.core.codec.ClusterVersion;
-import java.util.List;
-import java.util.TreeSet;
-import java.util.Collection;
-import java.io.UncheckedIOException;
 import io.onelog.core.codec.Since;
-import java.util.SortedSet;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.reflect.AnnotatedElement;
+import java.util.Collection;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
 
 /** Derives the text that describes the formats of one cluster version from compiled classes. */
 final class FormatSchema {
@@ -42,7 +42,8 @@ final class FormatSchema {
   }
 
   private static ClassModel parseClass(Class<?> type) {
-    try (InputStream input = type.getResourceAsStream("/" + type.getName().replace('.', '/') + ".class")) {
+    try (InputStream input =
+        type.getResourceAsStream("/" + type.getName().replace('.', '/') + ".class")) {
       return ClassFile.of().parse(input.readAllBytes());
     } catch (IOException e) {
       throw new UncheckedIOException(e);

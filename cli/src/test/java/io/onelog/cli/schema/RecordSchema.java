@@ -1,28 +1,28 @@
 package io.onelog.cli.schema;
 
-import java.util.StringJoiner;
 import io.onelog.core.codec.ClusterVersion;
-import java.util.List;
-import java.util.stream.Collectors;
-import java.lang.constant.ClassDesc;
-import java.lang.reflect.AnnotatedParameterizedType;
-import java.util.stream.Stream;
-import java.lang.invoke.MethodType;
-import java.util.Set;
 import io.onelog.core.codec.TypeId;
-import java.util.ArrayList;
-import java.lang.reflect.RecordComponent;
-import org.jspecify.annotations.Nullable;
-import java.lang.reflect.AnnotatedType;
-import java.util.HashSet;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
 import java.lang.classfile.instruction.ConstantInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.AnnotatedParameterizedType;
+import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.Field;
 import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Describes the types that {@link io.onelog.core.codec.RecordCodec} encodes, one on each line. */
 final class RecordSchema {
@@ -49,14 +49,17 @@ final class RecordSchema {
   private void addCodecArguments(CodeModel code) {
     ClassDesc argument = null;
     for (CodeElement element : code) {
-      if (element instanceof ConstantInstruction load && load.constantValue() instanceof ClassDesc type) {
+      if (element instanceof ConstantInstruction load
+          && load.constantValue() instanceof ClassDesc type) {
         argument = type;
       } else if (element instanceof InvokeInstruction call
           && argument != null
           && call.owner().asInternalName().endsWith("Codec")
           && call.typeSymbol().parameterList().contains(ConstantDescs.CD_Class)) {
         String signature = "()" + argument.descriptorString();
-        addType(MethodType.fromMethodDescriptorString(signature, getClass().getClassLoader()).returnType());
+        addType(
+            MethodType.fromMethodDescriptorString(signature, getClass().getClassLoader())
+                .returnType());
       }
     }
   }
@@ -71,7 +74,10 @@ final class RecordSchema {
       lines.add("enum " + name + ": " + describeConstants(constants.toList()));
     } else if (type.isRecord()) {
       TypeId typeId = type.getAnnotation(TypeId.class);
-      lines.add("record %s%s(%s)".formatted(name, typeId == null ? "" : " #" + typeId.value(), describeComponents(type)));
+      lines.add(
+          "record %s%s(%s)"
+              .formatted(
+                  name, typeId == null ? "" : " #" + typeId.value(), describeComponents(type)));
     } else if (type.isSealed()) {
       for (Class<?> member : type.getPermittedSubclasses()) {
         if (FormatSchema.existsIn(member, version)) {
@@ -109,6 +115,7 @@ final class RecordSchema {
     }
     Class<?> plainType = (Class<?>) type.getType();
     addType(plainType);
-    return (plainType.isArray() ? plainType.getSimpleName() : FormatSchema.getName(plainType)) + suffix;
+    return (plainType.isArray() ? plainType.getSimpleName() : FormatSchema.getName(plainType))
+        + suffix;
   }
 }

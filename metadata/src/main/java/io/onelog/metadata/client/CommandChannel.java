@@ -1,11 +1,12 @@
 package io.onelog.metadata.client;
 
-import io.onelog.core.codec.InactiveVersionException;
-import io.onelog.core.codec.VersionGate;
 import static java.util.Objects.requireNonNull;
+
 import io.micrometer.core.instrument.Counter;
 import io.onelog.core.Environment;
+import io.onelog.core.codec.InactiveVersionException;
 import io.onelog.core.codec.RecordCodec;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.loop.CoalescingTimer;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.Command;
@@ -48,7 +49,7 @@ final class CommandChannel {
 
   private final EventLoop loop;
   private final VersionGate versionGate;
- private final MetadataConfig config;
+  private final MetadataConfig config;
   private final int nodeId;
   private final long bootId;
   private final CommandLane lane;
@@ -105,7 +106,7 @@ final class CommandChannel {
       Consumer<CommandRequest> sender) {
     this.loop = environment.loop();
     this.versionGate = environment.getVersionGate();
- this.config = config;
+    this.config = config;
     this.nodeId = nodeId;
     this.bootId = bootId;
     this.lane = lane;
@@ -141,15 +142,20 @@ final class CommandChannel {
       submission = new Submission(command, metadataVersion, deadlineNanos, callback);
     } catch (InactiveVersionException e) {
       // An unregistered node does not know the cluster's version yet.
-      refuse(callback, isOpen ? Status.VERSION_INACTIVE : Status.OVERLOADED,
+      refuse(
+          callback,
+          isOpen ? Status.VERSION_INACTIVE : Status.OVERLOADED,
           isOpen ? requireNonNull(e.getMessage()) : "this node has not reached the controller");
       return;
     }
     if (submission.sizeBytes > MAX_BATCH_BYTES) {
-      refuse(callback, Status.LIMIT_EXCEEDED,
+      refuse(
+          callback,
+          Status.LIMIT_EXCEEDED,
           "sizeBytes=" + submission.sizeBytes + " exceeds " + MAX_BATCH_BYTES);
     } else if (queue.size() >= config.maxQueuedCommands() || queuedBytes >= MAX_QUEUED_BYTES) {
-      refuse(callback, Status.OVERLOADED, queue.size() + " commands are waiting for the controller");
+      refuse(
+          callback, Status.OVERLOADED, queue.size() + " commands are waiting for the controller");
     } else {
       queue.add(submission);
       queuedBytes += submission.sizeBytes;

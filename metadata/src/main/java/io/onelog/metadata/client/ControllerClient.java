@@ -1,12 +1,11 @@
 package io.onelog.metadata.client;
 
-import io.onelog.core.codec.VersionGate;
-import io.onelog.metadata.NodeBuild;
 import static io.onelog.metadata.ShardInfo.NO_NODE;
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.Counter;
 import io.onelog.core.Environment;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.core.loop.LoopCalls;
 import io.onelog.metadata.ClusterMetadata;
@@ -19,6 +18,7 @@ import io.onelog.metadata.LogEnd;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.MetadataConfig;
 import io.onelog.metadata.MutableMetadataView;
+import io.onelog.metadata.NodeBuild;
 import io.onelog.metadata.NodeDescriptor;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRefusedException;
@@ -58,7 +58,7 @@ public final class ControllerClient implements MetadataClient {
   private final EventLoop loop;
   private final MetadataConfig config;
   private final VersionGate versionGate;
- private final NodeDescriptor node;
+  private final NodeDescriptor node;
   private final VoterTracker voterTracker;
   private final Messenger messenger;
   private final @Nullable IdentityManager identityManager;
@@ -108,7 +108,12 @@ public final class ControllerClient implements MetadataClient {
     this.loop = environment.loop();
     this.config = config;
     this.versionGate = environment.getVersionGate();
-    this.node = node.withBuild(new NodeBuild(versionGate.getBuild(), versionGate.getNewestVersion().getNumber(), config.failureTimeout().toMillis()));
+    this.node =
+        node.withBuild(
+            new NodeBuild(
+                versionGate.getBuild(),
+                versionGate.getNewestVersion().getNumber(),
+                config.failureTimeout().toMillis()));
     this.voterTracker = voterTracker;
     this.messenger = messenger;
     this.identityManager = identityManager;
@@ -405,7 +410,7 @@ public final class ControllerClient implements MetadataClient {
         throw new NodeRefusedException(refusal);
       }
       NodeAdmission.adoptVersion(received.getMembership(), versionGate);
- voteReporter.removeObsoleteVotes(received);
+      voteReporter.removeObsoleteVotes(received);
       publishMetadata();
     } else {
       sendStateToLoops(getMetadata());

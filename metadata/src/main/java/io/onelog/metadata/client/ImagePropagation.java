@@ -120,13 +120,11 @@ public final class ImagePropagation {
   private List<Integer> listPendingNodeIds(Waiter waiter) {
     long nowNanos = loop.getMonotonicNanos();
     long leaseNanos = getLeaseNanos();
- long version = Math.max(waiter.version(), lastDeathVersion);
+    long version = Math.max(waiter.version(), lastDeathVersion);
     return view.getMetadata().getNodes().stream()
         .map(NodeInfo::id)
         .filter(id -> versionsByNodeId.getOrDefault(id, 0L) < version)
-        .filter(
-            id ->
-                nowNanos - deathNanosByNodeId.getOrDefault(id, nowNanos) < 2 * leaseNanos)
+        .filter(id -> nowNanos - deathNanosByNodeId.getOrDefault(id, nowNanos) < 2 * leaseNanos)
         .toList();
   }
 

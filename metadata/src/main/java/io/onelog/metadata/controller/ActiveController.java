@@ -44,7 +44,7 @@ final class ActiveController {
   private final RandomGenerator random;
   private final MetadataConfig config;
   private final long clusterId;
- private final int newestVersion;
+  private final int newestVersion;
   private final ControllerStateMachine stateMachine;
   private final FailureDetector detector;
   private final ProposalQueue proposals;
@@ -80,13 +80,18 @@ final class ActiveController {
     this.random = loop.getRandom();
     this.config = config;
     this.clusterId = clusterId;
- this.newestVersion = environment.getVersionGate().getNewestVersion().getNumber();
+    this.newestVersion = environment.getVersionGate().getNewestVersion().getNumber();
     this.stateMachine = stateMachine;
     this.detector = detector;
     this.publisher = publisher;
     this.voterReconciler = voterReconciler;
     this.proposals =
-        new ProposalQueue(environment, config, log, stateMachine.getRunningTimeMs(), stateMachine.getActivityTimeMs());
+        new ProposalQueue(
+            environment,
+            config,
+            log,
+            stateMachine.getRunningTimeMs(),
+            stateMachine.getActivityTimeMs());
     this.elections = new ElectionCoordinator(loop, config, proposals, isNodeStarting);
     this.nodeFailures = environment.metrics().counter("onelog.metadata.node.failures");
     this.electionCount = environment.metrics().counter("onelog.metadata.elections");
@@ -171,7 +176,10 @@ final class ActiveController {
     if (!stateMachine.isInitialized()) {
       proposals.proposeOnce(
           new ControllerRecord.InitializeCluster(
-              clusterId, config.clusterSettings(), voterReconciler.getInitialVoters(), newestVersion));
+              clusterId,
+              config.clusterSettings(),
+              voterReconciler.getInitialVoters(),
+              newestVersion));
       return;
     }
     detector.detectOwnPause();
@@ -257,7 +265,8 @@ final class ActiveController {
           "Membership: drainingIds={}, removedIds={}, isBalancing={}, {}",
           membership.drainingIds(),
           membership.removedIds(),
-          membership.isBalancing(), membership.upgrade());
+          membership.isBalancing(),
+          membership.upgrade());
     }
     for (NodeInfo node : delta.nodes()) {
       LOG.info(

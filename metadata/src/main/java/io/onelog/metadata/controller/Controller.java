@@ -74,7 +74,7 @@ public final class Controller implements ConsensusLog.Listener {
     this.identityManager = identityManager;
     this.log = log;
     this.stateMachine = new ControllerStateMachine(environment.getVersionGate());
- this.detector = new FailureDetector(environment.loop(), config);
+    this.detector = new FailureDetector(environment.loop(), config);
     this.connectivityMonitor = new ConnectivityMonitor(messenger, stateMachine, detector, log);
     this.foreignHeartbeats = environment.metrics().counter("onelog.metadata.heartbeats.foreign");
     this.termsLed = environment.metrics().counter("onelog.metadata.controller.terms");

@@ -1,8 +1,8 @@
 package io.onelog.metadata.controller;
 
-import io.onelog.core.codec.VersionGate;
 import io.onelog.core.Environment;
 import io.onelog.core.codec.RecordCodec;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.loop.CoalescingTimer;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.MetadataConfig;
@@ -30,7 +30,7 @@ final class ProposalQueue {
 
   private final EventLoop loop;
   private final VersionGate versionGate;
- private final ConsensusLog log;
+  private final ConsensusLog log;
   private final long retryIntervalNanos;
   private final long groupProtectionAgeMs;
   private final long runningTimeOriginMs;
@@ -42,13 +42,14 @@ final class ProposalQueue {
   private boolean isClosed;
 
   /** {@code runningTimeMs} and {@code activityTimeMs} are the values at the start of the term. */
-  ProposalQueue(Environment environment,
+  ProposalQueue(
+      Environment environment,
       MetadataConfig config,
       ConsensusLog log,
       long runningTimeMs,
       long activityTimeMs) {
     this.loop = environment.loop();
- this.versionGate = environment.getVersionGate();
+    this.versionGate = environment.getVersionGate();
     this.log = log;
     this.groupProtectionAgeMs = config.groupProtectionAge().toMillis();
     this.retryIntervalNanos = config.retryInterval().toNanos();
@@ -116,7 +117,8 @@ final class ProposalQueue {
                 runningTimeMs + activityLeadMs);
         log.append(
             ControllerEntry.CODEC.encode(
-                new ControllerEntry(runningTimeMs, records, groupProtectionAgeMs, activityTimeMs), versionGate.getActiveVersion()));
+                new ControllerEntry(runningTimeMs, records, groupProtectionAgeMs, activityTimeMs),
+                versionGate.getActiveVersion()));
       }
       records.clear();
       sizeBytes = 0;

@@ -1,12 +1,12 @@
 package io.onelog.metadata.service;
 
-import io.onelog.metadata.consensus.ConsensusLog;
-import java.time.Duration;
-import io.onelog.metadata.controller.Controller;
-import java.util.List;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataClient;
+import io.onelog.metadata.consensus.ConsensusLog;
+import io.onelog.metadata.controller.Controller;
+import java.time.Duration;
+import java.util.List;
 
 /** Moves the controller's leadership away from a node that stops, so that no election times out. */
 final class ControllerHandover {
@@ -19,7 +19,8 @@ final class ControllerHandover {
   private final Controller controller;
   private final ConsensusLog log;
 
-  ControllerHandover(EventLoop loop, MetadataClient client, Controller controller, ConsensusLog log) {
+  ControllerHandover(
+      EventLoop loop, MetadataClient client, Controller controller, ConsensusLog log) {
     this.loop = loop;
     this.client = client;
     this.controller = controller;
@@ -32,7 +33,7 @@ final class ControllerHandover {
     List<Integer> successorIds =
         metadata.getMembership().voters().getNodeIds().stream()
             .filter(id -> id != client.getNodeId() && metadata.isAlive(id))
-.filter(id -> !metadata.getMembership().hasStopLease(id))
+            .filter(id -> !metadata.getMembership().hasStopLease(id))
             .limit(MAX_SUCCESSOR_COUNT)
             .toList();
     pollLeadership(successorIds, 0, onDone);

@@ -29,13 +29,13 @@ import org.jspecify.annotations.Nullable;
 /** A node's metadata client, with its disk identity and its controller voter if it has them. */
 public final class MetadataService {
   private final Messenger messenger;
- private final ControllerClient client;
+  private final ControllerClient client;
   private final @Nullable IdentityManager identityManager;
   private final @Nullable Controller controller;
   private final @Nullable ConsensusLog log;
   private final @Nullable VoterLagMonitor lagMonitor;
   private final @Nullable SavedImage savedImage;
- private final @Nullable ControllerHandover handover;
+  private final @Nullable ControllerHandover handover;
 
   /**
    * Creates the components. The service keeps the addresses in {@code messenger} up to date.
@@ -61,7 +61,7 @@ public final class MetadataService {
     }
     VoterTracker voterTracker = new VoterTracker(environment.loop(), config, messenger, voters);
     this.messenger = messenger;
- this.log = log;
+    this.log = log;
     this.identityManager =
         hasControllerRole || node.hasRole(NodeRole.STORAGE)
             ? new IdentityManager(
@@ -79,10 +79,12 @@ public final class MetadataService {
                 environment, config, voterTracker, messenger, requireNonNull(identityManager), log);
     this.client =
         new ControllerClient(environment, config, node, voterTracker, messenger, identityManager);
-    new VersionPreparer(environment, config, client, identityManager == null ? null : fileSystem).start();
- this.savedImage =
+    new VersionPreparer(environment, config, client, identityManager == null ? null : fileSystem)
+        .start();
+    this.savedImage =
         identityManager != null
-            ? new SavedImage(environment,
+            ? new SavedImage(
+                environment,
                 config,
                 node,
                 client,
@@ -90,8 +92,11 @@ public final class MetadataService {
                 identityManager::getUnrefutedDiskId,
                 this::createLogReplay)
             : null;
-    this.handover = controller == null ? null : new ControllerHandover(environment.loop(), client, controller, requireNonNull(log));
- this.lagMonitor =
+    this.handover =
+        controller == null
+            ? null
+            : new ControllerHandover(environment.loop(), client, controller, requireNonNull(log));
+    this.lagMonitor =
         controller == null
             ? null
             : new VoterLagMonitor(

@@ -1,8 +1,8 @@
 package io.onelog.metadata.service;
 
 import io.onelog.core.Environment;
-import io.onelog.core.codec.VersionGate;
 import io.onelog.core.codec.DecodeException;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.disk.FileSystem;
 import io.onelog.core.disk.IoExecutor;
 import io.onelog.core.loop.CoalescingTimer;
@@ -50,7 +50,7 @@ final class SavedImage {
 
   private final EventLoop loop;
   private final VersionGate versionGate;
- private final MetadataConfig config;
+  private final MetadataConfig config;
   private final NodeDescriptor node;
   private final MetadataClient client;
   private final FileSystem fileSystem;
@@ -68,7 +68,8 @@ final class SavedImage {
    * replayFactory} gives the task that stands in for a missing file, which release 0.1.0 did not
    * write.
    */
-  SavedImage(Environment environment,
+  SavedImage(
+      Environment environment,
       MetadataConfig config,
       NodeDescriptor node,
       MetadataClient client,
@@ -77,7 +78,7 @@ final class SavedImage {
       Supplier<IoExecutor.Task<Optional<ClusterMetadata>>> replayFactory) {
     this.replayFactory = replayFactory;
     this.loop = environment.loop();
- this.versionGate = environment.getVersionGate();
+    this.versionGate = environment.getVersionGate();
     this.config = config;
     this.node = node;
     this.client = client;
@@ -224,7 +225,9 @@ final class SavedImage {
     long diskId = unrefutedDiskId.getAsLong();
     executor.submit(
         () -> {
-          ByteBuffer frame = ChecksumFrame.wrap(CODEC.encode(createContents(diskId, image), versionGate.getActiveVersion()));
+          ByteBuffer frame =
+              ChecksumFrame.wrap(
+                  CODEC.encode(createContents(diskId, image), versionGate.getActiveVersion()));
           fileSystem.replaceFile(PATH, frame.duplicate());
           fileSystem.replaceFile(COPY_PATH, frame);
           return true;

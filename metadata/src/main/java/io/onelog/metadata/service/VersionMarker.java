@@ -1,9 +1,9 @@
 package io.onelog.metadata.service;
 
-import java.io.IOException;
 import io.onelog.core.codec.VersionGate;
-import io.onelog.metadata.NodeRefusedException;
 import io.onelog.core.disk.FileSystem;
+import io.onelog.metadata.NodeRefusedException;
+import java.io.IOException;
 
 /**
  * The empty file {@code cluster-version-N}, which makes builds without version N refuse a data
@@ -18,7 +18,8 @@ public final class VersionMarker {
   private VersionMarker() {}
 
   /** Returns the directory's version, or throws if {@code gate} lacks it. It writes nothing. */
-  public static int readSupportedVersion(FileSystem fileSystem, VersionGate gate) throws IOException {
+  public static int readSupportedVersion(FileSystem fileSystem, VersionGate gate)
+      throws IOException {
     int version =
         fileSystem.list("").stream()
             .filter(name -> name.matches(PREFIX + "[0-9]{1,9}"))
@@ -35,7 +36,8 @@ public final class VersionMarker {
   }
 
   /** Durably replaces the marker of {@code previousVersion}. */
-  static void writeVersion(FileSystem fileSystem, int previousVersion, int version) throws IOException {
+  static void writeVersion(FileSystem fileSystem, int previousVersion, int version)
+      throws IOException {
     fileSystem.open(PREFIX + version, false).close();
     fileSystem.syncDirectory("");
     fileSystem.delete(PREFIX + previousVersion);

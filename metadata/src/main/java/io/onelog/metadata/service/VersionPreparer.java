@@ -1,20 +1,20 @@
 package io.onelog.metadata.service;
 
+import io.onelog.core.Environment;
+import io.onelog.core.codec.ClusterVersion;
+import io.onelog.core.codec.VersionGate;
+import io.onelog.core.disk.FileSystem;
 import io.onelog.core.disk.IoExecutor;
 import io.onelog.core.loop.CoalescingTimer;
-import io.onelog.core.codec.VersionGate;
-import java.io.UncheckedIOException;
 import io.onelog.metadata.Command;
+import io.onelog.metadata.MetadataClient;
+import io.onelog.metadata.MetadataConfig;
+import io.onelog.metadata.UpgradeState;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.onelog.core.Environment;
-import io.onelog.metadata.MetadataClient;
-import java.io.IOException;
-import io.onelog.core.codec.ClusterVersion;
-import io.onelog.metadata.MetadataConfig;
-import org.jspecify.annotations.Nullable;
-import io.onelog.metadata.UpgradeState;
-import io.onelog.core.disk.FileSystem;
 
 /** Marks the data directory with the cluster's target version, and then tells the controller. */
 final class VersionPreparer {
@@ -30,11 +30,16 @@ final class VersionPreparer {
   private boolean hasLoggedFailure;
 
   /** {@code fileSystem} is null on a node that has no data directory. */
-  VersionPreparer(Environment environment, MetadataConfig config, MetadataClient client, @Nullable FileSystem fileSystem) {
+  VersionPreparer(
+      Environment environment,
+      MetadataConfig config,
+      MetadataClient client,
+      @Nullable FileSystem fileSystem) {
     this.gate = environment.getVersionGate();
     this.client = client;
     this.fileSystem = fileSystem;
-    this.retryTimer = new CoalescingTimer(environment.loop(), config.retryInterval(), this::advancePreparation);
+    this.retryTimer =
+        new CoalescingTimer(environment.loop(), config.retryInterval(), this::advancePreparation);
   }
 
   /** Reads the marker, which blocks. It throws if this build must not open the directory. */
@@ -82,7 +87,8 @@ final class VersionPreparer {
         failure -> {
           if (!hasLoggedFailure) {
             hasLoggedFailure = true;
-            LOG.warn("Cannot mark cluster version {}, and will retry: {}", version, failure.toString());
+            LOG.warn(
+                "Cannot mark cluster version {}, and will retry: {}", version, failure.toString());
           }
           finishStep();
         });

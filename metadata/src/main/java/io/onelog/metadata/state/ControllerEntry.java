@@ -1,7 +1,7 @@
 package io.onelog.metadata.state;
 
-import io.onelog.core.codec.ProtocolConstant;
 import io.onelog.core.codec.AddedIn;
+import io.onelog.core.codec.ProtocolConstant;
 import io.onelog.metadata.MetadataConfig;
 import java.util.List;
 
@@ -24,8 +24,10 @@ public record ControllerEntry(
     @AddedIn(formatVersion = 4) long activityTimeMs,
     @AddedIn(formatVersion = 5, defaultValue = 4) int rulesVersion) {
   private static final int FORMAT_VERSION = 6;
+
   /** Later changes of the rules test the cluster version in the state instead. */
- @ProtocolConstant static final int RULES_VERSION = 7;
+  @ProtocolConstant static final int RULES_VERSION = 7;
+
   public static final VersionedCodec<ControllerEntry> CODEC =
       new VersionedCodec<>(ControllerEntry.class, 3, FORMAT_VERSION);
 

@@ -13,7 +13,12 @@ public sealed interface ControllerRecord {
 
   /** The first record of a cluster, which starts at the newest version of the proposer's build. */
   @TypeId(1)
-  record InitializeCluster(long clusterId, ClusterSettings settings, VoterSet voters, @AddedIn(formatVersion = 6, defaultValue = 1) int clusterVersion) implements ControllerRecord {}
+  record InitializeCluster(
+      long clusterId,
+      ClusterSettings settings,
+      VoterSet voters,
+      @AddedIn(formatVersion = 6, defaultValue = 1) int clusterVersion)
+      implements ControllerRecord {}
 
   /**
    * Commands from one node. A node has at most one batch per lane in flight.

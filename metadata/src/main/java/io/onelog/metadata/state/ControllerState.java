@@ -1,11 +1,11 @@
 package io.onelog.metadata.state;
 
-import io.onelog.core.codec.ClusterVersion;
-import io.onelog.core.codec.VersionGate;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.AddedIn;
+import io.onelog.core.codec.ClusterVersion;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.metadata.ClusterMembership;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.ClusterSettings;

@@ -1,13 +1,14 @@
 package io.onelog.metadata.state;
 
-import io.onelog.core.codec.VersionGate;
-import io.onelog.metadata.UpgradeState;
 import static io.onelog.core.Invariants.checkInvariant;
+
+import io.onelog.core.codec.VersionGate;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.CommandResult.Status;
 import io.onelog.metadata.GroupDirectory;
+import io.onelog.metadata.UpgradeState;
 import io.onelog.metadata.VoterSet;
 import io.onelog.metadata.access.AccessChange;
 import io.onelog.metadata.access.AccessControl;
@@ -90,7 +91,7 @@ public final class ControllerStateMachine {
     return () -> {
       if (restored.version > state.version) {
         state = restored;
- NodeAdmission.adoptVersion(state.getMembership(), versionGate);
+        NodeAdmission.adoptVersion(state.getMembership(), versionGate);
       }
     };
   }
@@ -108,8 +109,11 @@ public final class ControllerStateMachine {
     if (index <= state.version) {
       return;
     }
-    checkInvariant(entry.rulesVersion() <= ControllerEntry.RULES_VERSION,
-        "rulesVersion=%d of index=%d is unknown to this build", entry.rulesVersion(), index);
+    checkInvariant(
+        entry.rulesVersion() <= ControllerEntry.RULES_VERSION,
+        "rulesVersion=%d of index=%d is unknown to this build",
+        entry.rulesVersion(),
+        index);
     state.version = index;
     state.rulesVersion = entry.rulesVersion();
     state.groupProtectionAgeMs = entry.groupProtectionAgeMs();
@@ -120,7 +124,8 @@ public final class ControllerStateMachine {
         case ControllerRecord.InitializeCluster initialize -> {
           if (!isInitialized()) {
             state.initialize(initialize.clusterId(), initialize.settings(), initialize.voters());
- UpgradeRules.setUpgrade(state, UpgradeState.ofActiveVersion(initialize.clusterVersion()));
+            UpgradeRules.setUpgrade(
+                state, UpgradeState.ofActiveVersion(initialize.clusterVersion()));
           }
         }
         case CommandBatch batch -> applyBatch(batch, resultListener);
@@ -132,7 +137,9 @@ public final class ControllerStateMachine {
             DataLossRules.skipIdentifiers(state, skip.count());
         case ControllerRecord.StartMove move -> MoveRules.startPlannedMove(state, move);
         case ControllerRecord.CompleteVoterChange change ->
-            VoterRules.completeChange(state, change); } }
+            VoterRules.completeChange(state, change);
+      }
+    }
     NodeAdmission.adoptVersion(state.getMembership(), versionGate);
   }
 

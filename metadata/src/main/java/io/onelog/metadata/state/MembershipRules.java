@@ -31,8 +31,10 @@ final class MembershipRules {
       case Command.AcceptDataLoss loss -> DataLossRules.acceptDataLoss(state, loss.nodeIds());
       case Command.AcceptLastCopyDamage acceptance ->
           DataLossRules.acceptLastCopyDamage(state, acceptance.nodeIds());
-      case Command.FinalizeUpgrade upgrade -> UpgradeRules.finalizeUpgrade(state, upgrade.version());
-      case Command.ReportVersionPrepared report -> UpgradeRules.recordPreparation(state, senderId, report.version());
+      case Command.FinalizeUpgrade upgrade ->
+          UpgradeRules.finalizeUpgrade(state, upgrade.version());
+      case Command.ReportVersionPrepared report ->
+          UpgradeRules.recordPreparation(state, senderId, report.version());
       case Command.AcquireStopLease request -> StopLeaseRules.acquireLease(state, request);
       case Command.ReleaseStopLease request -> StopLeaseRules.releaseLease(state, request);
       case Command.SetBalancing balancing -> {
@@ -117,8 +119,8 @@ final class MembershipRules {
             : CommandResult.createFailure(Status.UNSAFE, blocker);
     if (validation.isOk()) {
       state.removeNode(nodeId);
- StopLeaseRules.endLease(state, nodeId);
- UpgradeRules.activateIfPrepared(state);
+      StopLeaseRules.endLease(state, nodeId);
+      UpgradeRules.activateIfPrepared(state);
     }
     return validation;
   }

@@ -1,14 +1,14 @@
 package io.onelog.metadata.state;
 
-import io.onelog.metadata.NodeRefusedException;
 import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.VersionGate;
-import io.onelog.metadata.UpgradeState;
 import io.onelog.metadata.ClusterMembership;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.NodeDescriptor;
 import io.onelog.metadata.NodeInfo;
+import io.onelog.metadata.NodeRefusedException;
 import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.UpgradeState;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -33,7 +33,7 @@ final class NodeRules {
     NodeSession session = state.sessions.get(nodeId);
     boolean isDiskReplaced = session != null && session.diskId() != command.diskId();
     if (session == null || session.bootId() != bootId) {
- StopLeaseRules.endLease(state, nodeId);
+      StopLeaseRules.endLease(state, nodeId);
       state.sessions.put(
           nodeId, new NodeSession(bootId, command.diskId(), AppliedBatch.NONE, AppliedBatch.NONE));
     }

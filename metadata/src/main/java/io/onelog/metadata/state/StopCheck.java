@@ -9,7 +9,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 
-/** Tells whether the cluster keeps accepting every write without a node and the holders of stop leases. */
+/**
+ * Tells whether the cluster keeps accepting every write without a node and the holders of stop
+ * leases.
+ */
 public final class StopCheck {
   private StopCheck() {}
 
@@ -21,7 +24,8 @@ public final class StopCheck {
    */
   public static List<String> findBlockers(
       ClusterMetadata metadata, int nodeId, IntPredicate canVote, IntPredicate canStore) {
-    IntPredicate isRemaining = id -> id != nodeId && metadata.isAlive(id) && !metadata.getMembership().hasStopLease(id);
+    IntPredicate isRemaining =
+        id -> id != nodeId && metadata.isAlive(id) && !metadata.getMembership().hasStopLease(id);
     List<String> blockers = new ArrayList<>();
     VoterSet voters = metadata.getMembership().voters();
     if (voters.contains(nodeId) && !voters.isQuorum(isRemaining.and(canVote))) {

@@ -1,8 +1,8 @@
 package io.onelog.metadata.state;
 
 import io.onelog.metadata.Command;
-import io.onelog.metadata.StopLease;
 import io.onelog.metadata.CommandResult;
+import io.onelog.metadata.StopLease;
 import java.util.List;
 
 /** Grants and ends {@link StopLease}s. The log orders concurrent requests. */
@@ -16,12 +16,19 @@ final class StopLeaseRules {
     }
     StopLease held = state.getMembership().stopLeases().get(nodeId);
     boolean isForced = request.isForced() || (held != null && held.isForced());
-    List<String> blockers = isForced ? List.of()
-        : StopCheck.findBlockers(state.getMetadata(), nodeId, request.workingVoterIds()::contains, request.workingStorageIds()::contains);
+    List<String> blockers =
+        isForced
+            ? List.of()
+            : StopCheck.findBlockers(
+                state.getMetadata(),
+                nodeId,
+                request.workingVoterIds()::contains,
+                request.workingStorageIds()::contains);
     if (!blockers.isEmpty()) {
       return CommandResult.createFailure(CommandResult.Status.UNSAFE, String.join("; ", blockers));
     }
-    state.setMembership(state.getMembership().withStopLease(nodeId, new StopLease(state.version, isForced)));
+    state.setMembership(
+        state.getMembership().withStopLease(nodeId, new StopLease(state.version, isForced)));
     return CommandResult.OK;
   }
 

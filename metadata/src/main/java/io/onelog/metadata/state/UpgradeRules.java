@@ -1,13 +1,14 @@
 package io.onelog.metadata.state;
 
-import io.onelog.metadata.ClusterMetadata;
-import java.util.ArrayList;
-import io.onelog.metadata.NodeInfo;
-import io.onelog.metadata.CommandResult;
-import java.util.List;
-import io.onelog.metadata.NodeBuild;
-import io.onelog.metadata.UpgradeState;
 import static io.onelog.core.Invariants.checkInvariant;
+
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.CommandResult;
+import io.onelog.metadata.NodeBuild;
+import io.onelog.metadata.NodeInfo;
+import io.onelog.metadata.UpgradeState;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The two phases of a finalization: every node prepares the version, then it becomes active. */
 public final class UpgradeRules {
@@ -35,14 +36,16 @@ public final class UpgradeRules {
     if (version < upgrade.targetVersion()) {
       return CommandResult.createFailure(
           CommandResult.Status.CONFLICT,
-          "cluster version %d is finalized, and cannot be lowered to %d".formatted(upgrade.targetVersion(), version));
+          "cluster version %d is finalized, and cannot be lowered to %d"
+              .formatted(upgrade.targetVersion(), version));
     }
     if (version > upgrade.targetVersion()) {
       List<String> blockers = findBlockers(state.getMetadataWithoutStreams(), version);
       if (!blockers.isEmpty()) {
         return CommandResult.createFailure(
             CommandResult.Status.UNSAFE,
-            "cannot finalize cluster version %d: %s".formatted(version, String.join("; ", blockers)));
+            "cannot finalize cluster version %d: %s"
+                .formatted(version, String.join("; ", blockers)));
       }
       setUpgrade(state, new UpgradeState(upgrade.activeVersion(), version, List.of()));
     }
@@ -63,7 +66,8 @@ public final class UpgradeRules {
   static void activateIfPrepared(ControllerState state) {
     UpgradeState upgrade = state.getMembership().upgrade();
     if (upgrade.activeVersion() < upgrade.targetVersion()
-        && state.getMetadataWithoutStreams().getNodes().stream().noneMatch(node -> upgrade.isWaitingFor(node.id()))) {
+        && state.getMetadataWithoutStreams().getNodes().stream()
+            .noneMatch(node -> upgrade.isWaitingFor(node.id()))) {
       setUpgrade(state, UpgradeState.ofActiveVersion(upgrade.targetVersion()));
     }
   }
@@ -72,7 +76,9 @@ public final class UpgradeRules {
     UpgradeState previous = state.getMembership().upgrade();
     checkInvariant(
         upgrade.activeVersion() >= previous.activeVersion(),
-        "activeVersion=%d follows activeVersion=%d", upgrade.activeVersion(), previous.activeVersion());
+        "activeVersion=%d follows activeVersion=%d",
+        upgrade.activeVersion(),
+        previous.activeVersion());
     state.setMembership(state.getMembership().withUpgrade(upgrade));
   }
 }

@@ -1,11 +1,11 @@
 package io.onelog.metadata.state;
 
-import io.onelog.core.codec.VersionGate;
-import io.onelog.core.codec.FormatHeader;
-import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.AddedIn;
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.DecodeException;
+import io.onelog.core.codec.FormatHeader;
 import io.onelog.core.codec.RecordCodec;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
 
@@ -25,10 +25,10 @@ public final class VersionedCodec<T> {
   }
 
   public FormatHeader getHeader() {
- return header;
- }
+    return header;
+  }
 
- /** Encodes a format that no cluster version has changed. */
+  /** Encodes a format that no cluster version has changed. */
   public byte[] encode(T value) {
     return encode(value, ClusterVersion.OLDEST);
   }

@@ -37,7 +37,8 @@ class VoterReconcilerTest {
     stateMachine.apply(
         1,
         new ControllerEntry(
-            0, List.of(new ControllerRecord.InitializeCluster(7, ClusterSettings.DEFAULT, voters, 1))),
+            0,
+            List.of(new ControllerRecord.InitializeCluster(7, ClusterSettings.DEFAULT, voters, 1))),
         (_, _) -> {});
     EventLoop loop = new Simulator(1).getHost("node0").startProcess().getEnvironment().loop();
     VoterTracker tracker =

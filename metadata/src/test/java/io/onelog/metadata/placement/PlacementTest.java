@@ -2,7 +2,6 @@ package io.onelog.metadata.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.onelog.metadata.state.StopCheck;
 import io.onelog.core.HostPort;
 import io.onelog.core.ShardId;
 import io.onelog.metadata.NodeDescriptor;
@@ -10,6 +9,7 @@ import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.VoterSet;
 import io.onelog.metadata.state.ControllerRecord.StartMove;
+import io.onelog.metadata.state.StopCheck;
 import io.onelog.metadata.testing.ClusterMetadataBuilder;
 import java.util.IntSummaryStatistics;
 import java.util.List;

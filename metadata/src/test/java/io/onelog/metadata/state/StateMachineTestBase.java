@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.metadata.ClusterSettings;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
+import io.onelog.metadata.NodeBuild;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.VoterSet;
@@ -35,7 +37,8 @@ abstract class StateMachineTestBase {
 
   StateMachineTestBase(ClusterSettings settings, VoterSet voters, NodeRole... roles) {
     this.roles = roles;
-    applyRecord(new ControllerRecord.InitializeCluster(7, settings.withShardCounts(3, 3), voters, 1));
+    applyRecord(
+        new ControllerRecord.InitializeCluster(7, settings.withShardCounts(3, 3), voters, 1));
     for (int nodeId = 0; nodeId < 3; nodeId++) {
       registerNode(nodeId, 1);
     }
@@ -44,7 +47,8 @@ abstract class StateMachineTestBase {
   final List<CommandResult> applyRecord(ControllerRecord record) {
     List<CommandResult> results = new ArrayList<>();
     byte[] entry =
-        ControllerEntry.CODEC.encode(new ControllerEntry(runningTimeMs, List.of(record)));
+        ControllerEntry.CODEC.encode(
+            new ControllerEntry(runningTimeMs, List.of(record)), ClusterVersion.NEWEST);
     stateMachine.apply(
         stateMachine.getVersion() + 1,
         ControllerEntry.CODEC.decode(entry),
@@ -69,15 +73,18 @@ abstract class StateMachineTestBase {
 
   /** Registers a new process of {@code nodeId} and returns its batch. */
   final CommandBatch registerNode(int nodeId, long diskId) {
-    Command command =
-        new Command.RegisterNode(
-            ClusterMetadataBuilder.createDescriptor(nodeId, roles),
-            diskId,
-            stateMachine.getMetadata().getIncarnation(nodeId));
-    CommandBatch batch =
-        new CommandBatch(nodeId, ++sequence, CommandLane.CLUSTER, 1, 0, List.of(command));
+    CommandBatch batch = createRegistration(nodeId, diskId, NodeBuild.UNKNOWN);
     assertThat(applyRecord(batch)).allMatch(CommandResult::isOk);
     return batch;
+  }
+
+  final CommandBatch createRegistration(int nodeId, long diskId, NodeBuild build) {
+    Command command =
+        new Command.RegisterNode(
+            ClusterMetadataBuilder.createDescriptor(nodeId, roles).withBuild(build),
+            diskId,
+            stateMachine.getMetadata().getIncarnation(nodeId));
+    return new CommandBatch(nodeId, ++sequence, CommandLane.CLUSTER, 1, 0, List.of(command));
   }
 
   final void setLiveness(int nodeId, boolean alive) {

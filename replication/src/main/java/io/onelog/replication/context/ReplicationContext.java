@@ -49,7 +49,7 @@ public final class ReplicationContext {
   private final StageSampler syncStage;
   private long tickNanos;
   private long linkStateVersion;
- private boolean isStopping;
+  private boolean isStopping;
 
   public ReplicationContext(
       Environment environment,

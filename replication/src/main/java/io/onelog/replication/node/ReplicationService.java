@@ -169,7 +169,7 @@ public final class ReplicationService implements ReadableReplicas {
    */
   public void handOverLeaderships(Runnable completion) {
     context.markStopping();
- pollHandovers(context.getTickNanos(), completion);
+    pollHandovers(context.getTickNanos(), completion);
   }
 
   private void pollHandovers(long startNanos, Runnable completion) {

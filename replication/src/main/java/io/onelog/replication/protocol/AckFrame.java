@@ -11,8 +11,8 @@ import java.util.List;
  * @param incarnation the sender's incarnation, which ISR proposals name
  * @param writeCapacity the room in the sender's store
  * @param writableBytes the sender's free disk space above its reserve
- * @param declinesLeadership whether a read of the sender's disk is overdue, or its loop is stopping or
- *     replaying logs, so that it could not serve as a leader
+ * @param declinesLeadership whether a read of the sender's disk is overdue, or its loop is stopping
+ *     or replaying logs, so that it could not serve as a leader
  * @param disconnectedNodeCount the live gateways and storage nodes that the sender is not connected
  *     to
  */

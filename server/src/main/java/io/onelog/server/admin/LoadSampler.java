@@ -1,8 +1,5 @@
 package io.onelog.server.admin;
 
-import io.onelog.core.Environment;
-import static java.util.Objects.requireNonNullElse;
-
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.distribution.CountAtBucket;
@@ -19,13 +16,13 @@ import org.jspecify.annotations.Nullable;
 /** Takes {@link LoadSample}s. It blocks on the disk and on gauges, so no loop may call it. */
 final class LoadSampler {
   private final MeterRegistry metrics;
- private final String build;
+  private final String build;
   private final @Nullable File dataDirectory;
   private final long startNanos = System.nanoTime();
 
   LoadSampler(String build, MeterRegistry metrics, @Nullable Path dataDirectory) {
     this.metrics = metrics;
- this.build = build;
+    this.build = build;
     this.dataDirectory = dataDirectory == null ? null : dataDirectory.toFile();
   }
 

@@ -44,7 +44,8 @@ public sealed interface QueryResult {
       List<ReplicaReport> replicas,
       List<ShardId> incompleteShardIds,
       RetentionReport retention,
-      LoadSample load, Map<Integer, String> incompatibleNodes)
+      LoadSample load,
+      Map<Integer, String> incompatibleNodes)
       implements QueryResult {}
 
   /** One replica of a node. */

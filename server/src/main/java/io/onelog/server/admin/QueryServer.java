@@ -70,7 +70,9 @@ public final class QueryServer {
     this.clock = clock;
     this.storage = storage;
     this.retention = retention;
-    this.loadSampler = new LoadSampler(environment.getVersionGate().getBuild(), environment.metrics(), dataDirectory);
+    this.loadSampler =
+        new LoadSampler(
+            environment.getVersionGate().getBuild(), environment.metrics(), dataDirectory);
   }
 
   /** Starts answering the queries that {@code messenger} receives. */
@@ -182,7 +184,9 @@ public final class QueryServer {
             clock.getReport(),
             sample.replicas(),
             sample.incompleteShardIds(),
-            retentionReport, load, metadata.getIncompatibleNodes());
+            retentionReport,
+            load,
+            metadata.getIncompatibleNodes());
     reportCallbacks.forEach(callback -> callback.accept(report));
     reportCallbacks.clear();
   }

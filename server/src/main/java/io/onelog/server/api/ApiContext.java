@@ -1,9 +1,10 @@
 package io.onelog.server.api;
 
+import static java.util.Objects.requireNonNull;
+
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.InactiveVersionException;
-import static java.util.Objects.requireNonNull;
-import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.Command;
 import io.onelog.server.Node;

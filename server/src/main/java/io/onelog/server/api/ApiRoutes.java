@@ -11,8 +11,8 @@ public final class ApiRoutes {
     new ProbeRoutes(context).addRoutes(routes);
     new MembershipRoutes(context).addRoutes(routes);
     new StopRoutes(context).addRoutes(routes);
- new UpgradeRoutes(context).addRoutes(routes);
- new DataLossRoutes(context).addRoutes(routes);
+    new UpgradeRoutes(context).addRoutes(routes);
+    new DataLossRoutes(context).addRoutes(routes);
     new AccessRoutes(context).addRoutes(routes);
     new ClusterRoutes(context).addRoutes(routes);
     new CredentialRoutes(context).addRoutes(routes);

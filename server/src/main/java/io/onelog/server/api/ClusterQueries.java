@@ -66,9 +66,13 @@ public final class ClusterQueries {
           image.getNodes().stream()
               .filter(node -> node.alive() || !isControllerReachable)
               .forEach(node -> queries.put(node.id(), new Query.ReportNode()));
- // A node that cannot join has no image, and its own report says why.
- if (image.getNodes().isEmpty()) { queries.put(metadata.getNodeId(), new Query.ReportNode()); }
- sendQueries(queries, REPORT_TIMEOUT,
+          // A node that cannot join has no image, and its own report says why.
+          if (image.getNodes().isEmpty()) {
+            queries.put(metadata.getNodeId(), new Query.ReportNode());
+          }
+          sendQueries(
+              queries,
+              REPORT_TIMEOUT,
               answers ->
                   callback.accept(
                       new ClusterSnapshot(

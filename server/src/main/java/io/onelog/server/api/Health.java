@@ -33,7 +33,9 @@ public record Health(
     int answeredBy,
     List<Problem> problems,
     List<Problem> warnings,
-    @Nullable Long secondsUntilDiskFull, int clusterVersion, List<UpgradeStatus.NodeVersion> builds) {
+    @Nullable Long secondsUntilDiskFull,
+    int clusterVersion,
+    List<UpgradeStatus.NodeVersion> builds) {
   private static final int MAX_NAMED_ITEMS = 5;
 
   public Health {
@@ -68,7 +70,7 @@ public record Health(
               Status.UNAVAILABLE, "not_formed", "the cluster waits for its initial storage nodes"));
     }
     problems.addAll(UpgradeFindings.listProblems(snapshot));
- problems.addAll(DiskProblems.listProblems(snapshot));
+    problems.addAll(DiskProblems.listProblems(snapshot));
     checkShards(snapshot, problems);
     checkNodes(snapshot, problems);
     checkClocks(snapshot, problems);
@@ -78,8 +80,8 @@ public record Health(
       (finding.severity() == Status.HEALTHY ? warnings : problems).add(finding);
     }
     checkVoterRacks(snapshot.getMetadata(), warnings);
- warnings.addAll(UpgradeFindings.listWarnings(snapshot.getMetadata()));
- UpgradeStatus upgrade = UpgradeStatus.of(snapshot.getMetadata());
+    warnings.addAll(UpgradeFindings.listWarnings(snapshot.getMetadata()));
+    UpgradeStatus upgrade = UpgradeStatus.of(snapshot.getMetadata());
     problems.sort(Comparator.comparing(Problem::severity).reversed());
     return new Health(
         problems.isEmpty() ? Status.HEALTHY : problems.getFirst().severity(),
@@ -87,7 +89,9 @@ public record Health(
         snapshot.getLocalNodeId(),
         problems,
         warnings,
-        retention.getSecondsUntilFull(), upgrade.activeVersion(), upgrade.nodes());
+        retention.getSecondsUntilFull(),
+        upgrade.activeVersion(),
+        upgrade.nodes());
   }
 
   private static void checkShards(ClusterSnapshot snapshot, List<Problem> problems) {

@@ -27,7 +27,11 @@ final class MembershipRoutes {
         "/v1/membership",
         Permission.DESCRIBE_CLUSTER,
         _ -> describeMembership(context.requireMetadata()));
-    addChange(routes, "DELETE", "/v1/nodes/{id}/stop-lease", request -> new Command.ReleaseStopLease(getNodeId(request), Long.MAX_VALUE));
+    addChange(
+        routes,
+        "DELETE",
+        "/v1/nodes/{id}/stop-lease",
+        request -> new Command.ReleaseStopLease(getNodeId(request), Long.MAX_VALUE));
     addChange(
         routes,
         "PUT",

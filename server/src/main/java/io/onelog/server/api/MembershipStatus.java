@@ -24,7 +24,8 @@ public record MembershipStatus(
     boolean balancing,
     List<Integer> voters,
     List<Integer> targetVoters,
-    List<Integer> removedNodes, List<Integer> stopLeases,
+    List<Integer> removedNodes,
+    List<Integer> stopLeases,
     List<Member> nodes,
     List<Move> moves,
     List<String> pendingWork) {
@@ -52,9 +53,9 @@ public record MembershipStatus(
   public record StopVerdict(boolean stoppable, List<String> reasons) {}
 
   /** The body of {@code PUT /v1/nodes/ID/stop-lease}. */
- public record StopLeaseRequest(boolean force) {}
+  public record StopLeaseRequest(boolean force) {}
 
- /** The body of {@code PUT /v1/balancing}. */
+  /** The body of {@code PUT /v1/balancing}. */
   public record Balancing(Boolean enabled) {
     public Balancing {
       ApiRequest.requireField(enabled, "enabled");
@@ -85,7 +86,8 @@ public record MembershipStatus(
         membership.isBalancing(),
         membership.voters().voterIds(),
         membership.voters().targetIds(),
-        membership.removedIds(), List.copyOf(membership.stopLeases().keySet()),
+        membership.removedIds(),
+        List.copyOf(membership.stopLeases().keySet()),
         NodeSummary.summarizeNodes(metadata).stream()
             .map(MembershipStatus::describeMember)
             .toList(),

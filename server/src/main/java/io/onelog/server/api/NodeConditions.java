@@ -1,7 +1,7 @@
 package io.onelog.server.api;
 
-import io.onelog.metadata.Command;
 import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.Command;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.state.StopCheck;
@@ -104,7 +104,9 @@ record NodeConditions(
 
   /** Returns the request with which the controller repeats {@link #findStopBlockers}. */
   Command.AcquireStopLease createLeaseRequest(int nodeId) {
-    return new Command.AcquireStopLease(nodeId, false,
+    return new Command.AcquireStopLease(
+        nodeId,
+        false,
         nodeIds.stream().filter(this::canVote).toList(),
         nodeIds.stream().filter(id -> canReplace(id, nodeId)).toList());
   }

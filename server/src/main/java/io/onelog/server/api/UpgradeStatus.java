@@ -1,14 +1,14 @@
 package io.onelog.server.api;
 
-import io.onelog.metadata.ClusterMetadata;
-import io.onelog.metadata.UpgradeState;
-import java.util.ArrayList;
 import io.onelog.core.Ranges;
-import io.onelog.metadata.NodeInfo;
-import java.util.List;
 import io.onelog.core.codec.ClusterVersion;
+import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.NodeBuild;
+import io.onelog.metadata.NodeInfo;
+import io.onelog.metadata.UpgradeState;
 import io.onelog.metadata.state.UpgradeRules;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * The body of {@code GET /v1/upgrade}.
@@ -18,7 +18,12 @@ import io.onelog.metadata.state.UpgradeRules;
  * @param availableVersion the newest cluster version that some node's build supports
  * @param pendingWork what keeps the next version from being finalized, or from becoming active
  */
-public record UpgradeStatus(int activeVersion, int finalizedVersion, int availableVersion, List<NodeVersion> nodes, List<String> pendingWork) {
+public record UpgradeStatus(
+    int activeVersion,
+    int finalizedVersion,
+    int availableVersion,
+    List<NodeVersion> nodes,
+    List<String> pendingWork) {
   /** The build with which a node has last registered. */
   public record NodeVersion(int id, boolean alive, String build, int newestVersion) {}
 
@@ -39,12 +44,15 @@ public record UpgradeStatus(int activeVersion, int finalizedVersion, int availab
       nodes.add(new NodeVersion(node.id(), node.alive(), build.name(), build.newestVersion()));
       availableVersion = Math.max(availableVersion, build.newestVersion());
       if (upgrade.isWaitingFor(node.id())) {
-        pendingWork.add("node %d has not prepared cluster version %d".formatted(node.id(), upgrade.targetVersion()));
+        pendingWork.add(
+            "node %d has not prepared cluster version %d"
+                .formatted(node.id(), upgrade.targetVersion()));
       }
     }
     if (availableVersion > upgrade.targetVersion()) {
       pendingWork.addAll(UpgradeRules.findBlockers(metadata, availableVersion));
     }
-    return new UpgradeStatus(upgrade.activeVersion(), upgrade.targetVersion(), availableVersion, nodes, pendingWork);
+    return new UpgradeStatus(
+        upgrade.activeVersion(), upgrade.targetVersion(), availableVersion, nodes, pendingWork);
   }
 }

@@ -1,7 +1,7 @@
 package io.onelog.server.config;
 
-import io.onelog.metadata.NodeBuild;
 import io.onelog.core.HostPort;
+import io.onelog.metadata.NodeBuild;
 import io.onelog.metadata.NodeDescriptor;
 import io.onelog.metadata.NodeRole;
 import io.onelog.security.SecurityConfig;
@@ -53,6 +53,7 @@ public record NodeConfig(
         hasRole(NodeRole.GATEWAY) ? mqtt.advertised() : null,
         http.advertised(),
         budget.resources().heapBytes(),
-        hasRole(NodeRole.STORAGE) ? modules.computeStorableRecordBytes() : 0, NodeBuild.UNKNOWN);
+        hasRole(NodeRole.STORAGE) ? modules.computeStorableRecordBytes() : 0,
+        NodeBuild.UNKNOWN);
   }
 }

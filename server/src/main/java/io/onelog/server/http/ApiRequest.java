@@ -1,6 +1,5 @@
 package io.onelog.server.http;
 
-import java.net.InetAddress;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonParseException;
@@ -9,6 +8,7 @@ import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import io.onelog.server.http.ApiException.Code;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -17,19 +17,21 @@ import org.jspecify.annotations.Nullable;
 /** A routed and authenticated request. Its methods throw {@link ApiException} on bad input. */
 public final class ApiRequest {
   private final Caller caller;
- private final String clientHost;
+  private final String clientHost;
   private final Map<String, String> pathParameters;
   private final Map<String, String> queryParameters;
   private final byte[] body;
   private String changeDescription = "";
   private boolean isChangeStored;
 
-  ApiRequest(Caller caller, String clientHost,
+  ApiRequest(
+      Caller caller,
+      String clientHost,
       Map<String, String> pathParameters,
       Map<String, String> queryParameters,
       byte[] body) {
     this.caller = caller;
- this.clientHost = clientHost;
+    this.clientHost = clientHost;
     this.pathParameters = pathParameters;
     this.queryParameters = queryParameters;
     this.body = body;
@@ -40,10 +42,10 @@ public final class ApiRequest {
   }
 
   public boolean isFromLoopback() {
- return InetAddress.ofLiteral(clientHost).isLoopbackAddress();
- }
+    return InetAddress.ofLiteral(clientHost).isLoopbackAddress();
+  }
 
- /** Tells the {@link ChangeLog} what the path does not. It must hold no secret. */
+  /** Tells the {@link ChangeLog} what the path does not. It must hold no secret. */
   public void setChangeDescription(String description) {
     changeDescription = description;
   }

@@ -80,7 +80,9 @@ final class RequestDispatcher {
       return callHandler(
           route,
           uri.getRawPath(),
-          new ApiRequest(caller, exchange.getClientHost(),
+          new ApiRequest(
+              caller,
+              exchange.getClientHost(),
               match.pathParameters(),
               RequestParser.parseQuery(uri),
               exchange.readBody(bodyBytes)));

@@ -1,6 +1,5 @@
 package io.onelog.server.api;
 
-import java.util.Map;
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.RecordCodec;
 import io.onelog.metadata.DiskStatus;
@@ -10,6 +9,7 @@ import io.onelog.server.admin.LoadSample;
 import io.onelog.server.admin.QueryResult;
 import io.onelog.server.admin.RetentionReport;
 import java.util.List;
+import java.util.Map;
 
 /** Creates the reports of nodes that reach the controller. */
 final class NodeReports {
@@ -67,6 +67,8 @@ final class NodeReports {
         RecordCodec.of(ClockReport.class).decode(new byte[64]),
         List.of(),
         incompleteShardIds,
-        new RetentionReport(holds, List.of(), List.of(), List.of(), 1, MIN_FREE_BYTES), load, Map.of());
+        new RetentionReport(holds, List.of(), List.of(), List.of(), 1, MIN_FREE_BYTES),
+        load,
+        Map.of());
   }
 }

@@ -8,7 +8,8 @@ import org.junit.jupiter.api.Test;
 class ChangeLogTest {
   @Test
   void shouldLogRefusedRequestOnlyIfItStoredChange() {
-    ApiRequest request = new ApiRequest(Caller.ANONYMOUS, "127.0.0.1", Map.of(), Map.of(), new byte[0]);
+    ApiRequest request =
+        new ApiRequest(Caller.ANONYMOUS, "127.0.0.1", Map.of(), Map.of(), new byte[0]);
     ApiException refusal = new ApiException(ApiException.Code.CONFLICT, "no memory");
     assertThat(ChangeLog.describeFailure(request, refusal)).isEmpty();
 

@@ -36,6 +36,7 @@ public abstract class Checker {
         new NodeLossChecker(history),
         new RetainedChecker(history),
         new TimeChecker(history, cluster, coverage),
+        new UpgradeChecker(cluster),
         new PlacementChecker(cluster));
   }
 

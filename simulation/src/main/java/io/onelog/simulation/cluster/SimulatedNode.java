@@ -6,8 +6,12 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.onelog.core.Environment;
 import io.onelog.core.HostPort;
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.ClusterVersion;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.disk.DiskFullException;
 import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.Command;
+import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.NodeRefusedException;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.testing.SimulatedConsensus;
@@ -51,6 +55,9 @@ public final class SimulatedNode {
   private boolean isDestroyed;
   private boolean isRefusalExpected;
   private boolean wasRefused;
+  private ClusterVersion installedVersion = ClusterVersion.NEWEST;
+  private boolean hasRunNewestBuild;
+  private boolean wasOlderBuildRefused;
 
   SimulatedNode(
       NodeConfig config,
@@ -102,6 +109,20 @@ public final class SimulatedNode {
   /** Returns whether a process has stopped because the node had been removed. */
   public boolean wasRefused() {
     return wasRefused;
+  }
+
+  /** Makes the next processes run a build that decodes no version after {@code newestVersion}. */
+  public void installBuild(ClusterVersion newestVersion) {
+    installedVersion = newestVersion;
+  }
+
+  public boolean hasRunNewestBuild() {
+    return hasRunNewestBuild;
+  }
+
+  /** Returns whether a process has stopped because its build lacked the cluster's version. */
+  public boolean wasOlderBuildRefused() {
+    return wasOlderBuildRefused;
   }
 
   public SimulatedHost getHost() {
@@ -185,6 +206,14 @@ public final class SimulatedNode {
     }
   }
 
+  /** Submits {@code command} if the node runs. A crash drops {@code callback}. */
+  public void submitCommand(Command command, Consumer<CommandResult> callback) {
+    Node running = getNode();
+    if (running != null) {
+      process.execute(() -> running.getMetadataService().getClient().submit(command, callback));
+    }
+  }
+
   /** Stops as on SIGTERM. */
   public void stopGracefully() {
     isStopping = true;
@@ -222,6 +251,9 @@ public final class SimulatedNode {
 
   private void assembleNode() {
     Environment environment = process.getEnvironment();
+    environment.getShared(
+        VersionGate.class, () -> new VersionGate(installedVersion.name(), installedVersion));
+    hasRunNewestBuild |= installedVersion == ClusterVersion.NEWEST;
     boolean hasDisk = hasRole(NodeRole.STORAGE) || hasRole(NodeRole.CONTROLLER);
     try {
       node =
@@ -254,6 +286,13 @@ public final class SimulatedNode {
       coverage.increment("node.stopped_by_disk_error");
       process.crash();
     } catch (NodeRefusedException refusal) {
+      if (String.valueOf(refusal.getMessage()).endsWith("start a newer build")) {
+        coverage.increment("node.refused_older_build");
+        wasOlderBuildRefused = true;
+        installedVersion = ClusterVersion.NEWEST;
+        process.crash();
+        return;
+      }
       if (!isRefusalExpected) {
         throw refusal;
       }

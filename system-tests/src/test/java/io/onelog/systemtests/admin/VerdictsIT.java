@@ -1,6 +1,5 @@
 package io.onelog.systemtests.admin;
 
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -168,7 +167,8 @@ class VerdictsIT {
     int exitCode = runPreStopHook(1);
 
     assertThat(exitCode).isNotZero();
-    assertThat(cli.runCommand(1, "node", "can-stop", "1").output()).contains("node 0 holds a stop lease");
+    assertThat(cli.runCommand(1, "node", "can-stop", "1").output())
+        .contains("node 0 holds a stop lease");
 
     cli.runCommand(0, "node", "reserve-stop", "1", "--force");
     assertThat(runPreStopHook(1)).isZero();
