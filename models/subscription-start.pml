@@ -16,7 +16,7 @@ byte now, leaderTime, epoch = 1, commitOffset;
 /* AnnouncedOffsets */
 byte knownEpoch, knownOffset;
 
-/* StartPosition */
+/* RetiredOperation.StartPosition */
 bool isSubscribed;
 byte startEpoch, startOffset, startTime;
 
@@ -24,7 +24,7 @@ byte startEpoch, startOffset, startTime;
 bool isCommitted, isCommittedFirst, isAnnounced, wasAnnounced;
 byte entryEpoch, entryOffset, entryTime;
 
-/* StartPosition.isAfterEntry */
+/* Whether an entry was certainly committed before the SUBACK. */
 #define IS_SKIPPED \
   (((entryEpoch <= startEpoch || !HAS_RULE(EPOCH_CHECK)) && entryOffset < startOffset) || \
    (!HAS_RULE(NO_APPEND_TIME) && entryTime < startTime))

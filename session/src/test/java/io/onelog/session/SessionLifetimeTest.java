@@ -43,7 +43,8 @@ class SessionLifetimeTest {
   private static void advanceSessionClocks(SessionCluster cluster, Duration duration) {
     for (int index = 0; index < SessionCluster.SHARD_COUNT; index++) {
       InMemoryShard shard = cluster.getShard(new ShardId(0, index));
-      shard.appendReleasedOperation(new SessionOperation.AdvanceClock(duration.toMillis()));
+      shard.appendReleasedOperation(
+          SessionOperation.class, new SessionOperation.AdvanceClock(duration.toMillis()));
       cluster.failOver(shard, shard.getUncommittedCount());
     }
     cluster.runForSeconds(20);

@@ -8,8 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.onelog.core.ShardId;
 import io.onelog.core.time.Calibration;
 import io.onelog.core.time.ClusterClock;
-import io.onelog.session.server.protocol.StartPosition;
-import io.onelog.session.server.state.SessionOperation;
+import io.onelog.session.server.migration.RetiredOperation;
 import io.onelog.session.testing.Device;
 import io.onelog.session.testing.InMemoryShard;
 import io.onelog.session.testing.SessionCluster;
@@ -342,9 +341,12 @@ class UnavailableSourceTest {
     assertThat(device.payloads).containsExactlyInAnyOrder("p0", "p1", "p2", "p3");
   }
 
+  /**
+   * A session that resumes before routing has reached the start gets the records in between too.
+   */
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 4})
-  void shouldResolveDeferredStartOfPreviousRelease(int failoverCount) {
+  @CsvSource({"1, true", "2, true", "4, true", "1, false"})
+  void shouldMigrateDeferredStartOfPreviousRelease(int failoverCount, boolean isRouted) {
     device.subscribe(TOPIC, 1).disconnect();
     cluster.runForSeconds(2);
     setAvailable(0, false);
@@ -354,22 +356,25 @@ class UnavailableSourceTest {
     cluster
         .getSessionShard("d1")
         .appendReleasedOperation(
-            new SessionOperation.DeferStart(
+            RetiredOperation.class,
+            new RetiredOperation.DeferStart(
                 device.session.sessionId(),
                 TOPIC,
-                Map.of(new ShardId(COMMANDS, 0), new StartPosition(1, 1))));
+                Map.of(new ShardId(COMMANDS, 0), new RetiredOperation.StartPosition(1, 1))));
     for (int count = 0; count < failoverCount; count++) {
       cluster.failOver(
           cluster.getSessionShard("d1"), cluster.getSessionShard("d1").getUncommittedCount());
       cluster.runForSeconds(2);
     }
 
+    setAvailable(0, isRouted);
+    cluster.runForSeconds(6);
     device.connect(0);
     cluster.runForSeconds(3);
     setAvailable(0, true);
     cluster.runForSeconds(6);
 
-    assertThat(device.payloads).containsExactly("after");
+    assertThat(device.payloads).isEqualTo(isRouted ? List.of("after") : List.of("before", "after"));
   }
 
   private void subscribeAndProduceAtSuback(String filter) {

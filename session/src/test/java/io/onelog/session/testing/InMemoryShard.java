@@ -7,7 +7,6 @@ import io.onelog.core.time.AppendTime;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.replication.ShardStateMachine;
-import io.onelog.session.server.state.SessionOperation;
 import io.onelog.storage.Entry;
 import io.onelog.storage.EntryType;
 import io.onelog.stream.server.retained.ReplacedMessages;
@@ -91,9 +90,9 @@ public final class InMemoryShard {
   }
 
   /** Logs {@code operation} as a released version did. A failover that keeps it must follow. */
-  public void appendReleasedOperation(SessionOperation operation) {
+  public <T> void appendReleasedOperation(Class<T> type, T operation) {
     WireWriter writer = new WireWriter().writeByte(2);
-    RecordCodec.of(SessionOperation.class).write(writer, operation);
+    RecordCodec.of(type).write(writer, operation);
     appendEntry(writer.getView(), ByteBuffer.allocate(0), 0, Entry.NO_TIMESTAMP, AppendTime.NONE);
   }
 

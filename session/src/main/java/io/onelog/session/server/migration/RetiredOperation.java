@@ -1,8 +1,10 @@
 package io.onelog.session.server.migration;
 
+import io.onelog.core.ShardId;
 import io.onelog.core.codec.TypeId;
 import io.onelog.security.Principal;
 import io.onelog.session.Will;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The operations of entry version 2 that are no longer a {@code SessionOperation}. */
@@ -12,6 +14,15 @@ public sealed interface RetiredOperation {
   record Disconnect(
       long sessionId, long atMs, long expirySeconds, boolean keepWill, long startedSequence)
       implements RetiredOperation {}
+
+  /** See {@link DeferredStarts}. */
+  @TypeId(28)
+  record DeferStart(long sessionId, String filter, Map<ShardId, StartPosition> positionsBySource)
+      implements RetiredOperation {}
+
+  /** Set the deferred start of the first scan in {@code source} to {@code offset}. */
+  @TypeId(29)
+  record ResolveStart(long sessionId, ShardId source, long offset) implements RetiredOperation {}
 
   /** Bounded the entries that a connection may have been sent. */
   @TypeId(211)
@@ -53,4 +64,7 @@ public sealed interface RetiredOperation {
       long disconnectedAtMs,
       boolean isInGracePeriod,
       long expiryExtensionSeconds) {}
+
+  /** The latest commit offset of a stream shard that was known before a SUBACK. */
+  record StartPosition(int leaderEpoch, long commitOffset) {}
 }

@@ -39,6 +39,7 @@ public final class SessionMigration {
           .collect(Collectors.toUnmodifiableSet());
 
   private final SessionShardState state;
+  private final DeferredStarts deferredStarts;
   private final Map<Long, RetiredOperation.SuspendedWill> suspendedWillsBySessionId =
       new HashMap<>();
   private final Map<Long, Long> extensionSecondsByEpoch = new HashMap<>();
@@ -46,6 +47,7 @@ public final class SessionMigration {
 
   public SessionMigration(SessionShardState state) {
     this.state = state;
+    deferredStarts = new DeferredStarts(state);
   }
 
   public static boolean isEarlierSnapshot(ByteBuffer snapshot) {
@@ -109,7 +111,7 @@ public final class SessionMigration {
       extensionSecondsByEpoch.put(
           image.connect().connectionEpoch(), image.expiryExtensionSeconds());
     }
-    return image.toCurrent();
+    return image.toCurrent(deferredStarts);
   }
 
   private void applyOperation(SessionOperation operation) {
@@ -124,6 +126,11 @@ public final class SessionMigration {
         }
         state.apply(drop);
       }
+      case SessionOperation.StartRetainedScan start -> deferredStarts.startRetainedScan(start);
+      case SessionOperation.Unsubscribe unsubscribe -> {
+        deferredStarts.removeSubscription(unsubscribe.sessionId(), unsubscribe.filter());
+        state.apply(unsubscribe);
+      }
       default -> state.apply(operation);
     }
   }
@@ -133,6 +140,8 @@ public final class SessionMigration {
       case RetiredOperation.Disconnect disconnect -> applyDisconnect(disconnect);
       case RetiredOperation.SetSuspendedWill set ->
           suspendedWillsBySessionId.compute(set.sessionId(), (_, _) -> set.will());
+      case RetiredOperation.DeferStart defer -> deferredStarts.deferStart(defer);
+      case RetiredOperation.ResolveStart resolve -> deferredStarts.resolveStart(resolve);
       case RetiredOperation.RestoreWill restore -> restoreWill(restore.sessionId());
       case RetiredOperation.ExtendExpiry extend ->
           extensionSecondsByEpoch.put(

@@ -12,11 +12,11 @@ import io.onelog.session.server.state.EndedSession;
 import io.onelog.session.server.state.Inbox;
 import io.onelog.session.server.state.InboxEntry;
 import io.onelog.session.server.state.ReplacedOptions;
-import io.onelog.session.server.state.RetainedScan;
 import io.onelog.session.server.state.Session;
 import io.onelog.session.server.state.SessionOperation;
 import io.onelog.session.server.state.SessionShardSnapshot;
 import io.onelog.session.server.state.ShareState;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -73,7 +73,7 @@ public final class SessionSnapshotV6 {
       List<NamedCursor> namedCursors,
       @AddedIn(formatVersion = 4) long[] queuePositions,
       @AddedIn(formatVersion = 4) int willReserveBytes,
-      @AddedIn(formatVersion = 5) List<CursorImage> cursors,
+      @AddedIn(formatVersion = 5) List<IndexedCursor> cursors,
       @AddedIn(formatVersion = 5) Map<Integer, ReplacedOptions> replacedOptions,
       @AddedIn(formatVersion = 5) SessionOperation.@Nullable RecordUnsubscribe lastUnsubscribe,
       @AddedIn(formatVersion = 5) long sendLimit,
@@ -86,7 +86,7 @@ public final class SessionSnapshotV6 {
       @AddedIn(formatVersion = 6) RetiredOperation.@Nullable SuspendedWill fallbackWill) {
     private static final long CONNECTED = -1;
 
-    Session.Image toCurrent() {
+    Session.Image toCurrent(DeferredStarts deferredStarts) {
       boolean isConnected = disconnectedAtMs == CONNECTED;
       List<String> filters = subscriptions.stream().map(Subscription::filter).toList();
       return new Session.Image(
@@ -104,6 +104,7 @@ public final class SessionSnapshotV6 {
           Stream.concat(
                   cursors.stream(),
                   namedCursors.stream().map(cursor -> cursor.indexFilters(filters)))
+              .map(cursor -> cursor.toCurrent(connect.sessionId(), filters, deferredStarts))
               .toList(),
           replacedOptions,
           lastUnsubscribe,
@@ -119,18 +120,18 @@ public final class SessionSnapshotV6 {
 
   /** A cursor that names its filters. */
   public record NamedCursor(
-      ShardId source, long offset, Map<String, Long> startOffsets, List<RetainedScan> scans) {
-    CursorImage indexFilters(List<String> filters) {
+      ShardId source, long offset, Map<String, Long> startOffsets, List<NamedScan> scans) {
+    IndexedCursor indexFilters(List<String> filters) {
       Map<Integer, Long> indexedOffsets = new LinkedHashMap<>();
       startOffsets.forEach((filter, start) -> indexedOffsets.put(filters.indexOf(filter), start));
-      return new CursorImage(
+      return new IndexedCursor(
           source,
           offset,
           indexedOffsets,
           scans.stream()
               .map(
                   scan ->
-                      new CursorImage.Scan(
+                      new IndexedScan(
                           filters.indexOf(scan.filter()),
                           scan.afterTopic(),
                           scan.endOffset(),
@@ -138,6 +139,46 @@ public final class SessionSnapshotV6 {
               .toList());
     }
   }
+
+  /** See {@link CursorImage}. */
+  public record IndexedCursor(
+      ShardId source, long offset, Map<Integer, Long> startOffsets, List<IndexedScan> scans) {
+    CursorImage toCurrent(long sessionId, List<String> filters, DeferredStarts deferredStarts) {
+      Map<Integer, Long> starts = new LinkedHashMap<>(startOffsets);
+      List<CursorImage.Scan> converted = new ArrayList<>();
+      for (IndexedScan scan : scans) {
+        int filterIndex = scan.filterIndex();
+        DeferredStart start = scan.deferredStart();
+        if (start != null) {
+          deferredStarts.addUnresolved(
+              sessionId, filters.get(filterIndex), source, scan.endOffset());
+        }
+        if (start == null || start.sendsRetained()) {
+          converted.add(new CursorImage.Scan(filterIndex, scan.afterTopic(), scan.endOffset()));
+        } else {
+          starts.put(filterIndex, Math.max(scan.endOffset(), start.position().commitOffset()));
+          converted.add(
+              new CursorImage.Scan(
+                  filterIndex, DeferredStarts.EMPTY_SCAN_TOPIC, DeferredStarts.EMPTY_SCAN_OFFSET));
+        }
+      }
+      return new CursorImage(source, offset, starts, converted);
+    }
+  }
+
+  /** A scan of a {@link NamedCursor}. */
+  public record NamedScan(
+      String filter,
+      String afterTopic,
+      long endOffset,
+      @AddedIn(formatVersion = 4) @Nullable DeferredStart deferredStart) {}
+
+  /** A scan of an {@link IndexedCursor}. */
+  public record IndexedScan(
+      int filterIndex, String afterTopic, long endOffset, @Nullable DeferredStart deferredStart) {}
+
+  /** See {@link DeferredStarts}. */
+  public record DeferredStart(RetiredOperation.StartPosition position, boolean sendsRetained) {}
 
   /** The session clock starts at 0, and elapsed time starts equal to cluster time. */
   static ConnectionState.Offline createOffline(long disconnectedAtMs, long offlineMs) {

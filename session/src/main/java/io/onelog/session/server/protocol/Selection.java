@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
  * @param offsets if not empty, the only offsets to return, in ascending order
  * @param retained if not null, the read returns retained messages below {@code endOffset} in topic
  *     order, and not records of the log
- * @param beforePosition see {@link #ofRecordsBefore}
  * @param deletedStreamIds see {@link #ofRecordsBeforeDeletion}
  */
 public record Selection(
@@ -19,7 +18,6 @@ public record Selection(
     KeyFilter filter,
     int maxMessages,
     @Nullable Retained retained,
-    @Nullable StartPosition beforePosition,
     List<Integer> deletedStreamIds) {
   private static final long[] ANY_OFFSET = {};
 
@@ -41,30 +39,20 @@ public record Selection(
   /** Selects the next {@code maxMessages} retained messages below {@code endOffset}. */
   public static Selection ofRetained(Retained retained, long endOffset, int maxMessages) {
     return new Selection(
-        0, endOffset, ANY_OFFSET, KeyFilter.ALL_KEYS, maxMessages, retained, null, List.of());
+        0, endOffset, ANY_OFFSET, KeyFilter.ALL_KEYS, maxMessages, retained, List.of());
   }
 
   /** Selects the records at the ascending {@code offsets}. */
   public static Selection ofOffsets(long[] offsets) {
     long endOffset = offsets[offsets.length - 1] + 1;
     return new Selection(
-        offsets[0], endOffset, offsets, KeyFilter.ALL_KEYS, offsets.length, null, null, List.of());
+        offsets[0], endOffset, offsets, KeyFilter.ALL_KEYS, offsets.length, null, List.of());
   }
 
   /** Selects the first {@code maxMessages} records of a range that pass {@code filter}. */
   public static Selection ofRange(
       long fromOffset, long endOffset, KeyFilter filter, int maxMessages) {
-    return new Selection(
-        fromOffset, endOffset, ANY_OFFSET, filter, maxMessages, null, null, List.of());
-  }
-
-  /**
-   * Selects no message. The page covers only records that were committed before {@code position},
-   * and covers none only if {@code fromOffset} is the end of those records.
-   */
-  public static Selection ofRecordsBefore(long fromOffset, StartPosition position) {
-    return new Selection(
-        fromOffset, Long.MAX_VALUE, ANY_OFFSET, KeyFilter.ALL_KEYS, 0, null, position, List.of());
+    return new Selection(fromOffset, endOffset, ANY_OFFSET, filter, maxMessages, null, List.of());
   }
 
   /**
@@ -72,12 +60,11 @@ public record Selection(
    * topic of the built-in {@code streamIds}.
    */
   public static Selection ofRecordsBeforeDeletion(List<Integer> streamIds) {
-    return new Selection(
-        0, Long.MAX_VALUE, ANY_OFFSET, KeyFilter.ALL_KEYS, 0, null, null, streamIds);
+    return new Selection(0, Long.MAX_VALUE, ANY_OFFSET, KeyFilter.ALL_KEYS, 0, null, streamIds);
   }
 
   /** Returns whether the read returns messages of the log. */
   public boolean selectsLogMessages() {
-    return retained == null && beforePosition == null && deletedStreamIds.isEmpty();
+    return retained == null && deletedStreamIds.isEmpty();
   }
 }

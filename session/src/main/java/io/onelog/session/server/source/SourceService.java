@@ -20,7 +20,6 @@ import io.onelog.session.server.protocol.Poll;
 import io.onelog.session.server.protocol.ReadFrame;
 import io.onelog.session.server.protocol.Selection;
 import io.onelog.session.server.protocol.SourceMessage;
-import io.onelog.session.server.protocol.StartPosition;
 import io.onelog.stream.record.Decompressor;
 import io.onelog.stream.server.shard.DeletionOffsetSource;
 import io.onelog.transport.Endpoint;
@@ -154,16 +153,8 @@ public final class SourceService {
 
   private void handleRead(Endpoint peer, ReadFrame.Read read) {
     Replica replica = replicas.getReplica(read.source());
-    StartPosition beforePosition = read.selection().beforePosition();
     if (replica != null && !read.selection().deletedStreamIds().isEmpty()) {
       sendResult(peer, read, findDeletionOffset(replica, read.selection().deletedStreamIds()));
-    } else if (replica != null && beforePosition != null) {
-      new StartOffsetSearch(
-              replica,
-              read.selection().fromOffset(),
-              beforePosition,
-              page -> sendResult(peer, read, page))
-          .startSearch(config.maxReplyBytes());
     } else if (replica != null && retainedReader.isResponsible(replica, read.selection())) {
       readRetained(peer, read, replica);
     } else if (replica == null

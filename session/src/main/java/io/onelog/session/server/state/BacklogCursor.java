@@ -1,13 +1,9 @@
 package io.onelog.session.server.state;
 
 import io.onelog.core.ShardId;
-import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -77,32 +73,11 @@ public record BacklogCursor(
     return this;
   }
 
-  /** Starts the subscription of the first scan, which must be deferred, at {@code startOffset}. */
-  BacklogCursor withResolvedStart(long startOffset) {
-    RetainedScan first = retainedScans.pollFirstEntry().getValue();
-    if (Objects.requireNonNull(first.deferredStart()).sendsRetained()) {
-      List<RetainedScan> sorted = new ArrayList<>(retainedScans.values());
-      sorted.addFirst(new RetainedScan(first.filter(), "", startOffset, null));
-      sorted.sort(Comparator.comparingLong(RetainedScan::endOffset));
-      sorted.forEach(scan -> retainedScans.putLast(scan.filter(), scan));
-    }
-    return withStartOffset(first.filter(), startOffset);
-  }
-
-  /**
-   * Adds {@code scan} as the last, in place of an unfinished scan of its filter. If that one is
-   * deferred, it stays and sends the retained messages instead.
-   */
+  /** Adds {@code scan} as the last, in place of an unfinished scan of its filter. */
   BacklogCursor withScan(RetainedScan scan) {
     SequencedMap<String, RetainedScan> updated =
         retainedScans.isEmpty() ? LinkedHashMap.newLinkedHashMap(1) : retainedScans;
-    RetainedScan existing = updated.get(scan.filter());
-    if (existing == null || existing.deferredStart() == null) {
-      updated.putLast(scan.filter(), scan);
-    } else {
-      var start = new RetainedScan.DeferredStart(existing.deferredStart().position(), true);
-      updated.put(scan.filter(), new RetainedScan(scan.filter(), "", existing.endOffset(), start));
-    }
+    updated.putLast(scan.filter(), scan);
     return new BacklogCursor(source, offset, startOffsets, updated);
   }
 
@@ -111,7 +86,7 @@ public record BacklogCursor(
     RetainedScan first = retainedScans.pollFirstEntry().getValue();
     if (afterTopic != null) {
       retainedScans.putFirst(
-          first.filter(), new RetainedScan(first.filter(), afterTopic, first.endOffset(), null));
+          first.filter(), new RetainedScan(first.filter(), afterTopic, first.endOffset()));
     }
     return this;
   }

@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link BacklogCursor} in a snapshot. It names a filter by the index of its subscription,
@@ -19,11 +18,7 @@ public record CursorImage(
     ShardId source, long offset, Map<Integer, Long> startOffsets, List<Scan> scans) {
 
   /** A {@link RetainedScan}. */
-  public record Scan(
-      int filterIndex,
-      String afterTopic,
-      long endOffset,
-      RetainedScan.@Nullable DeferredStart deferredStart) {}
+  public record Scan(int filterIndex, String afterTopic, long endOffset) {}
 
   static List<CursorImage> listImages(
       Collection<BacklogCursor> cursors, List<ActiveSubscription> subscriptions) {
@@ -43,8 +38,7 @@ public record CursorImage(
     List<Scan> indexedScans = new ArrayList<>();
     for (RetainedScan scan : cursor.retainedScans().values()) {
       int filterIndex = requireNonNull(indexesByFilter.get(scan.filter()));
-      indexedScans.add(
-          new Scan(filterIndex, scan.afterTopic(), scan.endOffset(), scan.deferredStart()));
+      indexedScans.add(new Scan(filterIndex, scan.afterTopic(), scan.endOffset()));
     }
     return new CursorImage(cursor.source(), cursor.offset(), indexedOffsets, indexedScans);
   }
@@ -57,9 +51,7 @@ public record CursorImage(
     }
     for (Scan scan : scans) {
       String filter = subscriptions.get(scan.filterIndex()).getFilter();
-      cursor =
-          cursor.withScan(
-              new RetainedScan(filter, scan.afterTopic(), scan.endOffset(), scan.deferredStart()));
+      cursor = cursor.withScan(new RetainedScan(filter, scan.afterTopic(), scan.endOffset()));
     }
     return cursor;
   }

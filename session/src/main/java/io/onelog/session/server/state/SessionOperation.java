@@ -6,9 +6,7 @@ import io.onelog.security.Principal;
 import io.onelog.session.PublishReceipts;
 import io.onelog.session.Subscription;
 import io.onelog.session.Will;
-import io.onelog.session.server.protocol.StartPosition;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -228,22 +226,6 @@ public sealed interface SessionOperation {
   /** Removes a session's own cursors in a stream, ahead of {@link DropCursors}. */
   @TypeId(27)
   record DropBacklog(long sessionId, int streamId) implements SessionOperation {}
-
-  /**
-   * Blocks the session in each source of {@code positionsBySource}, where the new subscription to
-   * {@code filter} starts after the records committed before that position. Only earlier releases
-   * log it.
-   */
-  @TypeId(28)
-  record DeferStart(long sessionId, String filter, Map<ShardId, StartPosition> positionsBySource)
-      implements SessionOperation {}
-
-  /**
-   * Sets the deferred start of the first scan in {@code source} to {@code offset}, which is at most
-   * the cursor of the session shard.
-   */
-  @TypeId(29)
-  record ResolveStart(long sessionId, ShardId source, long offset) implements SessionOperation {}
 
   /** Consumes a connection epoch, which is later than every connection that has ended so far. */
   @TypeId(40)

@@ -158,8 +158,6 @@ public final class SessionShardState {
       case SessionOperation.SkipUsedPacketIds skip ->
           getSession(skip.sessionId()).getInbox().skipUsedPacketIds();
       case SessionOperation.StartRetainedScan start -> startRetainedScan(start);
-      case SessionOperation.DeferStart defer -> deferStart(defer);
-      case SessionOperation.ResolveStart resolve -> resolveStart(resolve);
       case SessionOperation.RefillRetained refill -> refillRetained(refill);
       case SessionOperation.Share share -> shares.apply(share.change());
       case SessionOperation.Connect connect -> applyConnect(connect);
@@ -379,38 +377,14 @@ public final class SessionShardState {
   private void startRetainedScan(SessionOperation.StartRetainedScan start) {
     Session session = getSession(start.sessionId());
     session.setRetainedCallNumber(start.callNumber());
-    addScans(session, getSubscription(session, start.filter()), start.sources(), null);
-  }
-
-  private void deferStart(SessionOperation.DeferStart defer) {
-    Session session = getSession(defer.sessionId());
-    ActiveSubscription subscription = getSubscription(session, defer.filter());
-    for (var source : defer.positionsBySource().entrySet()) {
-      var start = new RetainedScan.DeferredStart(source.getValue(), false);
-      addScans(session, subscription, List.of(source.getKey()), start);
-    }
-  }
-
-  private void resolveStart(SessionOperation.ResolveStart resolve) {
-    Session session = getSession(resolve.sessionId());
-    BacklogCursor cursor = Objects.requireNonNull(session.findBacklogCursor(resolve.source()));
-    session.updateBacklogCursor(cursor, base -> base.withResolvedStart(resolve.offset()));
-  }
-
-  private void addScans(
-      Session session,
-      ActiveSubscription subscription,
-      List<ShardId> sources,
-      RetainedScan.@Nullable DeferredStart deferredStart) {
-    for (ShardId source : sources) {
+    ActiveSubscription subscription = getSubscription(session, start.filter());
+    for (ShardId source : start.sources()) {
       long offset = getCursor(source);
       BacklogCursor cursor =
           Objects.requireNonNullElse(
               session.findBacklogCursor(source), BacklogCursor.of(source, offset));
       session.updateBacklogCursor(
-          cursor,
-          base ->
-              base.withScan(new RetainedScan(subscription.getFilter(), "", offset, deferredStart)));
+          cursor, base -> base.withScan(new RetainedScan(subscription.getFilter(), "", offset)));
     }
     trackUnreadMessages(session, session.getInbox().getReferenceCount());
   }

@@ -27,8 +27,6 @@ import io.onelog.stream.mapping.TopicFilter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -70,12 +68,6 @@ public final class BacklogReader<T extends InboxOwner> {
    */
   private final Map<ShardId, Long2ObjectHashMap<T>> waitingBySource = new TreeMap<>();
 
-  /** The sources in which, during this tick, a start offset was ahead of routing. */
-  private final Set<ShardId> laggingSources = new HashSet<>();
-
-  /** By stream id, whether the barrier that finds its unavailable shards has yet to complete. */
-  private final Map<Integer, Boolean> isProbePending = new HashMap<>();
-
   public BacklogReader(
       SessionShardContext context,
       Replica replica,
@@ -100,12 +92,11 @@ public final class BacklogReader<T extends InboxOwner> {
   }
 
   public void resumeRefills() {
-    laggingSources.clear();
     if (dueOwners.hasNext()) {
       return;
     }
     for (ShardId source : List.copyOf(waitingBySource.keySet())) {
-      if (!isScanBlocked(source)) {
+      if (!context.router().isUnavailable(source)) {
         scheduled.addAll(requireNonNull(waitingBySource.remove(source)).values());
       }
     }
@@ -131,7 +122,8 @@ public final class BacklogReader<T extends InboxOwner> {
    * Has {@code owner} wait if the next read of {@code cursor} needs a leader that is unavailable.
    */
   private boolean deferUnavailableScan(T owner, BacklogCursor cursor) {
-    if (cursor.offset() < cursor.getNextScanOffset() || !isScanBlocked(cursor.source())) {
+    if (cursor.offset() < cursor.getNextScanOffset()
+        || !context.router().isUnavailable(cursor.source())) {
       return false;
     }
     waitingBySource
@@ -180,11 +172,7 @@ public final class BacklogReader<T extends InboxOwner> {
     }
     if (cursor.offset() >= cursor.getNextScanOffset()) {
       RetainedScan scan = requireNonNull(cursor.findFirstScan());
-      if (scan.deferredStart() == null) {
-        readRetained(owner, source, scan, freeCount / maxReadCount);
-      } else {
-        resolveStart(owner, source, scan);
-      }
+      readRetained(owner, source, scan, freeCount / maxReadCount);
     } else if (cursor.offset() >= cursors.getPosition(source)) {
       appendRefill(session, source, List.of(), cursor.offset());
     } else {
@@ -226,46 +214,6 @@ public final class BacklogReader<T extends InboxOwner> {
       scheduleRefill(owner);
     }
     return isBlocked;
-  }
-
-  private boolean isScanBlocked(ShardId source) {
-    return context.router().isUnavailable(source)
-        || isProbePending.getOrDefault(source.streamId(), false)
-        || laggingSources.contains(source);
-  }
-
-  /** A new leader first finds the unavailable shards, whose searches would occupy every read. */
-  private void resolveStart(T owner, ShardId source, RetainedScan scan) {
-    int streamId = source.streamId();
-    if (isProbePending.putIfAbsent(streamId, true) == null) {
-      context.router().requestBarrier(streamId, _ -> isProbePending.put(streamId, false));
-    } else {
-      searchStart(owner, source, scan, scan.endOffset());
-    }
-  }
-
-  /** Logs the start offset of the deferred {@code scan}, which is at least {@code fromOffset}. */
-  private void searchStart(T owner, ShardId source, RetainedScan scan, long fromOffset) {
-    startRead(
-        owner,
-        source,
-        Selection.ofRecordsBefore(fromOffset, requireNonNull(scan.deferredStart()).position()),
-        page -> {
-          BacklogCursor current = pauser.findRunningCursor(owner.session, source);
-          if (current == null || !scan.equals(current.findFirstScan())) {
-            return;
-          }
-          if (page.nextOffset() > getPositionOrZero(source)) {
-            laggingSources.add(source);
-          } else if (page.nextOffset() > fromOffset) {
-            searchStart(owner, source, scan, page.nextOffset());
-          } else {
-            cursors.checkpointStream(source.streamId());
-            log.appendOperation(
-                new SessionOperation.ResolveStart(
-                    owner.session.getSessionId(), source, fromOffset));
-          }
-        });
   }
 
   /** Returns the offset that {@code cursor} must not pass at present. */
