@@ -88,6 +88,7 @@ start_local_nodes() {
   for node in "${local_nodes[@]}"; do
     : >"$output_directory/node-$node.log"
     start_node "$node"
+    ((node > 0)) || "$onelog" cluster init --config "$data_directory/node-0.toml" >/dev/null
   done
 }
 

@@ -26,7 +26,7 @@ services:
       - {source: setup, target: /setup.sh}
     entrypoint: [bash, /setup.sh]
     working_dir: /etc/onelog
-    volumes: ["secrets:/etc/onelog"]
+    volumes: ["secrets:/etc/onelog", "data-0:/var/lib/onelog"]
 
   broker-0:
     <<: *node

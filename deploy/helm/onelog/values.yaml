@@ -31,3 +31,7 @@ mqttService:
 
 # Further configuration as environment variables, such as ONELOG_MQTT_MAX_CONNECTIONS: "300000".
 environment: {}
+
+# Whether `helm install` runs `onelog cluster init`. Tools that apply `helm template` render every change as an
+# installation, so with those set it to false once the cluster has formed.
+initializesCluster: true

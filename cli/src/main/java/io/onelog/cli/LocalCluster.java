@@ -2,6 +2,7 @@ package io.onelog.cli;
 
 import static java.util.Objects.requireNonNull;
 
+import io.onelog.cli.membership.ClusterCommand;
 import io.onelog.server.api.ClusterStatus;
 import io.onelog.server.http.Json;
 import io.onelog.transport.tls.JdkTls;
@@ -65,6 +66,8 @@ final class LocalCluster implements AutoCloseable {
     if (layout.isSecure()) {
       LocalSecurity.createFiles(layout.directory(), layout.listNodes().size());
     }
+    ClusterCommand.declareNewClusterUnlessFormed(
+        layout.listNodes().stream().map(node -> Path.of(node.dataDir())).toList());
     LocalCluster cluster = new LocalCluster(layout, lockFile);
     Runtime.getRuntime().addShutdownHook(new Thread(cluster::stopNodes, "shutdown"));
     for (LocalLayout.Node node : layout.listNodes()) {

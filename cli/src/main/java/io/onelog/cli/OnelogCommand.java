@@ -17,6 +17,7 @@ import io.onelog.cli.client.CommandException;
 import io.onelog.cli.client.ExitCodes;
 import io.onelog.cli.client.Output;
 import io.onelog.cli.client.TerminalText;
+import io.onelog.cli.membership.ClusterCommand;
 import io.onelog.cli.membership.NodeCommand;
 import io.onelog.cli.membership.UpgradeCommand;
 import io.onelog.cli.membership.VoterCommand;
@@ -57,6 +58,7 @@ public final class OnelogCommand implements CommandLine.IVersionProvider {
           TailCommand.class,
           LogCommand.class,
           TlsCommand.class,
+          ClusterCommand.class,
           NodeCommand.class,
           VoterCommand.class,
           UpgradeCommand.class,

@@ -12,7 +12,9 @@ import java.util.Map;
  * @param silentVoterIds the other voters from which it has no recent message
  * @param unregisteredNodeIds the running nodes, this one included, that have not registered
  * @param outdatedNodeIds those of them whose directory has been found to be empty or older
+ * @param restoredNodeIds those of them whose directory is declared a copy, and not yet verified
  * @param logFailures by the id of a running node, why its consensus log is not running
+ * @param isUninitialized whether this node knows of no cluster, and no operator has declared one
  */
 public record DiskStatus(
     Map<Integer, List<Integer>> awaitedNodeIds,
@@ -21,8 +23,12 @@ public record DiskStatus(
     List<Integer> silentVoterIds,
     List<Integer> unregisteredNodeIds,
     List<Integer> outdatedNodeIds,
-    Map<Integer, String> logFailures) {
+    List<Integer> restoredNodeIds,
+    Map<Integer, String> logFailures,
+    boolean isUninitialized) {
   /** The status of a node without a data directory. */
   public static final DiskStatus EMPTY =
-      new DiskStatus(Map.of(), List.of(), List.of(), List.of(), List.of(), List.of(), Map.of());
+      new DiskStatus(
+          Map.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), Map.of(),
+          false);
 }

@@ -17,6 +17,10 @@ import java.time.Duration;
  * @param groupProtectionAge the span of activity after which a group is established
  * @param maxQueuedCommands the capacity of each of the client's two command queues
  * @param maxMovesPerNode the replicas that automatic moves copy to one node at a time
+ * @param trustsDataDirectories whether a majority starts without waiting for absent nodes. It is
+ *     off because a copy that is restored without {@code onelog node restore} then loses
+ *     acknowledged data; turn it on only where that cannot happen. See
+ *     journal/2101-declared-identity.md.
  */
 public record MetadataConfig(
     ClusterSettings clusterSettings,
@@ -30,7 +34,8 @@ public record MetadataConfig(
     Duration groupRetention,
     Duration groupProtectionAge,
     int maxQueuedCommands,
-    int maxMovesPerNode) {
+    int maxMovesPerNode,
+    boolean trustsDataDirectories) {
 
   public static final MetadataConfig DEFAULT =
       new MetadataConfig(
@@ -45,7 +50,8 @@ public record MetadataConfig(
           Duration.ofDays(7),
           Duration.ofHours(1),
           16_384,
-          8);
+          8,
+          false);
 
   public MetadataConfig withClusterSettings(ClusterSettings settings) {
     return new MetadataConfig(
@@ -60,7 +66,8 @@ public record MetadataConfig(
         groupRetention,
         groupProtectionAge,
         maxQueuedCommands,
-        maxMovesPerNode);
+        maxMovesPerNode,
+        trustsDataDirectories);
   }
 
   public MetadataConfig withGroupRetention(Duration retention) {
@@ -80,6 +87,7 @@ public record MetadataConfig(
         retention,
         protectionAge,
         maxQueuedCommands,
-        maxMovesPerNode);
+        maxMovesPerNode,
+        trustsDataDirectories);
   }
 }

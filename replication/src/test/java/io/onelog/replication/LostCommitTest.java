@@ -132,7 +132,7 @@ class LostCommitTest {
    * end.
    */
   @Test
-  void shouldWaitForHolderAfterDiskHasLostItsLastSync() {
+  void shouldContinueWithoutCommitWhoseOnlyRunningHolderHasLostItsSync() {
     cluster.runFor(SETTLE_DURATION);
     cluster.blockLink(holderId, laggingId);
     SimulatedDisk.Image copy = damagedDisk.copyImage();
@@ -144,8 +144,8 @@ class LostCommitTest {
     cluster.getCluster().startNode(damagedId);
     cluster.runFor(SETTLE_DURATION.multipliedBy(4));
 
-    ExpectedFailure.expectFailure(
-        "lost-last-sync-keeps-vote", () -> assertThat(cluster.getShard().hasLeader()).isFalse());
+    assertThat(cluster.waitForWritableLeader().getEndOffset()).isZero();
+    assertThat(cluster.tryWrite(cluster.waitForWritableLeader())).isTrue();
   }
 
   @ParameterizedTest

@@ -74,7 +74,7 @@ final class RollbackPhase {
         && target.hasRole(NodeRole.STORAGE)
         && readDurablePosition(target) >= agedPosition) {
       // A checkpoint has confined the loss to TORN_WRITE_WINDOW. Without the holders, that is the
-      // open bug lost-last-sync-keeps-vote.
+      // lost sync that the fault model excludes.
       simulation.getCoverage().increment("phase.rollback_within_torn_write_window");
     } else {
       holders.subList(0, random.nextInt(1, holders.size() + 1)).forEach(this::removeNode);

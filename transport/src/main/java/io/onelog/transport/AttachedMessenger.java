@@ -24,6 +24,11 @@ final class AttachedMessenger extends EndpointMessenger {
   }
 
   @Override
+  public void setMovableAddress(int nodeId, HostPort address) {
+    executeOnOwner(() -> owner.setMovableAddress(nodeId, address));
+  }
+
+  @Override
   public void probeNode(int nodeId, HostPort defaultAddress) {
     executeOnOwner(() -> owner.probeNode(nodeId, defaultAddress));
   }

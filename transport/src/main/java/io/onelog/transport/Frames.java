@@ -42,7 +42,7 @@ final class Frames {
   /** A frame that the connection itself handles. Every build decodes it. */
   sealed interface ControlFrame extends Message {}
 
-  /** Identifies the dialer, and names the node that it expects to reach. */
+  /** Identifies the dialer, and names the node that it expects at {@code targetAddress}. */
   @TypeId(1)
   record Hello(
       int magic,
@@ -50,7 +50,8 @@ final class Frames {
       int targetNodeId,
       Lane lane,
       @Nullable HostPort sourceAddress,
-      NodeProfile profile)
+      NodeProfile profile,
+      @Nullable HostPort targetAddress)
       implements ControlFrame {}
 
   /** Precedes the closing of a connection whose {@link Hello} is incompatible with the sender. */

@@ -54,8 +54,14 @@ public interface Messenger {
     return getShardEndpoint(getLocalEndpoint().nodeId(), shardId).equals(getLocalEndpoint());
   }
 
-  /** Records where {@code nodeId} listens. Without an address, it is reachable while connected. */
+  /**
+   * Records where {@code nodeId} listens, and refuses any process with that id that does not answer
+   * there. Without an address, a node is reachable while connected.
+   */
   void setAddress(int nodeId, HostPort address);
+
+  /** As {@link #setAddress}, for a node without a data directory, which may restart anywhere. */
+  void setMovableAddress(int nodeId, HostPort address);
 
   /**
    * Encodes {@code message} before returning and sends it at the end of the loop cycle. The local
@@ -87,9 +93,8 @@ public interface Messenger {
   boolean isConnected(int nodeId);
 
   /**
-   * Returns whether {@code peer} is not connected, and refused the last attempt to connect. After a
-   * connection has timed out, refusals are attributed to a firewall and do not count, until an
-   * attempt succeeds.
+   * Returns whether {@code peer} is not connected, and refused the last attempt to connect. A
+   * rejecting firewall has the same effect as a stopped node.
    */
   boolean isRefusingConnections(Endpoint peer);
 

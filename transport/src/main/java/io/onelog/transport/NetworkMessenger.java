@@ -13,6 +13,7 @@ import io.onelog.core.net.PeerIdentity;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,7 @@ public final class NetworkMessenger extends EndpointMessenger {
   private final Int2ObjectHashMap<EndpointRelay> relays = new Int2ObjectHashMap<>();
   private final Set<PeerConnection> connections = new LinkedHashSet<>();
   private final Map<Integer, HostPort> addresses = new HashMap<>();
+  private final Set<Integer> fixedNodeIds = new HashSet<>();
   private final WireWriter frameWriter = new WireWriter();
   private long earliestLogNanos;
 
@@ -88,6 +90,13 @@ public final class NetworkMessenger extends EndpointMessenger {
   @Override
   public void setAddress(int nodeId, HostPort address) {
     addresses.put(nodeId, address);
+    fixedNodeIds.add(nodeId);
+  }
+
+  @Override
+  public void setMovableAddress(int nodeId, HostPort address) {
+    addresses.put(nodeId, address);
+    fixedNodeIds.remove(nodeId);
   }
 
   @Override
@@ -233,6 +242,10 @@ public final class NetworkMessenger extends EndpointMessenger {
 
   @Nullable HostPort getAddress(int nodeId) {
     return addresses.get(nodeId);
+  }
+
+  boolean hasFixedAddress(int nodeId) {
+    return fixedNodeIds.contains(nodeId);
   }
 
   Network getNetwork() {

@@ -64,9 +64,7 @@ final class PeerConnection implements ConnectionHandler {
     TransportConfig config = messenger.getConfig();
     if (++silentIntervalCount > config.silenceTimeout().dividedBy(config.pingInterval())) {
       messenger.countEvent("silence_timeouts");
-      if (link != null) {
-        link.recordSilence(this);
-      }
+
       abort();
     } else if (!wroteInInterval) {
       writeFrames(messenger.encodeControlFrame(new Frames.Ping()));
@@ -189,32 +187,52 @@ final class PeerConnection implements ConnectionHandler {
     }
     connection.markAuthenticated();
     if (hello.sourceAddress() != null && messenger.getAddress(nodeId) == null) {
-      messenger.setAddress(nodeId, hello.sourceAddress());
+      messenger.setMovableAddress(nodeId, hello.sourceAddress());
     }
+    messenger.getLink(nodeId, Lane.LIVE).setLocalAlias(hello.targetAddress());
     advertisedAddress = hello.sourceAddress();
     link = messenger.getLink(nodeId, hello.lane());
   }
 
   /**
-   * A new process at the known address is a restart. One at another address may run on a copy of
-   * the node's directory, so it must not displace a process that still answers.
+   * Returns whether the process {@code bootId} may speak for {@code nodeId}. One at the known
+   * address is a restart. One at another address may run on a copy of the node's directory.
    */
+  private boolean checkAddress(int nodeId, long bootId) {
+    HostPort knownAddress = messenger.getAddress(nodeId);
+    PeerLink liveLink = messenger.getLink(nodeId, Lane.LIVE);
+    if (advertisedAddress == null
+        || advertisedAddress.equals(knownAddress)
+        || liveLink.isAcceptedProcess(bootId)) {
+      return true;
+    }
+    if (messenger.isConnectedToOtherProcess(nodeId, bootId)) {
+      messenger.logRefusal(
+          connection,
+          nodeId,
+          "it advertises %s, and another process with that node id is connected at %s"
+              .formatted(advertisedAddress, knownAddress));
+      return false;
+    }
+    if (!messenger.hasFixedAddress(nodeId)) {
+      messenger.setMovableAddress(nodeId, advertisedAddress);
+      return true;
+    }
+    if (liveLink.checkAlias(bootId)) {
+      messenger.recordIncompatibility(
+          connection,
+          nodeId,
+          "it advertises %2$s instead of %3$s; if it has moved and is no copy, run `onelog node set-address %1$d %2$s`"
+              .formatted(nodeId, advertisedAddress, knownAddress));
+    }
+    return false;
+  }
+
   private void acceptSelection(PeerLink peerLink, Frames.Select selection) {
     int nodeId = peerLink.getNodeId();
-    if (advertisedAddress != null && !advertisedAddress.equals(messenger.getAddress(nodeId))) {
-      boolean isDuplicate = messenger.isConnectedToOtherProcess(nodeId, selection.bootId());
-      if (isDuplicate) {
-        messenger.logRefusal(
-            connection,
-            nodeId,
-            "it advertises %s, and another process with that node id is connected at %s"
-                .formatted(advertisedAddress, messenger.getAddress(nodeId)));
-      }
-      if (isDuplicate
-          || !messenger.getLink(nodeId, Lane.LIVE).verifyAddressChange(selection.bootId())) {
-        abort();
-        return;
-      }
+    if (!checkAddress(nodeId, selection.bootId())) {
+      abort();
+      return;
     }
     peerBootId = selection.bootId();
     messenger.clearIncompatibility(nodeId);

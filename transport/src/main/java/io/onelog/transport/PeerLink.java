@@ -25,16 +25,13 @@ final class PeerLink {
   private boolean dialing;
   private boolean isRefused;
 
-  /** Whether no dial has succeeded since a timeout. A process that ends closes its connections. */
-  private boolean hasTimedOut;
-
   private long earliestDialNanos;
 
-  /** The process at another address that waits for the outcome of a dial to the known one, or 0. */
+  /** The last process that has advertised another address than the known one, or 0. */
   private long candidateBootId;
 
-  /** The last such process for which the known address did not answer, or 0. */
-  private long relocatedBootId;
+  /** The address at which the peer has reached this process, and by which it therefore knows it. */
+  private @Nullable HostPort localAlias;
 
   PeerLink(NetworkMessenger messenger, int nodeId, Lane lane) {
     this.messenger = messenger;
@@ -51,28 +48,30 @@ final class PeerLink {
     return isRefused;
   }
 
-  void recordSilence(PeerConnection connection) {
-    hasTimedOut |= isReceivingOn(connection);
-  }
-
   void ensureConnection() {
     if (sendConnection == null) {
       startDial();
     }
   }
 
+  /** Returns whether {@code bootId} is the process that has last been accepted as the peer. */
+  boolean isAcceptedProcess(long bootId) {
+    return bootId == receiveSelection.bootId();
+  }
+
+  void setLocalAlias(@Nullable HostPort address) {
+    localAlias = address;
+  }
+
   /**
-   * Returns whether the process {@code bootId}, which advertises another address than the known
-   * one, may speak for the peer. If not, it dials the known address, which decides the next
-   * attempt.
+   * Dials the known address, which shows whether the process {@code bootId} advertises an alias of
+   * it. Returns whether that has been tried before.
    */
-  boolean verifyAddressChange(long bootId) {
-    if (bootId == receiveSelection.bootId() || bootId == relocatedBootId) {
-      return true;
-    }
+  boolean checkAlias(long bootId) {
+    boolean isRepeated = bootId == candidateBootId;
     candidateBootId = bootId;
     ensureConnection();
-    return false;
+    return isRepeated;
   }
 
   void sendFrame(ByteBuffer frame) {
@@ -118,8 +117,7 @@ final class PeerLink {
       return;
     }
     candidateBootId = 0;
-    relocatedBootId = 0;
-    hasTimedOut = false;
+
     PeerConnection previous = receiveConnection;
     receiveSelection = selection;
     receiveConnection = connection;
@@ -146,7 +144,7 @@ final class PeerLink {
     }
     if (wasSending) {
       sendConnection = null;
-      relocatedBootId = candidateBootId;
+
       if (receiveConnection != null) {
         receiveConnection.abort();
       }
@@ -181,20 +179,22 @@ final class PeerLink {
       messenger
           .getNetwork()
           .connect(
-              address, this::completeDial, error -> failDial(error instanceof ConnectException));
+              address,
+              connection -> completeDial(connection, address),
+              error -> failDial(error instanceof ConnectException));
     }
   }
 
-  private ConnectionHandler completeDial(Connection connection) {
+  private ConnectionHandler completeDial(Connection connection, HostPort address) {
     dialing = false;
-    // No firewall rejects this address, so the silence came from a paused process.
-    hasTimedOut = false;
+
     PeerConnection dialed = messenger.trackConnection(connection, this);
     if (sendConnection != null || !messenger.checkPeerIdentity(connection, nodeId)) {
       dialed.abort();
       failDial(false);
       return dialed;
     }
+    HostPort alias = messenger.getLink(nodeId, Lane.LIVE).localAlias;
     int localNodeId = messenger.getLocalEndpoint().nodeId();
     dialed.writeFrames(
         messenger.encodeControlFrame(
@@ -203,8 +203,9 @@ final class PeerLink {
                 localNodeId,
                 nodeId,
                 lane,
-                messenger.getAddress(localNodeId),
-                messenger.createProfile())));
+                alias == null ? messenger.getAddress(localNodeId) : alias,
+                messenger.createProfile(),
+                address)));
     offerConnection(dialed);
     return dialed;
   }
@@ -214,8 +215,8 @@ final class PeerLink {
     if (sendConnection != null) {
       return;
     }
-    relocatedBootId = candidateBootId;
-    setRefused(refused && !hasTimedOut);
+
+    setRefused(refused);
     if (pendingFrames.getSize() > 0) {
       pendingFrames = new WireWriter();
       reportLoss();

@@ -7,7 +7,6 @@ import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.TypeId;
 import io.onelog.core.codec.VersionGate;
 import io.onelog.core.net.ConnectionHandler;
-import io.onelog.testkit.ExpectedFailure;
 import io.onelog.testkit.SimulatedProcess;
 import io.onelog.testkit.Simulator;
 import io.onelog.transport.migration.UnversionedPeerProbe;
@@ -182,6 +181,7 @@ class NetworkMessengerTest {
 
     first.process.crash();
     simulator.runFor(TIMEOUT);
+    second.messenger.setAddress(0, new HostPort("copy", PORT));
     copy.sendTo(second);
     simulator.runFor(TIMEOUT);
     assertThat(second.received).containsExactly(0, 1);
@@ -205,8 +205,8 @@ class NetworkMessengerTest {
 
     sendTwice(copy, second);
 
-    ExpectedFailure.expectFailure(
-        "test-restore-replaces-unreachable-node", () -> assertThat(second.received).isEmpty());
+    assertThat(second.received).isEmpty();
+    assertThat(second.messenger.getIncompatibleNodes().get(0)).contains("set-address 0 copy:");
   }
 
   @Test
@@ -219,6 +219,28 @@ class NetworkMessengerTest {
 
     assertThat(second.received).containsExactly(1, 7);
     assertThat(first.disconnectCount).isOne();
+  }
+
+  @Test
+  void shouldConnectNodesThatBothAdvertiseAliases() {
+    first.messenger.setAddress(0, new HostPort("alias0", PORT));
+    second.messenger.setAddress(1, new HostPort("alias1", PORT));
+
+    sendTwice(first, second);
+
+    assertThat(second.received).containsExactly(1);
+  }
+
+  @Test
+  void shouldAcceptNodeWithoutDataDirectoryAtAnotherAddress() {
+    second.messenger.setMovableAddress(0, new HostPort("host0", PORT));
+    first.process.crash();
+    Peer moved = new Peer(simulator, 0, 0, "moved");
+    moved.messenger.setAddress(0, new HostPort("moved", PORT));
+
+    sendTwice(moved, second);
+
+    assertThat(second.received).containsExactly(0, 1);
   }
 
   /** The first connection from an unknown address is closed while the known one is probed. */

@@ -35,7 +35,8 @@ class PeerConnectionFuzzTest {
             0,
             Lane.values()[0],
             new HostPort("host2", 7000),
-            new NodeProfile("seed", 1, 1, TransportConfig.DEFAULT.shardLoopCount())));
+            new NodeProfile("seed", 1, 1, TransportConfig.DEFAULT.shardLoopCount()),
+            null));
     Frames.writeFrame(frames, 0, 0, new Frames.Select(1, 1));
     Frames.writeFrame(frames, 0, 0, new Frames.Ping());
     Frames.writeFrame(frames, 0, 0, new Text("seed"));

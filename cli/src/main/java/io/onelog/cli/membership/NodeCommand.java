@@ -27,6 +27,8 @@ import picocli.CommandLine.Parameters;
       StopCommands.CanStop.class,
       StopCommands.ReserveStop.class,
       StopCommands.CancelStop.class,
+      SetAddressCommand.class,
+      RestoreCommand.class,
       NodeCommand.Balance.class,
       NodeCommand.Move.class
     })

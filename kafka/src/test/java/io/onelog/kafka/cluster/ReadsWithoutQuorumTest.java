@@ -19,7 +19,6 @@ import static io.onelog.kafka.testing.Requests.getQuery;
 import static io.onelog.kafka.testing.Requests.getValues;
 import static io.onelog.kafka.testing.Requests.listOffset;
 import static io.onelog.kafka.testing.Requests.produce;
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.kafka.testing.GroupClient;
@@ -242,9 +241,7 @@ class ReadsWithoutQuorumTest {
 
     int leaderId = getLeaderIdAfterRefusedQuery();
 
-    expectFailure(
-        "redirect-to-node-stopped-after-silence",
-        () -> assertThat(leaderId).isEqualTo(shard.replicas().getFirst()));
+    assertThat(leaderId).isEqualTo(shard.replicas().getFirst());
   }
 
   private int getLeaderIdAfterRefusedQuery() {

@@ -4,7 +4,6 @@ import static io.onelog.kafka.testing.KafkaCluster.TOPIC;
 import static io.onelog.kafka.testing.Requests.appendValues;
 import static io.onelog.kafka.testing.Requests.describeTopic;
 import static io.onelog.kafka.testing.Requests.fetch;
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.kafka.testing.KafkaCluster;
@@ -16,7 +15,10 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A node is cut off by a firewall that refuses each connection attempt. */
+/**
+ * A node is cut off by a firewall that refuses each connection attempt. Stopped peers cause the
+ * same packets, and a redirect to those would block clients.
+ */
 class RejectingFirewallTest {
   private final KafkaCluster cluster = new KafkaCluster();
   private final int isolatedId = cluster.getShard(0).leaderId();
@@ -30,23 +32,19 @@ class RejectingFirewallTest {
   }
 
   @Test
-  void shouldRedirectConsumerToMajority() {
+  void shouldTakeRefusingPeersForStopped() {
     enableFirewall();
 
-    assertThat(collectReportedLeaderIds()).containsAnyElementsOf(majorityIds);
+    assertThat(collectReportedLeaderIds()).containsOnly(isolatedId);
   }
 
   @Test
-  void shouldRedirectConsumerAfterRestartBehindFirewall() {
+  void shouldTakeRefusingPeersForStoppedAfterRestart() {
     cluster.crashNode(isolatedId);
     enableFirewall();
     cluster.restartNode(isolatedId);
 
-    List<Integer> reportedLeaderIds = collectReportedLeaderIds();
-
-    expectFailure(
-        "rejecting-firewall-prevents-redirect",
-        () -> assertThat(reportedLeaderIds).containsAnyElementsOf(majorityIds));
+    assertThat(collectReportedLeaderIds()).containsOnly(isolatedId);
   }
 
   private void enableFirewall() {

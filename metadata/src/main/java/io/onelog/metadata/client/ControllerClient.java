@@ -402,7 +402,7 @@ public final class ControllerClient implements MetadataClient {
       MetadataDelta metadataDelta = parts.completeDelta(lastDelta);
       received = metadataDelta.applyTo(isSnapshot ? ClusterMetadata.EMPTY : received, controllerId);
       for (NodeInfo changed : metadataDelta.nodes()) {
-        voterTracker.setAddress(changed.id(), changed.descriptor().clusterAddress());
+        voterTracker.setRegisteredNode(changed.descriptor());
       }
       voterTracker.adoptVoters(clusterId, received.getMembership().voters());
       String refusal = NodeAdmission.findRefusal(received, node);

@@ -21,7 +21,7 @@ import java.util.function.Supplier;
 /** What this node has heard of the other nodes' data directories, directly or through others. */
 final class DiskWitness {
   static final Set<DiskState> UNVERIFIED_STATES =
-      Set.of(DiskState.UNVERIFIED, DiskState.REFUTED, DiskState.VOUCHED);
+      Set.of(DiskState.UNVERIFIED, DiskState.REFUTED, DiskState.VOUCHED, DiskState.RESTORED);
 
   private record Contact(
       DiskState state, VoterStatus voter, List<Integer> awaitedNodeIds, long receivedNanos) {}
@@ -154,7 +154,7 @@ final class DiskWitness {
     return contact != null
         && isResponsive(nodeId)
         && switch (contact.state()) {
-          case UNVERIFIED, VOUCHED, VERIFIED -> true;
+          case UNVERIFIED, RESTORED, VOUCHED, VERIFIED -> true;
           case REFUTED, REPLACED, REGISTERED, DIVERGED -> false;
         };
   }

@@ -37,6 +37,12 @@ public final class IdentityFile {
     return identity;
   }
 
+  /** Returns the cluster to which a directory belongs, or 0. */
+  public static long readClusterId(FileSystem fileSystem) throws IOException {
+    DiskIdentity identity = new IdentityFile(fileSystem).readLatestIdentity();
+    return identity == null ? 0 : identity.clusterId();
+  }
+
   /** Returns the durable position of a stopped node's write-ahead log, or 0 without an identity. */
   public static long readWalPosition(FileSystem fileSystem) throws IOException {
     DiskIdentity identity = new IdentityFile(fileSystem).readLatestIdentity();

@@ -19,6 +19,7 @@ import io.onelog.metadata.MutableMetadataView;
 import io.onelog.metadata.NodeDescriptor;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRefusedException;
+import io.onelog.metadata.protocol.AbsenceDeclaration;
 import io.onelog.metadata.protocol.DiskAnnouncement;
 import io.onelog.metadata.protocol.DiskState;
 import io.onelog.metadata.protocol.DiskVersion;
@@ -68,6 +69,7 @@ public final class IdentityManager {
   private final Messenger messenger;
   private final IdentityWriter writer;
   private final DiskWitness witness;
+  private final Declarations declarations;
   private final IsrPeers isrPeers = new IsrPeers();
   private final List<Runnable> divergenceListeners = new ArrayList<>();
   private final long requestId;
@@ -108,6 +110,7 @@ public final class IdentityManager {
     this.messenger = messenger;
     this.writer = new IdentityWriter(environment, config, node.id(), fileSystem);
     this.witness = new DiskWitness(loop, config, writer::getDurableIdentity);
+    this.declarations = new Declarations(fileSystem, writer.getExecutor());
     this.isLossAccepted = writer.getDurableIdentity().evidence().isLossAccepted();
     this.walId = writer.getDurableIdentity().evidence().walId();
     this.walPosition = writer.getDurableIdentity().evidence()::walPosition;
@@ -156,6 +159,11 @@ public final class IdentityManager {
     return getDurableIdentity().clusterId();
   }
 
+  /** Returns whether the directory is declared a copy, and is not verified yet. */
+  public boolean isRestored() {
+    return outcome == DiskState.UNVERIFIED && declarations.contains(Declaration.RESTORED);
+  }
+
   public DiskStatus getStatus() {
     Map<Integer, List<Integer>> awaitedNodeIds = witness.collectAwaitedNodeIds();
     if (verifier != null && getClusterId() != 0 && !verifier.listAwaitedNodeIds().isEmpty()) {
@@ -171,7 +179,9 @@ public final class IdentityManager {
             .toList(),
         running.listUnregisteredIds(),
         running.listOutdatedIds(),
-        running.collectLogFailures());
+        running.listRestoredIds(),
+        running.collectLogFailures(),
+        verifier != null && verifier.isUninitialized());
   }
 
   private RunningNodes collectRunningNodes() {
@@ -282,13 +292,19 @@ public final class IdentityManager {
     messenger.register(DiskAnnouncement.class, this::onAnnouncement);
     messenger.register(RemovalNotice.class, (_, notice) -> onRemoval(notice));
     messenger.register(LossAcceptance.class, (_, acceptance) -> acceptLoss(acceptance.nodeIds()));
+    messenger.register(
+        AbsenceDeclaration.class, (_, declaration) -> onAbsenceDeclared(declaration));
     PeerEvents events = new PeerEvents();
     messenger.addListener(events);
     messenger.setPeerFilter(events);
     if (isDiverged()) {
       markDiverged("an earlier process has recorded that");
     } else {
-      verifier = new IdentityVerifier(loop, config, writer, voterTracker, witness);
+      verifier = new IdentityVerifier(loop, config, writer, voterTracker, witness, declarations);
+      if (verifier.isUninitialized()) {
+        LOG.info(
+            "The data directory is empty, so this node joins an existing cluster. To form a new one, run `onelog cluster init`");
+      }
       pollWitnesses();
     }
   }
@@ -305,21 +321,30 @@ public final class IdentityManager {
           "Waiting for nodes {} to verify the data directory: {}",
           awaitedNodeIds,
           getClusterId() == 0
-              ? "a new cluster needs all voters, and a new node a majority"
+              ? "a new cluster needs `onelog cluster init` and all voters, and a new node a majority"
               : "they may hold commits that the running nodes lack. Start them, or see `onelog node accept-loss --help`");
+    }
+    if (verifier.isUninitialized()) {
+      declarations.reloadFiles();
     }
     if (verifier.isOverdue()) {
       voterTracker.queryVoters();
     }
     IdentityRequest request =
         new IdentityRequest(
-            requestId, getState(), getClusterId() == 0 ? List.of() : awaitedNodeIds);
+            requestId,
+            getState(),
+            getClusterId() == 0 ? List.of() : awaitedNodeIds,
+            getClusterId() == 0 && declarations.contains(Declaration.NEW_CLUSTER));
     sendToWitnesses(verifier.collectWitnessIds(), request);
     loop.schedule(config.heartbeatInterval().dividedBy(4), this::pollWitnesses);
   }
 
   private void onRequest(Endpoint sender, IdentityRequest request) {
     witness.recordRequest(sender.nodeId(), request);
+    if (verifier != null) {
+      verifier.addRequest(request);
+    }
     MetadataClient metadata = requireNonNull(client);
     ClusterMetadata image = (metadata.getIncarnation() == 0 ? savedView : metadata).getMetadata();
     messenger.send(
@@ -329,7 +354,9 @@ public final class IdentityManager {
             createAnnouncement(),
             getDurableIdentity().founders(),
             voterTracker.getVoters(),
-            witness.listInterruptedNodeIds(sender.nodeId()),
+            isRestored()
+                ? List.copyOf(witness.copyVersions().keySet())
+                : witness.listInterruptedNodeIds(sender.nodeId()),
             listAcceptedLossNodeIds(),
             IsrPeers.computePeers(image, sender.nodeId()),
             image.getMembership().removedIds(),
@@ -403,6 +430,20 @@ public final class IdentityManager {
       isLossAccepted = true;
       writer.runAfterNextWrite(quorumLossListener);
     }
+  }
+
+  private void onAbsenceDeclared(AbsenceDeclaration declaration) {
+    declarations.addWaivers(declaration.nodeIds());
+    if (!declaration.isRelayed()) {
+      sendToWitnesses(new TreeSet<>(), new AbsenceDeclaration(declaration.nodeIds(), true));
+    }
+  }
+
+  private boolean hasReturned(int nodeId) {
+    ClusterMetadata image = requireNonNull(client).getMetadata();
+    return nodeId == node.id()
+        || image.getMembership().isRemoved(nodeId)
+        || witness.collectStates().get(nodeId) == DiskState.REGISTERED;
   }
 
   private List<Integer> listAcceptedLossNodeIds() {
@@ -488,6 +529,8 @@ public final class IdentityManager {
     if (isDiverged()) {
       // It may have left every ISR, and the health of each node must name it.
       nodeIds.addAll(witness.copyVersions().keySet());
+    } else {
+      declarations.deleteObsoleteFiles(this::hasReturned);
     }
     sendToWitnesses(nodeIds, createAnnouncement());
   }
@@ -511,6 +554,9 @@ public final class IdentityManager {
   private DiskState getState() {
     if (verifier != null && isOlderCopy) {
       return DiskState.REFUTED;
+    }
+    if (isRestored()) {
+      return DiskState.RESTORED;
     }
     if (verifier != null && verifier.isVouched()) {
       return DiskState.VOUCHED;

@@ -8,6 +8,7 @@ import io.onelog.metadata.MetadataConfig;
 import io.onelog.metadata.NodeRefusedException;
 import io.onelog.metadata.VoterSet;
 import io.onelog.metadata.protocol.DiskVersion;
+import io.onelog.metadata.protocol.IdentityRequest;
 import io.onelog.metadata.protocol.IdentityResponse;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,8 @@ final class IdentityVerifier {
   private final long maxAnnouncedGeneration;
   private final VoterTracker voterTracker;
   private final DiskWitness witness;
+  private final Declarations declarations;
+  private final boolean trustsDataDirectories;
   private final long startNanos;
 
   /**
@@ -54,6 +57,7 @@ final class IdentityVerifier {
   private final Set<Integer> acceptedLossNodeIds = new TreeSet<>();
   private DiskIdentity stored;
   private Set<Integer> isrPeerIds = Set.of();
+  private boolean isNewClusterDeclaredByPeer;
 
   /** The last time at which no majority of the voters was vouched for. */
   private long lastMinorityNanos;
@@ -66,7 +70,8 @@ final class IdentityVerifier {
       MetadataConfig config,
       IdentityWriter writer,
       VoterTracker voterTracker,
-      DiskWitness witness) {
+      DiskWitness witness,
+      Declarations declarations) {
     this.loop = loop;
     this.timeoutNanos = config.failureTimeout().toNanos();
     this.writer = writer;
@@ -74,6 +79,8 @@ final class IdentityVerifier {
     this.maxAnnouncedGeneration = writer.getMaxAnnouncedGeneration();
     this.voterTracker = voterTracker;
     this.witness = witness;
+    this.declarations = declarations;
+    this.trustsDataDirectories = config.trustsDataDirectories();
     this.startNanos = loop.getMonotonicNanos();
     this.lastMinorityNanos = startNanos;
     setIsrPeers(stored.evidence().isrPeers());
@@ -94,6 +101,18 @@ final class IdentityVerifier {
 
   void addStoppedNode(int nodeId) {
     stoppedNodeIds.add(nodeId);
+  }
+
+  void addRequest(IdentityRequest request) {
+    isNewClusterDeclaredByPeer |= request.isNewClusterDeclared();
+  }
+
+  /** Returns whether only {@code onelog cluster init} would let this node form a cluster. */
+  boolean isUninitialized() {
+    return stored.clusterId() == 0
+        && getVoters().version() == 0
+        && !isNewClusterDeclaredByPeer
+        && !declarations.contains(Declaration.NEW_CLUSTER);
   }
 
   /** Stops waiting for {@code nodeIds}. */
@@ -136,7 +155,9 @@ final class IdentityVerifier {
   }
 
   boolean isVouched() {
-    return stored.clusterId() != 0 && createRule().isVouched();
+    return stored.clusterId() != 0
+        && !declarations.contains(Declaration.RESTORED)
+        && createRule().isVouched();
   }
 
   boolean isOlderCopy() {
@@ -173,14 +194,12 @@ final class IdentityVerifier {
   }
 
   /**
-   * Only the first voter forms a cluster, and only when every voter has said that it has none. Any
-   * silent voter might hold the existing cluster. A sole voter has nobody to ask, so it waits for
-   * the announcement of a cluster that has since gained voters.
+   * Only an operator knows that a cluster is new. The first voter then forms it, once every voter
+   * has said that it has none.
    */
   private @Nullable DiskIdentity decideFormation() {
     List<Integer> voterNodeIds = getVoters().voterIds();
-    boolean isAnnouncementDue = voterNodeIds.size() == 1 && !hasControllerNoticedStop();
-    if (isAnnouncementDue
+    if (isUninitialized()
         || getVoters().version() > 0
         || stored.nodeId() != voterNodeIds.getFirst()
         || !voterNodeIds.stream().allMatch(this::isPresent)) {
@@ -240,7 +259,7 @@ final class IdentityVerifier {
           "the data directory of nodeId=%d belongs to clusterId=%x, but a majority of the voters %s belongs to another cluster"
               .formatted(stored.nodeId(), stored.clusterId(), getVoters().getNodeIds()));
     }
-    boolean hasVouchedMajority = rule.isVouched() && isMajorityWithSelf(rule::isVerifiedOrVouched);
+    boolean hasVouchedMajority = isVouched() && isMajorityWithSelf(rule::isVerifiedOrVouched);
     if (!hasVouchedMajority) {
       lastMinorityNanos = loop.getMonotonicNanos();
     }
@@ -268,7 +287,10 @@ final class IdentityVerifier {
     // A run that starts without a quorum would branch the history, and gain no availability.
     boolean mayRunWithoutHolders = hasVouchedMajority && (hasSurvivor || mayStartWithoutSurvivor);
     boolean hasNoHolder = rule.findPossibleHolders().isEmpty();
-    boolean isConfirmed = hasNoHolder && acceptedLossNodeIds.isEmpty();
+    boolean isConfirmed =
+        hasNoHolder
+            && acceptedLossNodeIds.isEmpty()
+            && collectWitnessIds().stream().noneMatch(id -> isAbsent(id) && isWaived(id));
     return mayRunWithoutHolders || hasNoHolder
         ? stored.withNewRun(maxAnnouncedGeneration, isConfirmed, loop.getRandom())
         : null;
@@ -318,7 +340,8 @@ final class IdentityVerifier {
     Map<Integer, IdentityResponse> witnesses = new TreeMap<>(responses);
     witnesses.values().removeIf(response -> response.getClusterId() == 0);
     witnesses.keySet().removeIf(id -> isInAnotherCluster(id) || witness.isExcluded(id));
-    return new VouchingRule(stored, getVoters(), isrPeerIds, witnesses, this::isAbsent);
+    return new VouchingRule(
+        stored, getVoters(), isrPeerIds, witnesses, this::isAbsent, this::isWaived);
   }
 
   /**
@@ -349,6 +372,11 @@ final class IdentityVerifier {
 
   private boolean isAbsent(int nodeId) {
     return !isPresent(nodeId) && !acceptedLossNodeIds.contains(nodeId);
+  }
+
+  private boolean isWaived(int nodeId) {
+    return !declarations.contains(Declaration.RESTORED)
+        && (trustsDataDirectories || declarations.listWaivedNodeIds().contains(nodeId));
   }
 
   private boolean isInAnotherCluster(int nodeId) {

@@ -88,6 +88,10 @@ final class IdentityWriter {
     }
   }
 
+  IoExecutor getExecutor() {
+    return executor;
+  }
+
   DiskIdentity getDurableIdentity() {
     return durable;
   }

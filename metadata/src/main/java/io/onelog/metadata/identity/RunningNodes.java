@@ -16,6 +16,10 @@ record RunningNodes(
     return states.keySet().stream().filter(id -> states.get(id) != DiskState.REGISTERED).toList();
   }
 
+  List<Integer> listRestoredIds() {
+    return states.keySet().stream().filter(id -> states.get(id) == DiskState.RESTORED).toList();
+  }
+
   /** Returns the unregistered nodes whose directory is an older copy, or has been emptied. */
   List<Integer> listOutdatedIds() {
     boolean isFormed = statuses.values().stream().anyMatch(status -> status.appliedIndex() > 0);
@@ -28,7 +32,7 @@ record RunningNodes(
                       isFormed
                           && voters.contains(entry.getKey())
                           && getStatus(entry.getKey()).appliedIndex() == 0;
-                  case UNVERIFIED, VOUCHED, REGISTERED, DIVERGED -> false;
+                  case UNVERIFIED, RESTORED, VOUCHED, REGISTERED, DIVERGED -> false;
                 })
         .map(Map.Entry::getKey)
         .toList();

@@ -3,12 +3,19 @@ package io.onelog.metadata.identity;
 import io.onelog.core.HostPort;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.MetadataConfig;
+import io.onelog.metadata.NodeDescriptor;
+import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.VoterSet;
+import io.onelog.metadata.protocol.AddressDeclaration;
 import io.onelog.metadata.protocol.VoterAnnouncement;
 import io.onelog.metadata.protocol.VoterQuery;
 import io.onelog.transport.Endpoint;
+import io.onelog.transport.Message;
 import io.onelog.transport.Messenger;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +32,10 @@ public final class VoterTracker {
   private final Messenger messenger;
   private final VoterSet configured;
   private final long discoveryEndNanos;
+  private final Map<Integer, HostPort> addresses = new TreeMap<>();
+
+  /** The nodes that have yet to register the address that an operator has declared. */
+  private final Set<Integer> movingNodeIds = new HashSet<>();
 
   private VoterSet voters;
   private long clusterId;
@@ -40,7 +51,9 @@ public final class VoterTracker {
     this.configured = VoterSet.createConfigured(configuredVoters);
     this.voters = configured;
     this.discoveryEndNanos = loop.getMonotonicNanos() + config.failureTimeout().toNanos();
-    configured.addresses().forEach(messenger::setAddress);
+    configured.addresses().forEach(this::fixAddress);
+    messenger.register(
+        AddressDeclaration.class, (_, declaration) -> onAddressDeclared(declaration));
     messenger.register(VoterQuery.class, this::onQuery);
     messenger.register(VoterAnnouncement.class, this::onAnnouncement);
   }
@@ -68,10 +81,57 @@ public final class VoterTracker {
   }
 
   /**
-   * Records the address that {@code nodeId} has registered. A configured address takes precedence.
+   * Records the address that {@code nodeId} has registered. A configured or declared address takes
+   * precedence.
    */
   public void setAddress(int nodeId, HostPort address) {
-    if (!configured.contains(nodeId)) {
+    if (hasAddress(nodeId, address)) {
+      movingNodeIds.remove(nodeId);
+    }
+    if (!configured.contains(nodeId) && !movingNodeIds.contains(nodeId)) {
+      fixAddress(nodeId, address);
+    }
+  }
+
+  /** As {@link #setAddress}. A node without a data directory may change its address undeclared. */
+  public void setRegisteredNode(NodeDescriptor node) {
+    if (node.hasRole(NodeRole.STORAGE)
+        || node.hasRole(NodeRole.CONTROLLER)
+        || configured.contains(node.id())) {
+      setAddress(node.id(), node.clusterAddress());
+    } else if (node.id() != messenger.getLocalEndpoint().nodeId()) {
+      addresses.put(node.id(), node.clusterAddress());
+      messenger.setMovableAddress(node.id(), node.clusterAddress());
+    }
+  }
+
+  public boolean hasAddress(int nodeId, HostPort address) {
+    return address.equals(addresses.get(nodeId));
+  }
+
+  /** Sends {@code message} to each node whose address is known, and to this one. */
+  public void sendToKnownNodes(Message message) {
+    Stream.concat(Stream.of(messenger.getLocalEndpoint().nodeId()), addresses.keySet().stream())
+        .distinct()
+        .forEach(nodeId -> messenger.send(Endpoint.ofNode(nodeId), message));
+  }
+
+  private void onAddressDeclared(AddressDeclaration declaration) {
+    int nodeId = declaration.nodeId();
+    if (!hasAddress(nodeId, declaration.address())) {
+      LOG.info("An operator has moved nodeId={} to {}", nodeId, declaration.address());
+      movingNodeIds.add(nodeId);
+      fixAddress(nodeId, declaration.address());
+    }
+    if (!declaration.isRelayed()) {
+      sendToKnownNodes(new AddressDeclaration(nodeId, declaration.address(), true));
+    }
+  }
+
+  private void fixAddress(int nodeId, HostPort address) {
+    addresses.put(nodeId, address);
+    // A copy must not pass as its original by advertising the address that it finds in a list.
+    if (nodeId != messenger.getLocalEndpoint().nodeId()) {
       messenger.setAddress(nodeId, address);
     }
   }

@@ -19,13 +19,16 @@ import java.util.function.IntPredicate;
  *
  * @param witnesses the answers of the nodes that share this node's cluster and history
  * @param isAbsent tests whether a node has not answered, and no operator has given it up
+ * @param isWaived tests whether an operator has declared that the directory lacks no commit of a
+ *     node
  */
 record VouchingRule(
     DiskIdentity stored,
     VoterSet voters,
     Set<Integer> isrPeerIds,
     Map<Integer, IdentityResponse> witnesses,
-    IntPredicate isAbsent) {
+    IntPredicate isAbsent,
+    IntPredicate isWaived) {
   private static final DiskVersion NO_VERSION = new DiskVersion(0, 0, List.of());
 
   /** During a change, either list may be the one in which the controller can find a quorum. */
@@ -85,7 +88,7 @@ record VouchingRule(
       // The recorded run has ended, and a later one would have registered with an answering voter.
       return Set.of();
     }
-    holderIds.removeIf(id -> !isAbsent.test(id));
+    holderIds.removeIf(id -> !isAbsent.test(id) || isWaived.test(id));
     return holderIds;
   }
 

@@ -15,5 +15,8 @@ public enum DiskState {
   /** The process has registered with the controller. */
   REGISTERED,
   /** The directory holds a history that the cluster has abandoned, and is kept for export. */
-  DIVERGED
+  DIVERGED,
+
+  /** An operator has declared the directory a copy, so no node can vouch for it. */
+  RESTORED
 }

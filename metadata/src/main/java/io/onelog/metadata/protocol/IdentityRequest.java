@@ -9,7 +9,9 @@ import java.util.List;
  *
  * @param requestId random; keeps an answer to an earlier process from being accepted
  * @param awaitedNodeIds the absent nodes for which the sender waits, for health reports
+ * @param isNewClusterDeclared whether an operator has run {@code onelog cluster init} on the sender
  */
 @TypeId(105)
-public record IdentityRequest(long requestId, DiskState state, List<Integer> awaitedNodeIds)
+public record IdentityRequest(
+    long requestId, DiskState state, List<Integer> awaitedNodeIds, boolean isNewClusterDeclared)
     implements Message {}

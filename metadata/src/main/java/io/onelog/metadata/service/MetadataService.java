@@ -19,9 +19,12 @@ import io.onelog.metadata.controller.Controller;
 import io.onelog.metadata.identity.DiskIdentity;
 import io.onelog.metadata.identity.IdentityManager;
 import io.onelog.metadata.identity.VoterTracker;
+import io.onelog.metadata.protocol.AbsenceDeclaration;
+import io.onelog.metadata.protocol.AddressDeclaration;
 import io.onelog.metadata.state.ControllerEntry;
 import io.onelog.metadata.state.ControllerStateMachine;
 import io.onelog.transport.Messenger;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class MetadataService {
   private final Messenger messenger;
   private final ControllerClient client;
+  private final VoterTracker voterTracker;
   private final @Nullable IdentityManager identityManager;
   private final @Nullable Controller controller;
   private final @Nullable ConsensusLog log;
@@ -59,8 +63,8 @@ public final class MetadataService {
           "expected voters, and a consensus log exactly with the controller role: nodeId=%d, roles=%s, voters=%s"
               .formatted(node.id(), node.roles(), voters));
     }
-    VoterTracker voterTracker = new VoterTracker(environment.loop(), config, messenger, voters);
     this.messenger = messenger;
+    this.voterTracker = new VoterTracker(environment.loop(), config, messenger, voters);
     this.log = log;
     this.identityManager =
         hasControllerRole || node.hasRole(NodeRole.STORAGE)
@@ -164,6 +168,27 @@ public final class MetadataService {
     return controller != null && controller.isLeader();
   }
 
+  /** Returns whether this node expects {@code nodeId} at {@code address}. */
+  public boolean hasAddress(int nodeId, HostPort address) {
+    return voterTracker.hasAddress(nodeId, address);
+  }
+
+  /**
+   * Makes the running nodes accept {@code nodeId} only at {@code address}. It may have to be
+   * repeated.
+   */
+  public void declareAddress(int nodeId, HostPort address) {
+    voterTracker.sendToKnownNodes(new AddressDeclaration(nodeId, address, false));
+  }
+
+  /**
+   * Lets the running nodes start without {@code nodeIds} until those return. It may have to be
+   * repeated.
+   */
+  public void declareAbsence(List<Integer> nodeIds) {
+    voterTracker.sendToKnownNodes(new AbsenceDeclaration(nodeIds, false));
+  }
+
   /** Returns the index of the last entry that this node's voter has applied, or 0 without one. */
   public long getVoterVersion() {
     return controller == null ? 0 : controller.getAppliedVersion();
@@ -184,7 +209,8 @@ public final class MetadataService {
    * A {@link io.onelog.metadata.NodeRefusedException} may later escape to the loop.
    */
   public void start() {
-    if (savedImage != null) {
+    boolean isRestored = identityManager != null && identityManager.isRestored();
+    if (savedImage != null && !isRestored) {
       savedImage.start();
     }
     if (identityManager == null) {
@@ -193,6 +219,9 @@ public final class MetadataService {
     }
     identityManager.start(
         identity -> {
+          if (isRestored) {
+            requireNonNull(savedImage).start();
+          }
           if (controller == null) {
             client.start();
           } else {

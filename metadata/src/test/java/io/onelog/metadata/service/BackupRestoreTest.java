@@ -1,6 +1,5 @@
 package io.onelog.metadata.service;
 
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -139,13 +138,14 @@ class BackupRestoreTest extends ClusterTestBase {
   @Test
   void shouldJoinEmptyNodesThatListVotersOfBackup() {
     assertThat(countClustersAfterRestoreBesideEmptyNodes(VOTER_NODE_IDS)).isOne();
+    cluster.waitUntilReady();
   }
 
   @Test
   void shouldNotFormSecondClusterFromEmptyNodesThatListOnlyEachOther() {
     int clusterCount = countClustersAfterRestoreBesideEmptyNodes(List.of(3, 4, 5));
 
-    expectFailure("restore-forms-second-cluster", () -> assertThat(clusterCount).isOne());
+    assertThat(clusterCount).isOne();
   }
 
   /** Nodes 3 to 5 are newer than the backup, so a restore leaves them as in a first start. */
@@ -164,7 +164,7 @@ class BackupRestoreTest extends ClusterTestBase {
       cluster.startNode(
           ClusterMetadataBuilder.createDescriptor(nodeId, NodeRole.values()), addresses);
     }
-    cluster.waitUntilReady();
+    simulator.runFor(TIMEOUT);
     return cluster.getConsensus().getClusterCount();
   }
 

@@ -9,7 +9,6 @@ import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.testing.ClusterMetadataBuilder;
 import io.onelog.metadata.testing.SimulatedMetadataCluster;
-import io.onelog.testkit.ExpectedFailure;
 import io.onelog.testkit.SimulatedDisk;
 import io.onelog.testkit.Simulator;
 import java.io.IOException;
@@ -59,9 +58,7 @@ class DiskIdentityTest extends ClusterTestBase {
   void shouldNotFormSecondClusterFromErasedSoleFounderWhileOthersAreDown() {
     SimulatedMetadataCluster grown = restartErasedSoleFounder(true);
 
-    ExpectedFailure.expectFailure(
-        "lone-erased-founder-forms-second-cluster",
-        () -> assertThat(grown.getConsensus().getClusterCount()).isOne());
+    assertThat(grown.getConsensus().getClusterCount()).isOne();
   }
 
   private static SimulatedMetadataCluster restartErasedSoleFounder(boolean areOthersDown) {

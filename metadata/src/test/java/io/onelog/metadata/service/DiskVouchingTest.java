@@ -9,7 +9,6 @@ import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.testing.ClusterMetadataBuilder;
 import io.onelog.metadata.testing.SimulatedMetadataCluster.Node;
-import io.onelog.testkit.ExpectedFailure;
 import io.onelog.testkit.SimulatedDisk;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -494,8 +493,9 @@ class DiskVouchingTest extends ClusterTestBase {
   }
 
   /** Node 2 cannot tell the partition from a crash of both others. */
-  @Test
-  void shouldNotTrustSurvivorThatWasCutOffWhenCopyWasTaken() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void shouldLetCutOffSurvivorVouchOnlyForUndeclaredCopy(boolean isDeclared) {
     SimulatedDisk.Image copy = getDisk(1).copyImage();
     isolateNode(2);
     losePower(1);
@@ -507,11 +507,15 @@ class DiskVouchingTest extends ClusterTestBase {
     simulator.runFor(TIMEOUT);
     simulator.getNetwork().heal();
 
+    if (isDeclared) {
+      cluster.declareRestored(1);
+    }
     startAndRun(1);
 
-    ExpectedFailure.expectFailure(
-        "copy-at-partition-passes-as-current",
-        () -> assertThat(getStatus(1).awaitedNodeIds()).containsEntry(1, List.of(0)));
+    assertThat(getStatus(1).awaitedNodeIds())
+        .isEqualTo(isDeclared ? Map.of(1, List.of(0)) : Map.of());
+    startAndRun(0);
+    assertThat(getStatus(1).divergedNodeIds()).isEqualTo(isDeclared ? List.of() : List.of(0));
   }
 
   /** Leaves node 0 paused, as the only holder of a run of node 1. The others are stopped. */

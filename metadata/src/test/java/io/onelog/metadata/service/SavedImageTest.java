@@ -55,22 +55,25 @@ class SavedImageTest extends ClusterTestBase {
         () -> assertThat(loaded.getAccessControl().users()).doesNotContainKey("former"));
   }
 
-  @Test
-  void shouldNotLoadDeletedUserFromOlderCopyThatStartsAlone() {
+  /** An undeclared copy equals the directory of a survivor that restarts. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void shouldServeOlderCopyThatStartsAloneOnlyIfItIsUndeclared(boolean isDeclared) {
     cluster.startVoters();
     createFormerUser();
     SimulatedDisk.Image olderCopy = getDisk(0).copyImage();
     changeAccess(new AccessChange.DeleteUser("former"));
     IntStream.range(0, 3).forEach(this::crashNode);
     getDisk(0).restoreImage(olderCopy);
+    if (isDeclared) {
+      cluster.declareRestored(0);
+    }
 
     Node node = cluster.startNode(ClusterMetadataBuilder.createDescriptor(0, NodeRole.values()));
     simulator.runFor(TIMEOUT);
 
     ClusterMetadata loaded = node.service().getSavedView().getMetadata();
-    expectFailure(
-        "older-copy-answers-alone",
-        () -> assertThat(loaded.getAccessControl().users()).doesNotContainKey("former"));
+    assertThat(loaded.getAccessControl().users().containsKey("former")).isEqualTo(!isDeclared);
   }
 
   private void createFormerUser() {

@@ -3,7 +3,11 @@ package io.onelog.metadata.testing;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.consensus.ConsensusLog;
+import io.onelog.metadata.identity.Declaration;
+import io.onelog.testkit.SimulatedProcess;
 import io.onelog.transport.Messenger;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -67,6 +71,19 @@ public final class SimulatedConsensus {
   /** Returns the number of clusters that have formed. */
   public int getClusterCount() {
     return groups.size();
+  }
+
+  /**
+   * Runs {@code onelog cluster init} on the host of {@code process}, unless a cluster has formed.
+   */
+  public void declareFirstCluster(SimulatedProcess process) {
+    try {
+      if (getClusterCount() == 0) {
+        Declaration.NEW_CLUSTER.writeTo(process.getFileSystem());
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   /** Returns whether a requested transfer of the leadership has not been completed. */

@@ -15,12 +15,15 @@ import io.onelog.metadata.NodeDescriptor;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.consensus.ConsensusLog;
+import io.onelog.metadata.identity.Declaration;
 import io.onelog.metadata.service.MetadataService;
 import io.onelog.testkit.SimulatedProcess;
 import io.onelog.testkit.Simulator;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.NetworkMessenger;
 import io.onelog.transport.TransportConfig;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -117,6 +120,9 @@ public final class SimulatedMetadataCluster {
   public Node startNode(NodeDescriptor descriptor, Map<Integer, HostPort> configuredVoters) {
     HostPort address = descriptor.clusterAddress();
     SimulatedProcess process = simulator.getHost(address.host()).startProcess();
+    if (descriptor.id() == voters.firstKey()) {
+      consensus.declareFirstCluster(process);
+    }
     NetworkMessenger messenger =
         new NetworkMessenger(
             process.getEnvironment(),
@@ -149,6 +155,17 @@ public final class SimulatedMetadataCluster {
             getRunningNodes().stream()
                 .allMatch(node -> node.getClient().getMetadata().getSessionStream() != null),
         START_TIMEOUT);
+  }
+
+  /** Runs {@code onelog node restore} on the stopped node {@code nodeId}. */
+  public void declareRestored(int nodeId) {
+    SimulatedProcess process = getNode(nodeId).process().getHost().startProcess();
+    try {
+      Declaration.RESTORED.writeTo(process.getFileSystem());
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    process.crash();
   }
 
   /** Returns the latest run of {@code nodeId}. */

@@ -124,7 +124,7 @@ final class DataLossRoutes {
         });
   }
 
-  private static boolean isRunning(ClusterSnapshot snapshot, int nodeId) {
+  static boolean isRunning(ClusterSnapshot snapshot, int nodeId) {
     return nodeId == snapshot.getLocalNodeId()
         || snapshot.getDiskStatus().responsiveNodeIds().contains(nodeId)
         || snapshot.findReport(nodeId) != null;
@@ -159,6 +159,10 @@ final class DataLossRoutes {
       throw new ApiException(
           ApiException.Code.CONFLICT, "node " + nodeId + " is running, so its data is not lost");
     }
+    requireKnownNode(snapshot, nodeId);
+  }
+
+  static void requireKnownNode(ClusterSnapshot snapshot, int nodeId) {
     if (snapshot.getMetadata().getNode(nodeId) == null
         && !snapshot.getDiskStatus().silentVoterIds().contains(nodeId)
         && snapshot.getDiskStatus().awaitedNodeIds().values().stream()

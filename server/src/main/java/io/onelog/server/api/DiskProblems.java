@@ -26,6 +26,14 @@ final class DiskProblems {
     DiskStatus disks = snapshot.getDiskStatus();
     ClusterMetadata metadata = snapshot.getMetadata();
     List<Problem> problems = new ArrayList<>();
+    if (disks.isUninitialized()) {
+      problems.add(
+          new Problem(
+              Status.UNAVAILABLE,
+              "not_initialized",
+              "node %d has an empty data directory and finds no cluster; mount its volume, start the other nodes, or form a new cluster with `onelog cluster init`"
+                  .formatted(snapshot.getLocalNodeId())));
+    }
     disks
         .awaitedNodeIds()
         .forEach(
@@ -34,7 +42,12 @@ final class DiskProblems {
                     new Problem(
                         snapshot.isControllerReachable() ? Status.DEGRADED : Status.UNAVAILABLE,
                         "disk_unverified",
-                        "node " + nodeId + " waits for nodes " + awaitedIds + ADVICE)));
+                        "node "
+                            + nodeId
+                            + " waits for nodes "
+                            + awaitedIds
+                            + ADVICE
+                            + "; if no data directory is a restored copy, `onelog cluster start-without` loses nothing")));
     if (!snapshot.isControllerReachable() && !disks.silentVoterIds().isEmpty()) {
       problems.add(
           new Problem(

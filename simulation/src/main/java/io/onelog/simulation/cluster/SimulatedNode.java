@@ -29,6 +29,7 @@ import io.onelog.testkit.SimulatedProcess;
 import java.io.IOException;
 import java.io.SyncFailedException;
 import java.io.UncheckedIOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -254,6 +255,9 @@ public final class SimulatedNode {
     environment.getShared(
         VersionGate.class, () -> new VersionGate(installedVersion.name(), installedVersion));
     hasRunNewestBuild |= installedVersion == ClusterVersion.NEWEST;
+    if (getId() == Collections.min(getSeedIds())) {
+      consensus.declareFirstCluster(process);
+    }
     boolean hasDisk = hasRole(NodeRole.STORAGE) || hasRole(NodeRole.CONTROLLER);
     try {
       node =

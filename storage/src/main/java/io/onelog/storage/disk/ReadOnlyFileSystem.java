@@ -43,6 +43,11 @@ public final class ReadOnlyFileSystem implements FileSystem, Closeable {
     return new ReadOnlyFileSystem(directory, lock);
   }
 
+  /** Opens {@code directory}, which may be missing, or change under a running node. */
+  public static ReadOnlyFileSystem openWithoutLock(Path directory) {
+    return new ReadOnlyFileSystem(directory, null);
+  }
+
   @Override
   public int getBlockSize() {
     return LocalFileSystem.BLOCK_SIZE;

@@ -95,7 +95,7 @@ class InstallationIT {
     for (int id = 0; id < 3; id++) {
       startNode(id);
     }
-    shell.runCommand("onelog node wait 0 1 2");
+    shell.runCommand("onelog cluster init --config node-0.toml; onelog node wait 0 1 2");
   }
 
   private void startLoadBalancer() throws Exception {

@@ -59,11 +59,11 @@ final class OperatedCluster implements AutoCloseable {
     Files.createDirectories(directory);
   }
 
-  void addNode(int nodeId) throws IOException {
+  void addNode(int nodeId) throws IOException, InterruptedException {
     addNode(nodeId, "'gateway', 'storage', 'controller'");
   }
 
-  void addNode(int nodeId, String roles) throws IOException {
+  void addNode(int nodeId, String roles) throws IOException, InterruptedException {
     Files.writeString(
         getPath(nodeId, ".toml"),
         CONFIG.formatted(
@@ -76,6 +76,9 @@ final class OperatedCluster implements AutoCloseable {
             getMqttAddress(nodeId),
             getKafkaAddress(nodeId),
             getAddress(8080, nodeId)));
+    if (nodeId == 0 && Files.notExists(getPath(nodeId, ".log"))) {
+      assertThat(runOnNode(nodeId, "cluster init").exitCode()).isZero();
+    }
     startNode(nodeId);
   }
 
@@ -125,10 +128,27 @@ final class OperatedCluster implements AutoCloseable {
             .filter(nodeId -> !arguments.equals("node remove " + nodeId))
             .map(nodeId -> "http://" + getAddress(8080, nodeId))
             .collect(Collectors.joining(","));
-    try (Program program = new Program(LAUNCHER + " " + arguments + " --server " + servers)) {
+    return runProgram(arguments + " --server " + servers);
+  }
+
+  /** Runs a command that works on the data directory of {@code nodeId}. */
+  Result runOnNode(int nodeId, String arguments) throws IOException, InterruptedException {
+    return runProgram(arguments + " --config " + getPath(nodeId, ".toml"));
+  }
+
+  private static Result runProgram(String arguments) throws IOException, InterruptedException {
+    try (Program program = new Program(LAUNCHER + " " + arguments)) {
       Program.Result result = program.awaitExit();
       return new Result(result.exitCode(), result.output() + result.errors());
     }
+  }
+
+  /** Gives {@code nodeId} another loopback address in its own configuration, and returns that. */
+  String changeClusterAddress(int nodeId) throws IOException {
+    String address = getAddress(7070, nodeId).replace("127.0.0.1", "127.0.0.2");
+    Path file = getPath(nodeId, ".toml");
+    Files.writeString(file, Files.readString(file).replace(getAddress(7070, nodeId), address));
+    return address;
   }
 
   /** Returns the output of a command that must succeed. */
