@@ -14,6 +14,7 @@ import io.onelog.session.ClientState;
 import io.onelog.session.CloseReason;
 import io.onelog.session.Delivery;
 import io.onelog.session.Login;
+import io.onelog.session.PendingWork;
 import io.onelog.session.PublishReceipts;
 import io.onelog.session.SessionHandle;
 import io.onelog.session.SessionInfo;
@@ -124,7 +125,6 @@ final class ClientSession implements SessionListener {
     if (cause == CloseCause.PUBLISH_FENCED) {
       handle.reopenShards();
     }
-    boolean isAccepted = publisher != null;
     if (disconnect != null) {
       handle.disconnect(disconnect.publishWill(), disconnect.sessionExpirySeconds());
     } else if (cause == CloseCause.SHUTDOWN) {
@@ -232,13 +232,8 @@ final class ClientSession implements SessionListener {
   }
 
   @Override
-  public boolean hasUnhandledSessionPackets() {
-    return connection.hasUnhandledSessionPackets();
-  }
-
-  @Override
-  public boolean hasPendingPublishes() {
-    return publisher != null && (publisher.hasPendingWrites() || connection.hasUnhandledInput());
+  public PendingWork watchPendingWork() {
+    return connection.watchPendingWork(handle::onProgress);
   }
 
   @Override

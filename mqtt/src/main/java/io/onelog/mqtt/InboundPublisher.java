@@ -126,11 +126,12 @@ final class InboundPublisher implements PublishListener {
     skipped = isDurable ? new SkippedPublishes(context, true) : skipped;
   }
 
-  /** Returns whether a fence could now refuse a message that a healthy cluster would commit. */
-  boolean hasPendingWrites() {
-    return pendingQos0Count > 0
-        || (pendingWriteCount > 0
-            && context.loop.getMonotonicNanos() - waitStartNanos < RESENDABLE_WRITE_WAIT_NANOS);
+  /** Returns until when a fence could refuse a message that a healthy cluster would commit. */
+  long getPendingWriteDeadlineNanos() {
+    if (pendingQos0Count > 0) {
+      return Long.MAX_VALUE;
+    }
+    return pendingWriteCount > 0 ? waitStartNanos + RESENDABLE_WRITE_WAIT_NANOS : Long.MIN_VALUE;
   }
 
   boolean hasWritesInFlight() {

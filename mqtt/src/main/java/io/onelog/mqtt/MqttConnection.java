@@ -11,6 +11,7 @@ import io.onelog.mqtt.codec.PacketType;
 import io.onelog.mqtt.codec.ProtocolViolationException;
 import io.onelog.mqtt.codec.ReasonCode;
 import io.onelog.session.Login;
+import io.onelog.session.PendingWork;
 import io.onelog.stream.record.Slice;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -347,9 +348,19 @@ final class MqttConnection extends PacketInput {
     close(createCloseRequest(CloseCause.CLIENT_DISCONNECT), packet);
   }
 
-  /** Checks the connection's progress now, and from then on after each event. */
-  void startProgressChecks() {
-    getOrCreateProgressCheck().requestCheck();
+  /** Unless the result is empty, {@code observer} runs after the next event that may change it. */
+  PendingWork watchPendingWork(Runnable observer) {
+    long nowNanos = context.loop.getMonotonicNanos();
+    PendingWork work =
+        new PendingWork(
+            hasUnhandledSessionPackets(),
+            requireNonNull(publisher).getPendingWriteDeadlineNanos() > nowNanos
+                || hasUnhandledInput());
+    if (!work.isEmpty()) {
+      getOrCreateProgressCheck().setObserver(observer);
+      scheduleProgressCheck(nowNanos);
+    }
+    return work;
   }
 
   private String getClientId() {
@@ -400,10 +411,28 @@ final class MqttConnection extends PacketInput {
   }
 
   private void checkProgress() {
-    long startNanos = context.loop.getMonotonicNanos();
+    long nowNanos = context.loop.getMonotonicNanos();
     endPhaseIfDue();
-    long idleNanos = isClosed() ? NO_DEADLINE : getInputIdleDeadlineNanos();
-    getOrCreateProgressCheck().scheduleCheck(idleNanos > startNanos ? idleNanos : NO_DEADLINE);
+    if (phase == ConnectionPhase.ESTABLISHED || phase == ConnectionPhase.CLOSED) {
+      // An observer that still waits creates another check.
+      getOrCreateProgressCheck().scheduleCheck(NO_DEADLINE);
+      progressCheck = null;
+    } else {
+      scheduleProgressCheck(nowNanos);
+    }
+  }
+
+  /**
+   * Covers the conditions that were evaluated at {@code checkedNanos} and change with time alone.
+   */
+  private void scheduleProgressCheck(long checkedNanos) {
+    long idleNanos = getInputIdleDeadlineNanos();
+    long writeNanos = requireNonNull(publisher).getPendingWriteDeadlineNanos();
+    getOrCreateProgressCheck()
+        .scheduleCheck(
+            Math.min(
+                idleNanos > checkedNanos ? idleNanos : NO_DEADLINE,
+                writeNanos > checkedNanos ? writeNanos : NO_DEADLINE));
   }
 
   private void endPhaseIfDue() {
@@ -493,7 +522,7 @@ final class MqttConnection extends PacketInput {
     }
     if (phase == ConnectionPhase.DRAINING_WRITES) {
       context.drainingConnections.add(this);
-      startProgressChecks();
+      getOrCreateProgressCheck().requestCheck();
     }
   }
 

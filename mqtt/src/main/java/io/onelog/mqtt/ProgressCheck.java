@@ -17,6 +17,7 @@ final class ProgressCheck {
   private final Runnable check;
   private long phaseDeadlineNanos = NO_DEADLINE;
   private boolean isRequested;
+  private @Nullable Runnable observer;
   private @Nullable Cancellable timer;
 
   ProgressCheck(EventLoop loop, Runnable check) {
@@ -29,6 +30,11 @@ final class ProgressCheck {
       isRequested = true;
       loop.execute(this::runCheck);
     }
+  }
+
+  /** Runs {@code newObserver} once, after the next check. */
+  void setObserver(Runnable newObserver) {
+    observer = newObserver;
   }
 
   void setPhaseTimeout(Duration timeout) {
@@ -61,6 +67,11 @@ final class ProgressCheck {
 
   private void runCheck() {
     isRequested = false;
+    Runnable dueObserver = observer;
+    observer = null;
     check.run();
+    if (dueObserver != null) {
+      dueObserver.run();
+    }
   }
 }

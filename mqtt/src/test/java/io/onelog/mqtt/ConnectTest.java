@@ -206,9 +206,9 @@ class ConnectTest {
     session.listener.onPublishesResumed();
 
     assertThat(client.takeEvents()).containsExactly("DISCONNECT 0x8E", "closed");
-    assertThat(session.listener.hasPendingPublishes()).isTrue();
+    assertThat(session.listener.watchPendingWork().hasPublishes()).isTrue();
     fixture.publisher.writes.getFirst().commit();
-    assertThat(session.listener.hasPendingPublishes()).isFalse();
+    assertThat(session.listener.watchPendingWork().hasPublishes()).isFalse();
   }
 
   @Test

@@ -234,7 +234,7 @@ class ConnectionEndTest {
     FakeSession session = fixture.getSession();
     session.arePublishesHeld = true;
     client.publish("a/1", 1, 9);
-    assertThat(session.listener.hasUnhandledSessionPackets()).isFalse();
+    assertThat(session.listener.watchPendingWork().hasSessionPackets()).isFalse();
     if (isSubscribe) {
       sendSubscribe(client);
     } else {
@@ -242,13 +242,13 @@ class ConnectionEndTest {
     }
     client.publish("a/3", 0, 0);
     client.closeSocket();
-    assertThat(session.listener.hasUnhandledSessionPackets()).isTrue();
+    assertThat(session.listener.watchPendingWork().hasSessionPackets()).isTrue();
 
     session.arePublishesHeld = false;
     session.listener.onPublishesResumed();
     session.completeRequest();
 
-    assertThat(session.listener.hasUnhandledSessionPackets()).isFalse();
+    assertThat(session.listener.watchPendingWork().hasSessionPackets()).isFalse();
     assertThat(fixture.publisher.getTopics()).endsWith("a/3");
   }
 
@@ -258,12 +258,12 @@ class ConnectionEndTest {
     sendSubscribe(client);
     fixture.process.pause();
     client.sendHex(DISCONNECT);
-    assertThat(fixture.getSession().listener.hasUnhandledSessionPackets()).isTrue();
+    assertThat(fixture.getSession().listener.watchPendingWork().hasSessionPackets()).isTrue();
 
     fixture.process.resume();
     fixture.settleNetwork();
 
-    assertThat(fixture.getSession().listener.hasUnhandledSessionPackets()).isTrue();
+    assertThat(fixture.getSession().listener.watchPendingWork().hasSessionPackets()).isTrue();
   }
 
   private static void sendDisconnectBehindPublishes(TestClient client) {

@@ -31,6 +31,7 @@ final class FakeSession implements SessionHandle {
   boolean isWritable = true;
   boolean hasNoLocalSubscription;
   boolean hasOpenDelivery;
+  int progressCount;
   boolean arePublishesHeld;
   List<String> dueWillTopics = List.of();
   private boolean isDisconnected;
@@ -181,5 +182,10 @@ final class FakeSession implements SessionHandle {
   @Override
   public boolean hasOpenDelivery() {
     return hasOpenDelivery;
+  }
+
+  @Override
+  public void onProgress() {
+    progressCount++;
   }
 }

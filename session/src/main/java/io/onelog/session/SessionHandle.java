@@ -19,9 +19,8 @@ public interface SessionHandle {
   long KEEP_EXPIRY = -1;
 
   /**
-   * The longest time for which {@link SessionListener#hasUnhandledSessionPackets} or {@link
-   * SessionListener#hasPendingPublishes} makes others wait. A displaced connection's will waits
-   * longer while unhandled input may hold a DISCONNECT, which the listener must bound.
+   * The longest time for which {@link PendingWork} makes others wait. A displaced connection's will
+   * waits longer while unhandled input may hold a DISCONNECT, which the listener must bound.
    */
   Duration MAX_DRAIN_TIME = Duration.ofSeconds(5);
 
@@ -115,4 +114,7 @@ public interface SessionHandle {
 
   /** Returns whether a QoS 1 or 2 delivery has been sent and is not complete. */
   boolean hasOpenDelivery();
+
+  /** The result of {@link SessionListener#watchPendingWork} may have changed. */
+  void onProgress();
 }

@@ -19,7 +19,7 @@ public interface SessionListener {
   /** Send a PUBREL. */
   void onRelease(int packetId);
 
-  /** A newer CONNECT waits for {@link #hasUnhandledSessionPackets}. It may still be canceled. */
+  /** A newer CONNECT waits for {@link PendingWork#hasSessionPackets}. It may still be canceled. */
   void onTakeoverRequested();
 
   /** The connection has lost, or was refused, the session: close it. No delivery follows. */
@@ -44,16 +44,10 @@ public interface SessionListener {
   ClientState pollClientState();
 
   /**
-   * Returns whether input that has reached this host may still cause a call of the {@link
-   * SessionHandle}. A takeover waits until it returns false.
+   * Returns the pending work of the established connection. Unless that is empty, the listener
+   * calls {@link SessionHandle#onProgress} once, after the next event that may change it.
    */
-  boolean hasUnhandledSessionPackets();
-
-  /**
-   * Returns whether publishes of the ended connection have yet to be committed. It is called until
-   * it returns false, and meanwhile the will and the client id's later publishes wait.
-   */
-  boolean hasPendingPublishes();
+  PendingWork watchPendingWork();
 
   /** Returns the receipts of the ended connection, or null if it has none. */
   @Nullable PublishReceipts collectReceipts();

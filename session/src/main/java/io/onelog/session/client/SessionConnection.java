@@ -1,11 +1,13 @@
 package io.onelog.session.client;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.loop.Cancellable;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.session.ClientState;
 import io.onelog.session.CloseReason;
 import io.onelog.session.ConnectOptions;
 import io.onelog.session.EndReason;
+import io.onelog.session.PendingWork;
 import io.onelog.session.PublishReceipts;
 import io.onelog.session.SessionHandle;
 import io.onelog.session.SessionListener;
@@ -29,6 +31,10 @@ import org.jspecify.annotations.Nullable;
 final class SessionConnection implements SessionHandle {
   private record Call(SessionRequest request, Consumer<SessionEvent> replyHandler) {}
 
+  /** An ended connection's wait for the publishes of {@code listener}. */
+  private record Drain(SessionListener listener, long deadlineNanos, Cancellable timer) {}
+
+  private static final long MAX_POLL_DELAY_NANOS = Duration.ofMillis(50).toNanos();
   private static final long MIN_POLL_DELAY_NANOS = Duration.ofMillis(1).toNanos();
   private static final long TAKEOVER_RETRY_WINDOW_NANOS = Duration.ofSeconds(30).toNanos();
 
@@ -58,14 +64,13 @@ final class SessionConnection implements SessionHandle {
   /** Set while the next transmission of the connect request is scheduled. */
   private boolean isConnectScheduled;
 
-  /** Takes the place of {@link #listener} while an ended connection has pending publishes. */
-  private @Nullable SessionListener drainingListener;
+  private @Nullable Drain drain;
+
+  /** Set while a {@link SessionEvent.PrepareTakeover} is unanswered. */
+  private @Nullable Cancellable takeoverTimer;
 
   /** The ownership epoch at the end of the connection. */
   private long finalOwnershipEpoch;
-
-  /** From the latest {@link SessionEvent.Deliver}. */
-  private boolean needsPromptCompletion = true;
 
   private boolean arePublishesHeld;
   private List<String> dueWillTopics = List.of();
@@ -256,6 +261,15 @@ final class SessionConnection implements SessionHandle {
     return deliveries != null && deliveries.hasOpenExchange();
   }
 
+  @Override
+  public void onProgress() {
+    if (drain != null) {
+      finishDrainIfDue(drain);
+    } else if (takeoverTimer != null && listener != null) {
+      tryAllowTakeover(listener);
+    }
+  }
+
   /** Sends what a leader that has committed any prefix of the earlier requests needs. */
   void replayRequests() {
     if (established) {
@@ -307,7 +321,10 @@ final class SessionConnection implements SessionHandle {
       }
       case SessionEvent.PrepareTakeover _ -> {
         receiver.onTakeoverRequested();
-        if (!allowTakeoverAfterInput(loop.getMonotonicNanos())) {
+        if (!tryAllowTakeover(receiver)) {
+          if (takeoverTimer == null) {
+            takeoverTimer = loop.schedule(MAX_DRAIN_TIME, () -> handleTakeoverTimeout(receiver));
+          }
           channel.sendRequest(new SessionRequest.DelayTakeover(connectionId));
         }
       }
@@ -343,22 +360,27 @@ final class SessionConnection implements SessionHandle {
   }
 
   /** Returns false if the answer follows later. */
-  private boolean allowTakeoverAfterInput(long startNanos) {
-    if (listener == null) {
-      return true;
+  private boolean tryAllowTakeover(SessionListener receiver) {
+    if (loop.getMonotonicNanos() >= takeoverAllowedUntilNanos
+        && (calls != null || receiver.watchPendingWork().hasSessionPackets())) {
+      return false;
     }
-    long nowNanos = loop.getMonotonicNanos();
-    if (nowNanos - startNanos >= MAX_DRAIN_TIME.toNanos()) {
-      // A client with a shorter connect timeout gets the session with its next CONNECT.
-      takeoverAllowedUntilNanos = nowNanos + TAKEOVER_RETRY_WINDOW_NANOS;
+    cancelTakeoverTimer();
+    channel.sendRequest(new SessionRequest.AllowTakeover(connectionId, getDeliveryPosition()));
+    return true;
+  }
+
+  /** A client with a shorter connect timeout gets the session with its next CONNECT. */
+  private void handleTakeoverTimeout(SessionListener receiver) {
+    takeoverAllowedUntilNanos = loop.getMonotonicNanos() + TAKEOVER_RETRY_WINDOW_NANOS;
+    tryAllowTakeover(receiver);
+  }
+
+  private void cancelTakeoverTimer() {
+    if (takeoverTimer != null) {
+      takeoverTimer.cancel();
+      takeoverTimer = null;
     }
-    if (nowNanos < takeoverAllowedUntilNanos
-        || (calls == null && !listener.hasUnhandledSessionPackets())) {
-      channel.sendRequest(new SessionRequest.AllowTakeover(connectionId, getDeliveryPosition()));
-      return true;
-    }
-    schedulePoll(nowNanos - startNanos, () -> allowTakeoverAfterInput(startNanos));
-    return false;
   }
 
   private void handleClosed(CloseReason reason) {
@@ -370,7 +392,7 @@ final class SessionConnection implements SessionHandle {
     // The refusal of a replay says nothing about the earlier transmission.
     boolean isInDoubt = pendingConnect != null && pendingConnect.mayHaveBeenAccepted();
     close(isInDoubt && reason != CloseReason.SERVER_BUSY ? CloseReason.CONNECTION_LOST : reason);
-    if (reason == CloseReason.TAKEN_OVER && drainingListener == null) {
+    if (reason == CloseReason.TAKEN_OVER && drain == null) {
       channel.sendRequest(new SessionRequest.Drain(connectionId, options.clientId(), true));
     }
   }
@@ -381,12 +403,16 @@ final class SessionConnection implements SessionHandle {
     listener = null;
     calls = null;
 
-    if (established && receiver.hasPendingPublishes()) {
-      drainingListener = receiver;
+    cancelTakeoverTimer();
+    if (established && receiver.watchPendingWork().hasPublishes()) {
+      drain =
+          new Drain(
+              receiver,
+              loop.getMonotonicNanos() + MAX_DRAIN_TIME.toNanos(),
+              loop.schedule(MAX_DRAIN_TIME, this::onProgress));
       channel.setDraining(this, true);
       reportPendingPublishes();
-      long startNanos = loop.getMonotonicNanos();
-      schedulePoll(0, () -> reportDrain(receiver, startNanos));
+
     } else {
       reportReceipts(receiver);
     }
@@ -400,20 +426,18 @@ final class SessionConnection implements SessionHandle {
     }
   }
 
-  private void reportDrain(SessionListener receiver, long startNanos) {
-    long elapsedNanos = loop.getMonotonicNanos() - startNanos;
-    boolean mayDiscardWill = canDiscardDueWill && receiver.hasUnhandledSessionPackets();
-    boolean isComplete =
-        (elapsedNanos >= MAX_DRAIN_TIME.toNanos() && !mayDiscardWill)
-            || !receiver.hasPendingPublishes();
-    if (isComplete) {
-      reportReceipts(receiver);
-      drainingListener = null;
-      channel.setDraining(this, false);
-    } else {
-      schedulePoll(elapsedNanos, () -> reportDrain(receiver, startNanos));
+  private void finishDrainIfDue(Drain current) {
+    PendingWork work = current.listener().watchPendingWork();
+    boolean mayDiscardWill = canDiscardDueWill && work.hasSessionPackets();
+    if (work.hasPublishes()
+        && (mayDiscardWill || loop.getMonotonicNanos() < current.deadlineNanos())) {
+      return;
     }
-    channel.sendRequest(new SessionRequest.Drain(connectionId, options.clientId(), isComplete));
+    reportReceipts(current.listener());
+    current.timer().cancel();
+    drain = null;
+    channel.setDraining(this, false);
+    channel.sendRequest(new SessionRequest.Drain(connectionId, options.clientId(), true));
   }
 
   private boolean isAwaitingPredecessors() {
@@ -421,7 +445,7 @@ final class SessionConnection implements SessionHandle {
   }
 
   private void resumePublishes(List<String> willTopics) {
-    SessionListener receiver = listener == null ? drainingListener : listener;
+    SessionListener receiver = drain == null ? listener : drain.listener();
     if (isAwaitingPredecessors() && receiver != null) {
       dueWillTopics = willTopics;
       arePublishesHeld = false;
@@ -483,9 +507,10 @@ final class SessionConnection implements SessionHandle {
 
   /** The delay grows with the {@code elapsedNanos} of the wait. */
   private void schedulePoll(long elapsedNanos, Runnable task) {
-    long maxDelayNanos = SessionRequest.Drain.MAX_INTERVAL.toNanos();
+
     loop.schedule(
-        Duration.ofNanos(Math.clamp(elapsedNanos / 4, MIN_POLL_DELAY_NANOS, maxDelayNanos)), task);
+        Duration.ofNanos(Math.clamp(elapsedNanos / 4, MIN_POLL_DELAY_NANOS, MAX_POLL_DELAY_NANOS)),
+        task);
   }
 
   private void replayPosition() {
@@ -534,5 +559,6 @@ final class SessionConnection implements SessionHandle {
       channel.sendRequest(pending.element().request());
     }
     completed.replyHandler().accept(reply);
+    onProgress();
   }
 }

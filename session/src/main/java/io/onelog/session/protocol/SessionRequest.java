@@ -117,10 +117,7 @@ public sealed interface SessionRequest {
    * precedes {@link Disconnect}. It also answers a takeover and {@link SessionEvent.QueryDrain}.
    */
   @TypeId(40)
-  record Drain(long connectionId, String clientId, boolean isComplete) implements SessionRequest {
-    /** The longest time between two reports on one connection. */
-    public static final Duration MAX_INTERVAL = Duration.ofMillis(50);
-  }
+  record Drain(long connectionId, String clientId, boolean isComplete) implements SessionRequest {}
 
   /** Precedes the last report of an ended connection. It is neither answered nor replayed. */
   @TypeId(70)

@@ -3,6 +3,7 @@ package io.onelog.session.testing;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.onelog.core.loop.Cancellable;
+import io.onelog.core.loop.EventLoop;
 import io.onelog.session.ClientState;
 import io.onelog.session.CloseReason;
 import io.onelog.session.ConnectOptions;
@@ -10,6 +11,7 @@ import io.onelog.session.Delivery;
 import io.onelog.session.EndReason;
 import io.onelog.session.InFlightLimits;
 import io.onelog.session.Login;
+import io.onelog.session.PendingWork;
 import io.onelog.session.PublishReceipts;
 import io.onelog.session.SessionHandle;
 import io.onelog.session.SessionInfo;
@@ -88,7 +90,7 @@ public final class Device {
   public void startConnect(int gatewayIndex) {
     session = null;
     closeReason = null;
-    connection = new Connection(cluster.getGateway(gatewayIndex).process.getMonotonicNanos());
+    connection = new Connection(cluster.getGateway(gatewayIndex).process);
     ConnectOptions options =
         new ConnectOptions(
             clientId,
@@ -98,6 +100,7 @@ public final class Device {
             new InFlightLimits(receiveMaximum, qos2Maximum),
             login);
     handle = cluster.getGateway(gatewayIndex).client.connect(options, connection);
+    connection.ownHandle = handle;
   }
 
   public Cancellable announceConnect(int gatewayIndex) {
@@ -131,9 +134,13 @@ public final class Device {
 
   private final class Connection implements SessionListener {
     private final long turnStartNanos;
+    private final EventLoop loop;
+    private SessionHandle ownHandle;
+    private boolean isWatched;
 
-    Connection(long nowNanos) {
-      turnStartNanos = nowNanos - authenticationTime.toNanos();
+    Connection(EventLoop loop) {
+      this.loop = loop;
+      turnStartNanos = loop.getMonotonicNanos() - authenticationTime.toNanos();
     }
 
     @Override
@@ -151,14 +158,20 @@ public final class Device {
       return clientState;
     }
 
+    /** Tests change the device's fields without a call, so a timer stands for the next event. */
     @Override
-    public boolean hasUnhandledSessionPackets() {
-      return hasUnhandledSessionPackets;
-    }
-
-    @Override
-    public boolean hasPendingPublishes() {
-      return hasPendingPublishes;
+    public PendingWork watchPendingWork() {
+      PendingWork work = new PendingWork(hasUnhandledSessionPackets, hasPendingPublishes);
+      if (!work.isEmpty() && !isWatched) {
+        isWatched = true;
+        loop.schedule(
+            Duration.ofMillis(5),
+            () -> {
+              isWatched = false;
+              ownHandle.onProgress();
+            });
+      }
+      return work;
     }
 
     @Override
