@@ -31,7 +31,8 @@ public record TopicTemplate(
   private static final String KEY = "{key}";
   private static final String WILDCARD_SUFFIX = "/#";
   private static final int MAX_LENGTH = 1024;
-  private static final Pattern RESERVED_CHARACTER = Pattern.compile("[+#{}\\x00]");
+  private static final Pattern RESERVED_CHARACTER =
+      Pattern.compile("[+#{}\\p{Cc}\\p{IsNoncharacter_Code_Point}]");
 
   /**
    * The variable parts of a topic.

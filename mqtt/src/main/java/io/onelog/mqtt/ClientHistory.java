@@ -1,7 +1,5 @@
 package io.onelog.mqtt;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.onelog.core.net.RateLimiter;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -16,7 +14,6 @@ public final class ClientHistory {
 
   private final SequencedMap<String, RateLimiter.Usage> usageByClientId = new LinkedHashMap<>();
   private final SequencedMap<String, Long> excessEndNanosByClientId = new LinkedHashMap<>();
-  private final SequencedMap<String, Integer> deliveryFailuresByClientId = new LinkedHashMap<>();
 
   synchronized void saveUsage(String clientId, RateLimiter limiter) {
     putBounded(usageByClientId, clientId, limiter.getUsage());
@@ -38,20 +35,6 @@ public final class ClientHistory {
   /** Returns the sum of {@link #addExcessUsage}, which decreases with the elapsed time. */
   synchronized long getExcessUsageNanos(String clientId, long nowNanos) {
     return Math.max(0, excessEndNanosByClientId.getOrDefault(clientId, nowNanos) - nowNanos);
-  }
-
-  /** Saves the count of consecutive failed connections for {@link DeliveryFallback}. */
-  synchronized void saveDeliveryFailures(String clientId, int failureCount) {
-    putBounded(deliveryFailuresByClientId, clientId, failureCount);
-  }
-
-  synchronized int getDeliveryFailures(String clientId) {
-    return deliveryFailuresByClientId.getOrDefault(clientId, 0);
-  }
-
-  /** Returns the removed count, or 0. */
-  synchronized int removeDeliveryFailures(String clientId) {
-    return requireNonNullElse(deliveryFailuresByClientId.remove(clientId), 0);
   }
 
   private static <T> void putBounded(SequencedMap<String, T> values, String clientId, T value) {

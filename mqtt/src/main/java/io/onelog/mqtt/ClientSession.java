@@ -2,7 +2,6 @@ package io.onelog.mqtt;
 
 import static io.onelog.mqtt.codec.ProtocolViolationException.createProtocolError;
 
-import io.onelog.mqtt.codec.DisallowedCharacters;
 import io.onelog.mqtt.codec.DisconnectPacket;
 import io.onelog.mqtt.codec.PacketType;
 import io.onelog.mqtt.codec.ProtocolVersion;
@@ -22,6 +21,7 @@ import io.onelog.session.SessionListener;
 import io.onelog.session.SharedFilter;
 import io.onelog.session.SubscribeResult;
 import io.onelog.session.Subscription;
+import io.onelog.stream.mapping.DisallowedCharacters;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -52,9 +52,6 @@ final class ClientSession implements SessionListener {
   /** Set once CONNACK is sent. */
   private @Nullable InboundPublisher publisher;
 
-  /** Set once a delivery needs it. */
-  private @Nullable DeliveryFallback fallback;
-
   private boolean isClosedByShard;
 
   /** Asks the session shard for the session. */
@@ -81,18 +78,15 @@ final class ClientSession implements SessionListener {
   WaitReason handlePacket(PacketType type, ByteBuffer packet, int packetBytes) {
     ProtocolVersion version = output.getVersion();
     switch (type) {
-      case PUBACK -> handle.acknowledge(decodeReceipt(packet, packetBytes));
+      case PUBACK -> handle.acknowledge(decodePacketId(packet, packetBytes));
       case PUBREC -> {
-        int packetId = decodeReceipt(packet, packetBytes);
+        int packetId = decodePacketId(packet, packetBytes);
         handle.markReceived(packetId, context.controlDecoder.isAcknowledgmentPositive());
       }
       case PUBCOMP -> handle.complete(decodePacketId(packet, packetBytes));
       case PINGREQ -> {
         context.controlDecoder.decodePingRequest(packet, packetBytes);
         output.sendReply(context.encoder.encodePingResponse());
-        if (fallback != null) {
-          fallback.onPing();
-        }
       }
       case SUBSCRIBE -> {
         return subscribe(
@@ -153,13 +147,9 @@ final class ClientSession implements SessionListener {
   @Override
   public void onConnected(SessionInfo session) {
     MqttConfig.ClientLimits limits = context.config.client();
-    int maxPacketBytes =
-        DeliveryFallback.selectAdvertisedPacketBytes(
-            context.clientHistory, clientId, limits.maxPacketBytes());
     output.sendReply(
         context.encoder.encodeConnAck(
-            output.getVersion(),
-            Objects.requireNonNull(request).createConnAck(session, limits, maxPacketBytes)));
+            output.getVersion(), Objects.requireNonNull(request).createConnAck(session, limits)));
     publisher =
         new InboundPublisher(context, connection, output, handle, session, request.clientId());
     request = null;
@@ -171,10 +161,7 @@ final class ClientSession implements SessionListener {
 
   @Override
   public void onDeliver(Delivery delivery) {
-    int sentBytes = output.sendPublish(adaptDelivery(delivery));
-    if (output.isVersion5() && sentBytes > context.config.client().maxPacketBytes()) {
-      getOrCreateFallback().trackLargeDelivery(delivery);
-    } else if (sentBytes == 0 && delivery.qos() > 0) {
+    if (!output.trySendPublish(delivery) && delivery.qos() > 0) {
       if (delivery.qos() == 2 && delivery.duplicate()) {
         // The device may hold the packet id from an earlier connection, and only PUBREL frees it.
         handle.markReceived(delivery.packetId(), true);
@@ -266,29 +253,6 @@ final class ClientSession implements SessionListener {
   private void finishCall() {
     connection.setPendingRequestBytes(0);
     connection.resume(WaitReason.SUBSCRIPTION);
-  }
-
-  private Delivery adaptDelivery(Delivery delivery) {
-    if (!DeliveryFallback.appliesTo(output.getVersion(), delivery.message())) {
-      return delivery;
-    }
-    return getOrCreateFallback().adaptDelivery(output.getVersion(), delivery);
-  }
-
-  private DeliveryFallback getOrCreateFallback() {
-    if (fallback == null) {
-      fallback = new DeliveryFallback(context.clientHistory, clientId);
-    }
-    return fallback;
-  }
-
-  /** Returns the packet id of a PUBACK or PUBREC. */
-  private int decodeReceipt(ByteBuffer packet, int packetBytes) {
-    int packetId = decodePacketId(packet, packetBytes);
-    if (fallback != null) {
-      fallback.onAcknowledgment(packetId);
-    }
-    return packetId;
   }
 
   private int decodePacketId(ByteBuffer packet, int packetBytes) {
@@ -389,9 +353,6 @@ final class ClientSession implements SessionListener {
         context.controlDecoder.decodeDisconnect(output.getVersion(), packet, packetBytes);
     if (endsWithConnection && disconnect.sessionExpirySeconds() > 0) {
       throw createProtocolError("DISCONNECT sets a session expiry interval, but CONNECT had none");
-    }
-    if (fallback != null) {
-      fallback.onDisconnect();
     }
     return disconnect;
   }

@@ -73,12 +73,11 @@ record ConnectRequest(
         login);
   }
 
-  ConnAckPacket createConnAck(
-      SessionInfo session, MqttConfig.ClientLimits limits, int maxPacketBytes) {
+  ConnAckPacket createConnAck(SessionInfo session, MqttConfig.ClientLimits limits) {
     return new ConnAckPacket(
         session.sessionPresent(),
         limits.receiveMaximum(),
-        maxPacketBytes,
+        limits.maxPacketBytes(),
         limits.topicAliasMaximum(),
         packet.clientId().isEmpty() ? clientId : null,
         keepAliveSeconds == packet.keepAliveSeconds()

@@ -86,20 +86,20 @@ final class PacketOutput implements Prefetchable {
     }
   }
 
-  /** Sends a PUBLISH, and returns its size, or 0 if it exceeds the client's maximum packet size. */
-  int sendPublish(Delivery delivery) {
+  /** Sends a PUBLISH, or returns false if it exceeds the client's maximum packet size. */
+  boolean trySendPublish(Delivery delivery) {
     ByteBuffer header = encodePublishHeader(delivery);
     byte[] payload = delivery.message().payload();
     int packetBytes = header.remaining() + payload.length;
     if (!checkSize(packetBytes)) {
-      return 0;
+      return false;
     }
     socket.write(header);
     socket.write(ByteBuffer.wrap(payload));
     socket.expediteOutput();
     accountWrite(packetBytes);
     context.metrics.sentPublishes.increment();
-    return packetBytes;
+    return true;
   }
 
   /**

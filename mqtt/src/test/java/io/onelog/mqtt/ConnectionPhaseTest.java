@@ -72,7 +72,9 @@ class ConnectionPhaseTest {
 
   private double getWaitingCount(String reason) {
     return fixture
-        .process.getEnvironment().metrics()
+        .process
+        .getEnvironment()
+        .metrics()
         .get("onelog.mqtt.connections.waiting")
         .tag("reason", reason)
         .gauge()

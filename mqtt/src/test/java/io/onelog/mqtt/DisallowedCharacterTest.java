@@ -1,20 +1,17 @@
 package io.onelog.mqtt;
 
 import static io.onelog.mqtt.codec.ProtocolVersion.MQTT_5;
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.handler.codec.mqtt.MqttMessageBuilders;
 import io.netty.handler.codec.mqtt.MqttProperties;
 import io.netty.handler.codec.mqtt.MqttPublishVariableHeader;
 import io.netty.handler.codec.mqtt.MqttQoS;
-import io.onelog.mqtt.codec.DisallowedCharacters;
 import io.onelog.mqtt.codec.ProtocolVersion;
 import io.onelog.session.Delivery;
 import io.onelog.stream.mapping.MessageProperties;
 import io.onelog.stream.mapping.MqttMessage;
 import io.onelog.stream.mapping.UserProperty;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,8 +37,6 @@ class DisallowedCharacterTest {
     "0x10FFFE, %F4%8F%BF%BE"
   })
   void shouldEscapeCodePointInEveryStringOfDelivery(int codePoint, String escape) {
-    // It is always escaped, so its acknowledgment must confirm nothing to DeliveryFallback.
-    assertThat(DisallowedCharacters.containsHighCharacter(Character.toString(codePoint))).isFalse();
     String expected = "a" + escape + "é";
 
     MqttPublishVariableHeader header = deliverText("a" + Character.toString(codePoint) + "é");
@@ -63,6 +58,8 @@ class DisallowedCharacterTest {
     String text = Character.toString(codePoint);
 
     assertThat(deliverText(text).topicName()).isEqualTo(text);
+    client.publish("a" + text, 1, 1);
+    assertThat(fixture.publisher.getTopics()).containsExactly("a" + text);
   }
 
   @Test
@@ -83,70 +80,6 @@ class DisallowedCharacterTest {
     assertThat(client.takeEvents()).containsExactly("SUBACK [143, 1]");
   }
 
-  /** Each connection sends {@code replyHex} after the delivery, and closes. */
-  @ParameterizedTest
-  @CsvSource({
-    "MQTT_3_1_1, 1, c000, true",
-    "MQTT_3_1_1, 0, c000, true",
-    "MQTT_3_1_1, 1, e000, true",
-    "MQTT_3_1_1, 1, 40020002, true",
-    "MQTT_3_1_1, 1, 40020001, false",
-    "MQTT_3_1_1, 2, 50020001, false",
-    "MQTT_3_1_1, 0, c000c000, false",
-    "MQTT_3_1_1, 0, e000, false",
-    "MQTT_5, 1, c000, false"
-  })
-  void shouldEscapeEmojiOnlyAfterTwoConnectionsFailedToReadIt(
-      ProtocolVersion version, int qos, String replyHex, boolean expectedEscaped) {
-    String topic = "é" + Character.toString(0x1F600);
-    var message = new MqttMessage(topic, qos, false, new byte[1], MessageProperties.NONE);
-    List<String> receivedTopics = new ArrayList<>();
-
-    for (int index = 0; index < 4; index++) {
-      TestClient subscriber = fixture.connect(version);
-      fixture
-          .getSession()
-          .listener
-          .onDeliver(new Delivery(1, qos, false, false, List.of(), message));
-      fixture.settleNetwork();
-      receivedTopics.add(
-          ((MqttPublishVariableHeader) subscriber.packets.getLast().variableHeader()).topicName());
-      subscriber.sendHex(replyHex);
-      subscriber.closeSocket();
-    }
-
-    assertThat(receivedTopics)
-        .containsExactly(topic, topic, expectedEscaped ? "é%F0%9F%98%80" : topic, topic);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"32767, true", "32768, false"})
-  void shouldOmitLongCorrelationDataOnlyAfterTwoConnectionsFailedToReadIt(
-      int sizeBytes, boolean expectedKept) {
-    var properties =
-        new MessageProperties(
-            false,
-            MessageProperties.NO_EXPIRY,
-            null,
-            null,
-            new byte[sizeBytes],
-            List.of(),
-            MessageProperties.NO_PUBLISHER);
-    var message = new MqttMessage("a", 1, false, new byte[1], properties);
-    List<Boolean> keptFlags = new ArrayList<>();
-
-    for (int index = 0; index < 3; index++) {
-      TestClient subscriber = fixture.connect(MQTT_5);
-      fixture.getSession().listener.onDeliver(new Delivery(1, 1, false, false, List.of(), message));
-      fixture.advanceSeconds(1);
-      var header = (MqttPublishVariableHeader) subscriber.packets.getLast().variableHeader();
-      keptFlags.add(header.properties().getProperty(MqttProperties.CORRELATION_DATA) != null);
-      subscriber.closeSocket();
-    }
-
-    assertThat(keptFlags).containsExactly(true, true, expectedKept);
-  }
-
   @Test
   void shouldMarkOnlyTheEscapedCharactersOverMqtt5() {
     assertThat(listUserProperties(deliverText("%0A\n")).getLast())
@@ -158,21 +91,30 @@ class DisallowedCharacterTest {
     assertThat(listUserProperties(deliverText("\n".repeat(30_000))).getLast().value).endsWith(",*");
   }
 
-  @Test
-  void shouldDistinguishControlCharacterFromItsLiteralEscapeOverMqtt311() {
-    TestClient subscriber = fixture.connect(ProtocolVersion.MQTT_3_1_1);
-    List<String> receivedTopics = new ArrayList<>();
-    for (String topic : List.of("\n", "%0A")) {
-      var message = new MqttMessage(topic, 0, false, new byte[1], MessageProperties.NONE);
-      fixture.getSession().listener.onDeliver(new Delivery(0, 0, false, false, List.of(), message));
-      fixture.advanceSeconds(1);
-      receivedTopics.add(
-          ((MqttPublishVariableHeader) subscriber.packets.getLast().variableHeader()).topicName());
-    }
+  @ParameterizedTest
+  @ValueSource(ints = {0x01, 0x0A, 0x1F, 0x7F, 0x9F, 0xFDD0, 0xFFFE, 0x10FFFF})
+  void shouldRefuseTopicNameBeforeAnyAcknowledgment(int codePoint) {
+    TestClient version311 = fixture.connect(ProtocolVersion.MQTT_3_1_1);
+    String topic = "a/é" + Character.toString(codePoint);
 
-    expectFailure(
-        "control-character-escape-ambiguous",
-        () -> assertThat(receivedTopics).doesNotHaveDuplicates());
+    client.publish(topic, 1, 1);
+    version311.publish(topic, 2, 1);
+
+    assertThat(client.takeEvents()).containsExactly("DISCONNECT 0x90", "closed");
+    assertThat(version311.takeEvents()).containsExactly("closed");
+    assertThat(fixture.publisher.writes).isEmpty();
+  }
+
+  @Test
+  void shouldRefuseWillTopic() {
+    FakeSession earlierSession = fixture.getSession();
+    TestClient refused = fixture.openSocket(MQTT_5);
+
+    // The will topic is "a" and a newline.
+    refused.sendHex("10 15 0004 4d515454 05 06 003c 00 0001 63 00 0002 610a 0000");
+
+    assertThat(refused.takeEvents()).containsExactly("CONNACK 0x90", "closed");
+    assertThat(fixture.getSession()).isSameAs(earlierSession);
   }
 
   private static List<MqttProperties.StringPair> listUserProperties(

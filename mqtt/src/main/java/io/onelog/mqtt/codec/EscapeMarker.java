@@ -1,5 +1,6 @@
 package io.onelog.mqtt.codec;
 
+import io.onelog.stream.mapping.DisallowedCharacters;
 import io.onelog.stream.mapping.MessageProperties;
 import io.onelog.stream.mapping.MqttMessage;
 import io.onelog.stream.mapping.UserProperty;

@@ -1,5 +1,6 @@
 package io.onelog.mqtt.codec;
 
+import io.onelog.stream.mapping.DisallowedCharacters;
 import java.nio.ByteBuffer;
 
 /** A reusable, growing buffer to which MQTT fields are appended. */

@@ -1,14 +1,19 @@
 package io.onelog.mqtt.codec;
 
 import io.onelog.session.SharedFilter;
+import io.onelog.stream.mapping.DisallowedCharacters;
 import io.onelog.stream.mapping.TopicFilter;
 import java.nio.ByteBuffer;
 
 /** Checks topic names and topic filters against the specification and the server's limits. */
 public record TopicSyntax(int maxTopicBytes, int maxTopicLevels) {
-  /** Requires a topic name: not empty, within the limits, and without wildcards. */
+  /**
+   * Requires a topic name: not empty, within the limits, and without wildcards or {@link
+   * DisallowedCharacters}.
+   */
   void checkName(ByteBuffer buffer, int offset, int length) {
     int levelCount = 1;
+    boolean isPrintableAscii = true;
     for (int index = offset; index < offset + length; index++) {
       byte character = buffer.get(index);
       if (character == '/') {
@@ -16,9 +21,16 @@ public record TopicSyntax(int maxTopicBytes, int maxTopicLevels) {
       } else if (character == '+' || character == '#') {
         throw new ProtocolViolationException(
             ReasonCode.TOPIC_NAME_INVALID, "topic name contains a wildcard");
+      } else if (character < ' ' || character > '~') {
+        isPrintableAscii = false;
       }
     }
     checkLimits(length, levelCount, ReasonCode.TOPIC_NAME_INVALID);
+    if (!isPrintableAscii
+        && Utf8.containsCodePoint(buffer, offset, length, DisallowedCharacters::isDisallowed)) {
+      throw new ProtocolViolationException(
+          ReasonCode.TOPIC_NAME_INVALID, "topic name contains a control character or noncharacter");
+    }
   }
 
   String readName(FieldReader fields) {

@@ -17,6 +17,7 @@ import io.onelog.server.http.ApiException.Code;
 import io.onelog.server.http.ApiRequest;
 import io.onelog.server.http.Permission;
 import io.onelog.server.http.Routes;
+import io.onelog.stream.mapping.DisallowedCharacters;
 import io.onelog.stream.mapping.MessageProperties;
 import io.onelog.stream.mapping.MqttMessage;
 import io.onelog.stream.mapping.Partitioner;
@@ -126,10 +127,11 @@ public final class PublishRoutes {
     int maxTopicBytes = context.config().modules().mqtt().client().maxTopicBytes();
     if (topic.isEmpty()
         || topic.getBytes(UTF_8).length > maxTopicBytes
-        || topic.chars().anyMatch(c -> c == '+' || c == '#' || c == 0)) {
+        || topic.chars().anyMatch(c -> c == '+' || c == '#')
+        || DisallowedCharacters.containsAny(topic)) {
       throw new ApiException(
           Code.INVALID_REQUEST,
-          "a topic has 1 to " + maxTopicBytes + " bytes, and neither +, # nor U+0000");
+          "a topic has 1 to " + maxTopicBytes + " bytes, and neither +, # nor a control character");
     }
     StreamNames.requireSessionStream(metadata);
     Publication publication =
