@@ -14,6 +14,7 @@ import java.util.function.Consumer;
  * @param deleteUnread whether retention may delete records that a known reader has yet to read
  * @param messageExpirySeconds the MQTT message expiry of records that have none, or {@link
  *     #UNLIMITED}
+ * @param messageExpiryStart applies to the records that Kafka producers append while it is set
  * @param isPinned whether balancing leaves the replicas and preferred leaders where they are
  * @param maxUnreadMs the age after which an expired record is deleted even if it is unread, or
  *     {@link #UNLIMITED}
@@ -33,7 +34,8 @@ public record StreamConfig(
     long messageExpirySeconds,
     boolean isPinned,
     @AddedIn(formatVersion = 4, defaultValue = StreamConfig.UNLIMITED) long maxUnreadMs,
-    @AddedIn(formatVersion = 4, defaultValue = StreamConfig.UNLIMITED) long maxUnreadBytes) {
+    @AddedIn(formatVersion = 4, defaultValue = StreamConfig.UNLIMITED) long maxUnreadBytes,
+    @AddedIn(formatVersion = 6) ExpiryStart messageExpiryStart) {
 
   /** The value of a retention limit that is switched off. */
   public static final long UNLIMITED = -1;
@@ -65,7 +67,8 @@ public record StreamConfig(
         UNLIMITED,
         false,
         UNLIMITED,
-        UNLIMITED);
+        UNLIMITED,
+        ExpiryStart.APPEND);
   }
 
   /** Returns the default settings, with the template {@code $streams/NAME/{key}/#}. */
@@ -131,6 +134,10 @@ public record StreamConfig(
     return createCopy(copy -> copy.messageExpirySeconds = newMessageExpirySeconds);
   }
 
+  public StreamConfig withMessageExpiryStart(ExpiryStart newMessageExpiryStart) {
+    return createCopy(copy -> copy.messageExpiryStart = newMessageExpiryStart);
+  }
+
   public StreamConfig withPinned(boolean newIsPinned) {
     return createCopy(copy -> copy.isPinned = newIsPinned);
   }
@@ -149,7 +156,8 @@ public record StreamConfig(
         copy.messageExpirySeconds,
         copy.isPinned,
         copy.maxUnreadMs,
-        copy.maxUnreadBytes);
+        copy.maxUnreadBytes,
+        copy.messageExpiryStart);
   }
 
   private final class MutableCopy {
@@ -164,5 +172,6 @@ public record StreamConfig(
     boolean isPinned = StreamConfig.this.isPinned;
     long maxUnreadMs = StreamConfig.this.maxUnreadMs;
     long maxUnreadBytes = StreamConfig.this.maxUnreadBytes;
+    ExpiryStart messageExpiryStart = StreamConfig.this.messageExpiryStart;
   }
 }

@@ -20,6 +20,7 @@ final class ScriptedScenario {
   static final int OTHER_GATEWAY_ID = 4;
 
   final Simulator simulator = new Simulator(1);
+  final Coverage coverage = new Coverage();
   final Simulation simulation;
   final SimulatedCluster cluster;
   final ScriptedKafkaClient kafka;
@@ -30,7 +31,7 @@ final class ScriptedScenario {
   }
 
   ScriptedScenario(ClusterShape shape) {
-    simulation = new Simulation(simulator, shape, new Coverage());
+    simulation = new Simulation(simulator, shape, coverage);
     cluster = simulation.getCluster();
     kafka = new ScriptedKafkaClient(simulation);
     cluster.enableAuthenticatingListeners();

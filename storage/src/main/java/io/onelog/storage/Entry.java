@@ -201,17 +201,12 @@ public final class Entry {
   }
 
   public AppendTime getAppendTime() {
-    return hasAppendTime()
+    return buffer.get(position + VERSION_AT) != UNTIMED_VERSION
         ? new AppendTime(
             buffer.getLong(position + CLUSTER_TIME_AT),
             buffer.getLong(position + ELAPSED_TIME_AT),
             (buffer.getShort(position + FLAGS_AT) & STARTS_EXPIRY_FLAG) != 0)
         : AppendTime.fromTimestamp(getMaxTimestamp());
-  }
-
-  /** Returns false for an entry of version 1. */
-  public boolean hasAppendTime() {
-    return buffer.get(position + VERSION_AT) != UNTIMED_VERSION;
   }
 
   /**
@@ -220,13 +215,9 @@ public final class Entry {
    */
   public long getMaxElapsedMillis() {
     long maxTimestamp = getMaxTimestamp();
-    if (maxTimestamp == NO_TIMESTAMP || !hasAppendTime()) {
-      return maxTimestamp;
-    }
-    long clusterMillis = buffer.getLong(position + CLUSTER_TIME_AT);
-    return buffer.getLong(position + ELAPSED_TIME_AT)
-        + Math.max(maxTimestamp, clusterMillis)
-        - clusterMillis;
+    return maxTimestamp == NO_TIMESTAMP
+        ? NO_TIMESTAMP
+        : getAppendTime().computeLaterElapsedMillis(maxTimestamp);
   }
 
   /** Returns where the state bytes start in {@link #getBuffer}. */

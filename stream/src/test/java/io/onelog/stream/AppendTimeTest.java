@@ -37,17 +37,14 @@ class AppendTimeTest {
       cluster.metadata.getNode(leaderId).getEnvironment().loop().getClock();
 
   @ParameterizedTest
-  @ValueSource(longs = {-86_400_000, -5_000, 1_800_000})
-  void shouldExpireFromProducerTimestamp(long errorMillis) {
+  @ValueSource(longs = {-86_400_000, -5_000, -500, 1_800_000})
+  void shouldExpireFromAppendWhateverTheTimestamp(long errorMillis) {
     long startMillis = clock.getTimeMillis();
-    produceRetained(createRecord("a", startMillis), createRecord("b", startMillis + errorMillis));
-    cluster.simulator.runFor(Duration.ofSeconds(3));
-    long laterMillis = clock.getTimeMillis() - 100;
-    produceRetained(createRecord("c", laterMillis));
+    produceRetained(createRecord("a", startMillis + errorMillis));
+    long endMillis = clock.getTimeMillis();
 
     for (int boot = 0; boot < 2; boot++) {
-      assertThat(getPublishTime(1)).isEqualTo(startMillis + errorMillis);
-      assertThat(getPublishTime(2)).isEqualTo(laterMillis);
+      assertThat(getPublishTime(0)).isBetween(startMillis, endMillis);
       cluster.restartAllAfterPowerLoss();
     }
   }
@@ -200,6 +197,6 @@ class AppendTimeTest {
 
   private long getPublishTime(long offset) {
     var source = (RetainedSource) cluster.waitForLeaderReplica(cluster.shard).getStateMachine();
-    return requireNonNull(source.getRetainedTable().findMessage(offset)).timestampMs();
+    return requireNonNull(source.getRetainedTable().findMessage(offset)).expiryStartMs();
   }
 }

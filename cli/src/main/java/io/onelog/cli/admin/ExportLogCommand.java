@@ -53,6 +53,7 @@ final class ExportLogCommand extends LogCommand.OfflineCommand {
   private final class RecordPrinter implements LogCommand.EntryPrinter {
     private final Output output;
     private LongPredicate isDeleted = _ -> false;
+    private long stepOffsetMillis;
 
     RecordPrinter(Output output) {
       this.output = output;
@@ -61,6 +62,7 @@ final class ExportLogCommand extends LogCommand.OfflineCommand {
     @Override
     public void startShard(OfflineShard shard) throws IOException {
       isDeleted = shard.findDeletedOffsets(new RecordReader(new KafkaDecompressor()));
+      stepOffsetMillis = shard.getStepOffsetMillis();
     }
 
     @Override
@@ -79,7 +81,7 @@ final class ExportLogCommand extends LogCommand.OfflineCommand {
     public void printRetainedMessages(OfflineStore.LogSummary log, List<RetainedMessage> messages) {
       for (RetainedMessage retained : messages) {
         if (retained.offset() >= firstOffset) {
-          output.printJson(describeRetainedMessage(retained, log));
+          output.printJson(describeRetainedMessage(retained, log, stepOffsetMillis));
         }
       }
     }
@@ -87,12 +89,13 @@ final class ExportLogCommand extends LogCommand.OfflineCommand {
 
   /** The shard does not know its stream's template, so the topic stands in for the key. */
   private static ExportedRecord describeRetainedMessage(
-      RetainedMessage retained, OfflineStore.LogSummary log) {
+      RetainedMessage retained, OfflineStore.LogSummary log, long stepOffsetMillis) {
     WireWriter body = new WireWriter();
     new RecordEncoder().writeBody(new Publication().setMessage(retained.message()), body);
     BatchWriter batch = new BatchWriter();
     batch.reset(retained.offset(), 0);
-    batch.appendRecord(retained.timestampMs(), new Slice().wrap(body.toByteArray()));
+    batch.appendRecord(
+        retained.expiryStartMs() + stepOffsetMillis, new Slice().wrap(body.toByteArray()));
     RecordReader reader = new RecordReader(new KafkaDecompressor()).wrap(batch.finish());
     reader.next();
     return describeRecord(reader, log, 0, false, retained.message().topic());

@@ -14,6 +14,7 @@ import io.onelog.cli.client.Output;
 import io.onelog.cli.client.Quantities;
 import io.onelog.cli.client.Table;
 import io.onelog.metadata.CleanupConfig;
+import io.onelog.metadata.ExpiryStart;
 import io.onelog.server.api.StreamSettings;
 import io.onelog.server.api.StreamView;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +81,7 @@ public final class StreamCommand {
               .addRow("Unread time limit", formatDuration(stream.maxUnreadMs()))
               .addRow("Unread size limit", formatBytes(stream.maxUnreadBytes()))
               .addRow("Message expiry", formatDuration(Math.max(-1, expirySeconds * 1000)))
+              .addRow("Expiry from", stream.messageExpiryFrom())
               .addRow("Records", stream.recordCount())
               .addRow("Size", formatBytes(stream.sizeBytes()));
       output.printResult(
@@ -144,6 +146,12 @@ public final class StreamCommand {
     private @Nullable Long messageExpiryMs;
 
     @Option(
+        names = "--message-expiry-from",
+        paramLabel = "START",
+        description = "When the expiry of a Kafka producer's record starts: append or timestamp.")
+    private @Nullable ExpiryStart messageExpiryStart;
+
+    @Option(
         names = "--cleanup",
         paramLabel = "POLICY",
         description = "delete (the default), compact or compact_and_delete.")
@@ -163,7 +171,8 @@ public final class StreamCommand {
           deleteUnread,
           maxUnreadMs,
           maxUnreadBytes,
-          expirySeconds);
+          expirySeconds,
+          messageExpiryStart);
     }
   }
 

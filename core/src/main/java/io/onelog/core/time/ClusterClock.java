@@ -84,9 +84,17 @@ public final class ClusterClock {
     return getLatestMillis();
   }
 
-  /** Returns the time for an entry that is appended now. */
+  /** Returns cluster time minus elapsed time, which is the sum of all steps of cluster time. */
+  public long getStepOffsetMillis() {
+    return 0;
+  }
+
+  /**
+   * Returns the time for an entry that is appended now. In holdover it is an upper bound, because
+   * this host's monotonic clock may be slow.
+   */
   public AppendTime getAppendTime() {
-    return AppendTime.fromTimestamp(getTimeMillis());
+    return AppendTime.fromTimestamp(isInHoldover() ? getLatestMillis() : getTimeMillis());
   }
 
   /** Returns the reference for the age of a message that is about to be delivered. */

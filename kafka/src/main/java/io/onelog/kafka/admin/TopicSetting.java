@@ -2,12 +2,14 @@ package io.onelog.kafka.admin;
 
 import io.onelog.metadata.BatchConfig;
 import io.onelog.metadata.CleanupConfig;
+import io.onelog.metadata.ExpiryStart;
 import io.onelog.metadata.SegmentConfig;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.TopicTemplate;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,7 @@ enum TopicSetting {
   PINNED("replicas.pinned", Type.BOOLEAN),
   MQTT_TEMPLATE(TopicHandler.TEMPLATE_KEY, Type.STRING),
   MQTT_MESSAGE_EXPIRY("mqtt.message.expiry.seconds", Type.LONG),
+  MQTT_MESSAGE_EXPIRY_FROM("mqtt.message.expiry.from", Type.STRING),
   CLEANUP_POLICY("cleanup.policy", Type.LIST),
   SEGMENT_BYTES("segment.bytes", Type.LONG),
   SEGMENT_MS("segment.ms", Type.LONG),
@@ -118,6 +121,7 @@ enum TopicSetting {
       case PINNED -> Boolean.toString(config.isPinned());
       case MQTT_TEMPLATE -> config.template().toString();
       case MQTT_MESSAGE_EXPIRY -> Long.toString(config.messageExpirySeconds());
+      case MQTT_MESSAGE_EXPIRY_FROM -> config.messageExpiryStart().name().toLowerCase(Locale.ROOT);
       case CLEANUP_POLICY -> SettingValues.formatPolicy(config.cleanup().policy());
       case SEGMENT_BYTES -> Long.toString(config.segments().sizeBytes());
       case SEGMENT_MS -> Long.toString(config.segments().maxOpenMs());
@@ -154,6 +158,7 @@ enum TopicSetting {
       case PINNED -> config.withPinned(SettingValues.parseBoolean(key, text));
       case MQTT_TEMPLATE -> config.withTemplate(TopicTemplate.parse(text));
       case MQTT_MESSAGE_EXPIRY -> config.withMessageExpirySeconds(parseLimit(text));
+      case MQTT_MESSAGE_EXPIRY_FROM -> config.withMessageExpiryStart(parseExpiryStart(text));
       case CLEANUP_POLICY ->
           config.withCleanup(cleanup.withPolicy(SettingValues.parsePolicy(key, text)));
       case SEGMENT_BYTES -> config.withSegments(segments.withSizeBytes(parseSegmentBytes(text)));
@@ -201,6 +206,16 @@ enum TopicSetting {
       operands.forEach(elements::remove);
     }
     return String.join(",", elements);
+  }
+
+  private ExpiryStart parseExpiryStart(String text) {
+    return switch (text) {
+      case "append" -> ExpiryStart.APPEND;
+      case "timestamp" -> ExpiryStart.TIMESTAMP;
+      default ->
+          throw new IllegalArgumentException(
+              "%s must be append or timestamp, got '%s'".formatted(key, text));
+    };
   }
 
   private boolean isLogAppendTime(String text) {

@@ -181,7 +181,10 @@ public final class KafkaCluster {
         new StreamService(
             environment,
             new StreamServiceConfig(
-                ShardConfig.DEFAULT, PublishConfig.DEFAULT, new CompactionConfig(2 << 10, 2 << 10)),
+                // An entry and its last batch must fit half of the small write-ahead log.
+                ShardConfig.DEFAULT.withEntryBytes(32 << 10),
+                PublishConfig.DEFAULT,
+                new CompactionConfig(2 << 10, 2 << 10)),
             node.messenger(),
             node.metadataClient(),
             node.replication(),

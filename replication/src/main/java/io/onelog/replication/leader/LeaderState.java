@@ -465,7 +465,8 @@ public final class LeaderState {
   }
 
   private long appendControlEntry(EntryType type, ByteBuffer state) {
-    log.appendAndApply(encodeEntry(type, state, NO_BYTES, 0, Entry.NO_TIMESTAMP, AppendTime.NONE));
+    AppendTime appendTime = context.getLoop().getClock().getAppendTime();
+    log.appendAndApply(encodeEntry(type, state, NO_BYTES, 0, Entry.NO_TIMESTAMP, appendTime));
     return replicateEncodedEntry();
   }
 

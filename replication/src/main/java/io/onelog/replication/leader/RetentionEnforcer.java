@@ -215,7 +215,7 @@ public final class RetentionEnforcer {
       remainingBytes -= segment.sizeBytes();
       boolean isTooOld =
           maxAgeMs != StreamConfig.UNLIMITED
-              && segment.maxTimestamp() < oldestKeptMillis
+              && segment.maxElapsedMillis() < oldestKeptMillis
               && segment.endOffset() <= recentOffset;
       boolean isOverSize = maxBytes != StreamConfig.UNLIMITED && remainingBytes >= maxBytes;
       if (!isTooOld && !isOverSize) {

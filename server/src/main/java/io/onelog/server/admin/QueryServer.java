@@ -263,7 +263,7 @@ public final class QueryServer {
     }
     owner
         .producer()
-        .produce(
+        .appendPublish(
             query.shardId(),
             ByteBuffer.wrap(query.batch()),
             result -> callback.accept(describeResult(result)));

@@ -3,6 +3,7 @@ package io.onelog.server.api;
 import static java.util.Objects.requireNonNullElse;
 
 import io.onelog.metadata.CleanupConfig;
+import io.onelog.metadata.ExpiryStart;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.server.http.ApiException;
@@ -22,7 +23,8 @@ public record StreamSettings(
     @Nullable Boolean deleteUnread,
     @Nullable Long maxUnreadMs,
     @Nullable Long maxUnreadBytes,
-    @Nullable Long messageExpirySeconds) {
+    @Nullable Long messageExpirySeconds,
+    @Nullable ExpiryStart messageExpiryFrom) {
 
   /** Returns {@code config} with these settings. The controller checks the retention limits. */
   StreamConfig applyTo(StreamConfig config) {
@@ -36,6 +38,8 @@ public record StreamSettings(
           .withDeleteUnread(requireNonNullElse(deleteUnread, config.deleteUnread()))
           .withMaxUnreadMs(requireNonNullElse(maxUnreadMs, config.maxUnreadMs()))
           .withMaxUnreadBytes(requireNonNullElse(maxUnreadBytes, config.maxUnreadBytes()))
+          .withMessageExpiryStart(
+              requireNonNullElse(messageExpiryFrom, config.messageExpiryStart()))
           .withMessageExpirySeconds(
               requireNonNullElse(messageExpirySeconds, config.messageExpirySeconds()));
     } catch (IllegalArgumentException e) {

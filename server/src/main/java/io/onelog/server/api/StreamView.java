@@ -2,6 +2,7 @@ package io.onelog.server.api;
 
 import io.onelog.metadata.CleanupConfig;
 import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.ExpiryStart;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
 import java.util.Comparator;
@@ -31,6 +32,7 @@ public record StreamView(
     long maxUnreadMs,
     long maxUnreadBytes,
     long messageExpirySeconds,
+    ExpiryStart messageExpiryFrom,
     ShardView.State state,
     @Nullable Long recordCount,
     @Nullable Long sizeBytes,
@@ -63,6 +65,7 @@ public record StreamView(
         config.maxUnreadMs(),
         config.maxUnreadBytes(),
         config.messageExpirySeconds(),
+        config.messageExpiryStart(),
         shards.stream().map(ShardView::state).max(Comparator.naturalOrder()).orElseThrow(),
         Totals.sumIfKnown(shards, StreamView::countRecords),
         Totals.sumIfKnown(shards, ShardView::sizeBytes),

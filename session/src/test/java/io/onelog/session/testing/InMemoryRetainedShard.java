@@ -1,5 +1,6 @@
 package io.onelog.session.testing;
 
+import io.onelog.core.time.AppendTime;
 import io.onelog.replication.ShardStateMachine;
 import io.onelog.storage.Entry;
 import io.onelog.stream.mapping.Publication;
@@ -49,23 +50,24 @@ final class InMemoryRetainedShard
 
   @Override
   public void apply(Entry entry) {
-    addRecords(entry.sliceRecords(), null);
+    addRecords(entry.sliceRecords(), entry.getAppendTime(), null);
     appliedIndex++;
   }
 
   /** Returns the state changes that a leader logs with {@code records}, which must be the next. */
   ByteBuffer logReplacements(ByteBuffer records) {
     List<Replacement> replacements = new ArrayList<>();
-    addRecords(records.duplicate(), replacements);
+    addRecords(records.duplicate(), AppendTime.NONE, replacements);
     table.commitChanges(Long.MAX_VALUE);
     return LoggedReplacements.insertReplacements(ByteBuffer.allocate(0), replacements);
   }
 
-  private void addRecords(ByteBuffer records, @Nullable List<Replacement> replacements) {
+  private void addRecords(
+      ByteBuffer records, AppendTime appendTime, @Nullable List<Replacement> replacements) {
     table.addRecords(
         reader.wrap(records),
         new RetainedTable.Policy(0, Long.MAX_VALUE),
-        RecordReader::getTimestamp,
+        appendTime,
         _ -> shard.retainedForm,
         _ -> Publication.NO_CLIENT,
         replacements);

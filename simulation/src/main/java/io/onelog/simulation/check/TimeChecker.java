@@ -67,6 +67,14 @@ final class TimeChecker extends Checker {
     } else if (event instanceof Event.Expired(String subject, long startNanos, Duration lifetime)) {
       coverage.increment("time.expiries_checked");
       requireAge(subject, startNanos, lifetime.toMillis());
+    } else if (event instanceof Event.AgedMessageDelivered(Duration minAge, Duration lifetime)) {
+      coverage.increment("time.deliveries_checked");
+      require(
+          minAge.minus(lifetime).toMillis() <= TOLERANCE_MILLIS,
+          "a message with lifetime=",
+          lifetime,
+          " was delivered at age=",
+          minAge);
     }
   }
 

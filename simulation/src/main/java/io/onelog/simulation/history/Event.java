@@ -24,6 +24,9 @@ public sealed interface Event {
   /** Something whose {@code lifetime} began no earlier than {@code startNanos} is gone. */
   record Expired(String subject, long startNanos, Duration lifetime) implements Event {}
 
+  /** A message with {@code lifetime} was sent to a device at an age of at least {@code minAge}. */
+  record AgedMessageDelivered(Duration minAge, Duration lifetime) implements Event {}
+
   /** A consumer at {@code position} has been given the record at {@code offset}. */
   record Consumed(String consumer, TopicPartition partition, long position, long offset)
       implements Event {}

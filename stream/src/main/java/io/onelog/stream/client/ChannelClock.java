@@ -18,13 +18,15 @@ final class ChannelClock {
   void writeClock(
       WireWriter output, ClusterClock clock, long batchEndSequence, long channelEndSequence) {
     long monotonicMillis = clock.getMonotonicMillis();
-    long timeMillis = clock.getTimeMillis();
+    long timeMillis = clock.getElapsedMillis();
+    long stepMillis = clock.getStepOffsetMillis();
     long offsetMillis = timeMillis - monotonicMillis;
     if (batchEndSequence > confirmedEndSequence) {
-      ShardBatch.writeClock(output, offsetMillis, timeMillis, channelEndSequence);
+      ShardBatch.writeClock(output, offsetMillis, stepMillis, timeMillis, channelEndSequence);
     } else {
       boolean isBehind = leaderOffsetMillis - offsetMillis > ShardBatch.MAX_CLOCK_LAG_MILLIS;
-      ShardBatch.writeClock(output, isBehind ? leaderOffsetMillis : offsetMillis, timeMillis, 0);
+      ShardBatch.writeClock(
+          output, isBehind ? leaderOffsetMillis : offsetMillis, stepMillis, timeMillis, 0);
     }
   }
 

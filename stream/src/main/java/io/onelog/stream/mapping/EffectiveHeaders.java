@@ -21,7 +21,6 @@ final class EffectiveHeaders {
   private final RecordReader record;
   private List<String> copiedHashes = List.of();
   private int originIndex = -1;
-  private boolean isPublishCopy;
   private int nextIndex;
   private @Nullable MqttHeader header;
 
@@ -48,7 +47,7 @@ final class EffectiveHeaders {
       int topicHash =
           OriginHeader.hashTopic(
               new Slice().wrap(template.formatTopic(key, subtopic).getBytes(UTF_8)));
-      isPublishCopy = hashes.getFirst().equals(Integer.toString(topicHash));
+      boolean isPublishCopy = hashes.getFirst().equals(Integer.toString(topicHash));
       copiedHashes = isPublishCopy ? List.of() : hashes.subList(1, hashes.size());
     }
   }
@@ -68,11 +67,6 @@ final class EffectiveHeaders {
   /** Returns the current header, or null if it is a user property. */
   @Nullable MqttHeader getHeader() {
     return header;
-  }
-
-  /** Returns whether {@code mqtt.origin} names the record's own topic, as in a mirrored publish. */
-  boolean isPublishCopy() {
-    return isPublishCopy;
   }
 
   private boolean isListedInOrigin() {

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
  * The MQTT 5 properties that a broker forwards with a message.
  *
  * @param utf8Payload the Payload Format Indicator
- * @param expirySeconds the Message Expiry Interval, or {@link #NO_EXPIRY}. In the log it runs from
- *     the record's timestamp.
+ * @param expirySeconds the Message Expiry Interval, or {@link #NO_EXPIRY}. A {@link TimedMessage}
+ *     has its start.
  * @param publisherId marks the publishing session for no-local subscriptions, or is {@link
  *     #NO_PUBLISHER}. It is never sent to a device.
  */

@@ -17,7 +17,8 @@ enum MqttHeader {
   RESPONSE_TOPIC("response-topic", 6),
   CORRELATION_DATA("correlation-data", 7),
   PUBLISHER("publisher", 8),
-  ORIGIN("origin", 9);
+  ORIGIN("origin", 9),
+  EXPIRES_AT("expires-at", 10);
 
   static final String RESERVED_PREFIX = "mqtt.";
 
@@ -25,9 +26,12 @@ enum MqttHeader {
   static final String ESCAPE_PREFIX = "mqtt.user.";
 
   static final int DEFAULT_QOS = 2;
+  static final long MAX_EXPIRY_SECONDS = 0xFFFF_FFFFL;
 
   private static final MqttHeader[] ALL = values();
-  private static final long MAX_EXPIRY_SECONDS = 0xFFFF_FFFFL;
+
+  /** The end of the year 9999. A greater value is in microseconds or nanoseconds by mistake. */
+  private static final long MAX_DEADLINE_MILLIS = 253_402_300_799_999L;
 
   @SuppressWarnings("ImmutableEnumChecker") // The array is never changed or exposed.
   private final byte[] nameBytes;
@@ -80,6 +84,7 @@ enum MqttHeader {
       case TOPIC -> MqttStrings.isLevelSequence(value);
       case RETAIN, PAYLOAD_FORMAT -> isNumberUpTo(value, 1);
       case MESSAGE_EXPIRY -> isNumberUpTo(value, MAX_EXPIRY_SECONDS);
+      case EXPIRES_AT -> isNumberUpTo(value, MAX_DEADLINE_MILLIS);
       case CONTENT_TYPE -> MqttStrings.isString(value);
       case RESPONSE_TOPIC -> MqttStrings.isTopic(value);
       case CORRELATION_DATA -> !value.isNull() && value.getLength() <= MqttStrings.MAX_BYTES;

@@ -1,5 +1,6 @@
 package io.onelog.stream.mapping;
 
+import io.onelog.metadata.ExpiryStart;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.stream.record.InvalidBatchException;
@@ -23,10 +24,13 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
   private final TopicTemplate template;
   private final int shardCount;
   private final int shardIndex;
+  private final long defaultExpirySeconds;
+  private final boolean expiresFromTimestamp;
   private boolean isCompacted;
   private int retainedRecordCount;
   private boolean hasWindowedRetain;
-  private long minTimestamp;
+  private long arrivalMillis;
+  private int expiredRecordCount;
   private long fingerprint;
 
   public ProducedRecordCheck(TopicResolver resolver, StreamInfo stream, int shardIndex) {
@@ -35,14 +39,19 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
     this.template = stream.config().template();
     this.shardCount = stream.getShardCount();
     this.shardIndex = shardIndex;
+    this.defaultExpirySeconds = stream.config().messageExpirySeconds();
+    this.expiresFromTimestamp =
+        stream.config().messageExpiryStart() == ExpiryStart.TIMESTAMP
+            && !stream.config().batches().useLogAppendTime();
   }
 
   /** Precedes the records of each batch. */
-  public void startBatch(boolean isStreamCompacted) {
+  public void startBatch(boolean isStreamCompacted, long nowMillis) {
     isCompacted = isStreamCompacted;
     retainedRecordCount = 0;
     hasWindowedRetain = false;
-    minTimestamp = Long.MAX_VALUE;
+    arrivalMillis = nowMillis;
+    expiredRecordCount = 0;
     resetFingerprint();
   }
 
@@ -60,7 +69,6 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
 
   @Override
   public void accept(RecordReader record) {
-    minTimestamp = Math.min(minTimestamp, record.getTimestamp());
     addToFingerprint(record);
     Slice key = record.getKey();
     if (isCompacted && key.isNull()) {
@@ -79,17 +87,31 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
       checkLevelCount(key);
     }
     EffectiveHeaders headers = new EffectiveHeaders(template, record);
+    long expirySeconds = MessageProperties.NO_EXPIRY;
+    long deadlineMillis = Long.MAX_VALUE;
     while (headers.nextHeader()) {
       MqttHeader header = headers.getHeader();
       if (header != null) {
         checkHeader(header, record);
       }
+      if (header == MqttHeader.MESSAGE_EXPIRY) {
+        expirySeconds = MqttHeader.parseNumber(record.getHeaderValue());
+      } else if (header == MqttHeader.EXPIRES_AT) {
+        deadlineMillis = MqttHeader.parseNumber(record.getHeaderValue());
+      }
     }
+    if (expirySeconds == MessageProperties.NO_EXPIRY && deadlineMillis == Long.MAX_VALUE) {
+      expirySeconds = defaultExpirySeconds;
+    }
+    if (expiresFromTimestamp && expirySeconds >= 0 && record.getTimestamp() >= 0) {
+      deadlineMillis = Math.min(deadlineMillis, record.getTimestamp() + expirySeconds * 1000);
+    }
+    expiredRecordCount += deadlineMillis < arrivalMillis ? 1 : 0;
   }
 
-  /** Returns the lowest record timestamp of the current batch. */
-  public long getMinTimestamp() {
-    return minTimestamp;
+  /** Returns how many records of the current batch had expired when it arrived. */
+  public int getExpiredRecordCount() {
+    return expiredRecordCount;
   }
 
   /** Returns the fingerprint of the current batch, if its producer is idempotent. */

@@ -3,6 +3,7 @@ package io.onelog.stream.mapping;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.onelog.core.codec.WireWriter;
+import io.onelog.core.time.AppendTime;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.stream.record.BatchValidator;
 import io.onelog.stream.record.RecordReader;
@@ -17,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RecordDecoder {
   private static final int MAX_UTF8_BYTES_PER_CHAR = 3;
+  private static final long NO_DEADLINE = -1;
+
+  /** The header of a record that expires from its timestamp, whatever its stream's setting. */
+  private static final byte[] BACKFILL_HEADER = "onelog.backfill".getBytes(UTF_8);
 
   private RecordDecoder() {}
 
@@ -49,17 +54,39 @@ public final class RecordDecoder {
    * properties above the header limit, which only records of version 0.1.0 can exceed.
    */
   public static @Nullable MqttMessage decodeMessage(TopicTemplate template, RecordReader record) {
+    return decodeMessage(template, record, new HeaderValues());
+  }
+
+  private static @Nullable MqttMessage decodeMessage(
+      TopicTemplate template, RecordReader record, HeaderValues values) {
     String topic = decodeTopic(template, record);
     if (topic == null) {
       return null;
     }
-    HeaderValues values = new HeaderValues();
     EffectiveHeaders headers = new EffectiveHeaders(template, record);
     while (headers.nextHeader()) {
       values.addHeader(headers.getHeader(), record.getHeaderName(), record.getHeaderValue());
     }
     return new MqttMessage(
         topic, values.qos, values.retain, record.getValue().toByteArray(), values.toProperties());
+  }
+
+  /** As {@link #decodeMessage}, with the expiry of a record that was appended at {@code time}. */
+  public static @Nullable TimedMessage decodeTimedMessage(
+      TopicTemplate template, RecordReader record, AppendTime time) {
+    HeaderValues values = new HeaderValues();
+    MqttMessage message = decodeMessage(template, record, values);
+    if (message == null) {
+      return null;
+    }
+    long startMs =
+        time.startsExpiry() && !values.isBackfill
+            ? time.elapsedMillis()
+            : time.computeEarlierElapsedMillis(record.getTimestamp());
+    TimedMessage timed = new TimedMessage(startMs, message);
+    return values.deadlineMs == NO_DEADLINE
+        ? timed
+        : timed.withDeadline(values.deadlineMs - time.getStepOffsetMillis());
   }
 
   /** Returns whether the record has the RETAIN flag. */
@@ -96,6 +123,8 @@ public final class RecordDecoder {
     private int qos = MqttHeader.DEFAULT_QOS;
     private boolean retain;
     private boolean utf8Payload;
+    private boolean isBackfill;
+    private long deadlineMs = NO_DEADLINE;
     private long expirySeconds = MessageProperties.NO_EXPIRY;
     private @Nullable String contentType;
     private @Nullable String responseTopic;
@@ -104,6 +133,7 @@ public final class RecordDecoder {
 
     void addHeader(@Nullable MqttHeader header, Slice name, Slice value) {
       if (header == null) {
+        isBackfill |= name.hasContent(BACKFILL_HEADER);
         if (userHeaderCount++ < BatchValidator.MAX_HEADERS_PER_RECORD) {
           addUserProperty(name, value);
         }
@@ -115,6 +145,9 @@ public final class RecordDecoder {
         case RETAIN -> retain = MqttHeader.parseNumber(value) == 1;
         case PAYLOAD_FORMAT -> utf8Payload = MqttHeader.parseNumber(value) == 1;
         case MESSAGE_EXPIRY -> expirySeconds = MqttHeader.parseNumber(value);
+        // Earlier releases stored this header without validation.
+        case EXPIRES_AT ->
+            deadlineMs = header.isValidValue(value) ? MqttHeader.parseNumber(value) : NO_DEADLINE;
         case CONTENT_TYPE -> contentType = value.toString();
         case RESPONSE_TOPIC -> responseTopic = value.toString();
         case CORRELATION_DATA -> correlationData = value.toByteArray();

@@ -10,7 +10,7 @@ import java.nio.ByteBuffer;
  * operations of one channel.
  *
  * <pre>
- * ChannelHeader, varints: clockOffsetMillis, sentAtMillis; unsigned varints: unconfirmedEndSequence,
+ * ChannelHeader, varints: elapsedOffsetMillis, stepOffsetMillis, sentAtMillis; unsigned varints: unconfirmedEndSequence,
  * attempt, deletedStreamCount, completedSequence, firstSequence; SequenceList refusedEpochs,
  * unsigned varint length, operations
  * </pre>
@@ -26,7 +26,8 @@ public final class ShardBatch extends ChannelHeader {
   private WireReader input = NO_INPUT;
   private int startPosition;
   private int endPosition;
-  private long clockOffsetMillis;
+  private long elapsedOffsetMillis;
+  private long stepOffsetMillis;
   private long sentAtMillis;
   private long unconfirmedEndSequence;
   private long attempt;
@@ -38,13 +39,20 @@ public final class ShardBatch extends ChannelHeader {
   /**
    * Continues {@link #writeChannel}.
    *
-   * @param clockOffsetMillis cluster time minus the writer's monotonic time
+   * @param elapsedOffsetMillis elapsed time minus the writer's monotonic time
+   * @param stepOffsetMillis the writer's cluster time minus its elapsed time
+   * @param sentAtMillis the writer's elapsed time
    * @param unconfirmedEndSequence what a refusal confirms; 0 if one has confirmed the offset
    */
   public static void writeClock(
-      WireWriter output, long clockOffsetMillis, long sentAtMillis, long unconfirmedEndSequence) {
+      WireWriter output,
+      long elapsedOffsetMillis,
+      long stepOffsetMillis,
+      long sentAtMillis,
+      long unconfirmedEndSequence) {
     output
-        .writeVarint(clockOffsetMillis)
+        .writeVarint(elapsedOffsetMillis)
+        .writeVarint(stepOffsetMillis)
         .writeVarint(sentAtMillis)
         .writeUnsignedVarint(unconfirmedEndSequence);
   }
@@ -88,7 +96,8 @@ public final class ShardBatch extends ChannelHeader {
     }
     startPosition = endPosition;
     readChannel(input);
-    clockOffsetMillis = input.readVarint();
+    elapsedOffsetMillis = input.readVarint();
+    stepOffsetMillis = input.readVarint();
     sentAtMillis = input.readVarint();
     unconfirmedEndSequence = input.readUnsignedVarint();
     attempt = input.readUnsignedVarint();
@@ -137,10 +146,16 @@ public final class ShardBatch extends ChannelHeader {
 
   /** Returns the cluster time of the publish that {@link #readOperation} has just returned. */
   public long getRecordTimestamp() {
-    return operation.getMonotonicMillis() + clockOffsetMillis;
+    return operation.getMonotonicMillis() + elapsedOffsetMillis + stepOffsetMillis;
   }
 
-  /** Returns whether the writer's clock may be far behind {@code leaderTimeMillis}. */
+  public long getStepOffsetMillis() {
+    return stepOffsetMillis;
+  }
+
+  /**
+   * Returns whether the writer's clock may be far behind the elapsed time {@code leaderTimeMillis}.
+   */
   public boolean mayHaveSlowClock(long leaderTimeMillis) {
     return unconfirmedEndSequence != 0 && sentAtMillis < leaderTimeMillis - MAX_CLOCK_LAG_MILLIS;
   }

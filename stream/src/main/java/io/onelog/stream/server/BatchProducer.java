@@ -18,6 +18,11 @@ public interface BatchProducer {
    */
   void produce(ShardId shard, ByteBuffer batch, ProduceCallback callback);
 
+  /**
+   * As {@link #produce}, for a publish that expires from the timestamp that a node has given it.
+   */
+  void appendPublish(ShardId shard, ByteBuffer batch, ProduceCallback callback);
+
   /** As {@link #produce}, for a batch that has passed through a validator. */
   void appendValidated(ProducedBatch batch, ProduceCallback callback);
 

@@ -19,6 +19,7 @@ import io.onelog.stream.server.shard.ProducedBatchValidator;
 import io.onelog.stream.server.shard.ShardServer;
 import io.onelog.transport.Messenger;
 import java.nio.ByteBuffer;
+import java.util.function.UnaryOperator;
 
 /**
  * The stream layer of a storage node's main loop: it serves the node's stream shards, and gives
@@ -57,7 +58,12 @@ public final class StreamService implements BatchProducer, ShardStateMachineFact
 
   @Override
   public void produce(ShardId shard, ByteBuffer batch, ProduceCallback callback) {
-    server.produce(shard, batch, callback);
+    server.produce(shard, batch, UnaryOperator.identity(), callback);
+  }
+
+  @Override
+  public void appendPublish(ShardId shard, ByteBuffer batch, ProduceCallback callback) {
+    server.produce(shard, batch, ProducedBatch::asPublish, callback);
   }
 
   @Override

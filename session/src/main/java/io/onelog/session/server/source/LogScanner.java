@@ -5,6 +5,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
 import io.onelog.core.loop.WorkBudget;
+import io.onelog.core.time.AppendTime;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
@@ -22,9 +23,10 @@ import io.onelog.storage.Entry;
 import io.onelog.storage.IoClass;
 import io.onelog.stream.mapping.MqttMessage;
 import io.onelog.stream.mapping.RecordDecoder;
+import io.onelog.stream.mapping.TimedMessage;
 import io.onelog.stream.record.Decompressor;
 import io.onelog.stream.record.RecordReader;
-import io.onelog.stream.server.shard.AppendTimes;
+import io.onelog.stream.server.state.RecordTimes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -281,7 +283,7 @@ final class LogScanner {
     public boolean visitEntry(Entry entry) {
       recordBytesByStreamId.put(
           shardId.streamId(), 1 + entry.getLength() / Math.max(1, entry.getRecordCount()));
-      long appendTimeMillis = AppendTimes.readAppendTime(entry);
+      RecordTimes times = null;
       RecordReader records =
           entry.getRecordCount() > RECORDS_PER_SLICE ? largeEntryReader : smallEntryReader;
       records.wrap(entry.sliceRecords(), startOffset);
@@ -289,11 +291,8 @@ final class LogScanner {
         if (budget.isSpent() || messages.size() >= selection.maxMessages() || !admitRecord()) {
           stopOffset = records.getOffset();
         } else if (selector.selectRecord(records, config.template())) {
-          addMessage(
-              records,
-              appendTimeMillis == AppendTimes.NO_APPEND_TIME
-                  ? AppendTimes.getRecordTime(records, entry.getMaxTimestamp())
-                  : appendTimeMillis);
+          times = times == null ? RecordTimes.fromEntry(entry) : times;
+          addMessage(records, times.getAppendTime(records.getOffset()));
         }
       }
       records.releaseBuffer();
@@ -322,14 +321,16 @@ final class LogScanner {
       return !workBudget.isExhausted();
     }
 
-    private void addMessage(RecordReader records, long timestampMs) {
-      MqttMessage message = RecordDecoder.decodeMessage(config.template(), records);
-      if (message == null) {
+    private void addMessage(RecordReader records, AppendTime appendTime) {
+      TimedMessage timed = RecordDecoder.decodeTimedMessage(config.template(), records, appendTime);
+      if (timed == null) {
         unmappableRecords.increment();
         return;
       }
       messages.add(
-          budget.admitMessage(new SourceMessage(records.getOffset(), timestampMs, message, true)));
+          budget.admitMessage(
+              new SourceMessage(
+                  records.getOffset(), timed.expiryStartMs(), timed.message(), true)));
     }
   }
 }

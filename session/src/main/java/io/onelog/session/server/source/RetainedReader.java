@@ -208,7 +208,7 @@ final class RetainedReader {
       messages.add(
           new SourceMessage(
               retained.offset(),
-              retained.timestampMs(),
+              retained.expiryStartMs(),
               markPublisher(retained.message(), clientKey),
               true));
       return !budget.isSpent() && messages.size() < selection.maxMessages();

@@ -53,6 +53,11 @@ final class Brokers {
     return leader;
   }
 
+  /** Returns 0 until metadata has named {@code topic}. */
+  int countPartitions(String topic) {
+    return (int) leaders.keySet().stream().filter(key -> key.topic().equals(topic)).count();
+  }
+
   /** Returns the ids of the clients' topics by name, or nothing until metadata has named them. */
   Map<String, Uuid> getTopicIds() {
     return topicIds;

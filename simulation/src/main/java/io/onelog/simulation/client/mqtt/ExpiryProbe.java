@@ -3,17 +3,19 @@ package io.onelog.simulation.client.mqtt;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.simulation.client.Client;
 import io.onelog.simulation.client.ClientContext;
+import io.onelog.simulation.client.kafka.SkewedProducer;
 import io.onelog.simulation.cluster.Draws;
 import io.onelog.simulation.history.Event;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.NavigableSet;
-import java.util.TreeSet;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An MQTT 5 device with a short session expiry, which sends itself one message with a short expiry
- * per connection and leaves without acknowledging it. It records every expiry that it observes.
+ * per connection and leaves without acknowledging it. Half of the messages come from a {@link
+ * SkewedProducer}. It records every expiry and delivery that it observes.
  */
 public final class ExpiryProbe implements Client {
   private static final Duration LIFETIME = Duration.ofSeconds(12);
@@ -27,17 +29,23 @@ public final class ExpiryProbe implements Client {
 
   private final ClientContext context;
 
-  /** The send times, which are also the payloads, of acknowledged messages still in the inbox. */
-  private final NavigableSet<Long> pendingMessages = new TreeSet<>();
+  private final SkewedProducer producer;
+
+  /**
+   * The acknowledgment times of the messages in the inbox, by send time, which is also the payload.
+   */
+  private final NavigableMap<Long, Long> pendingMessages = new TreeMap<>();
 
   private @Nullable DeviceConnection connection;
   private boolean isBusy;
+  private boolean isProducing;
   private long connectNanos;
   private long publishNanos;
   private long lastAcceptedConnectNanos = NO_SESSION;
 
   public ExpiryProbe(ClientContext context) {
     this.context = context;
+    producer = new SkewedProducer(context);
   }
 
   @Override
@@ -47,7 +55,7 @@ public final class ExpiryProbe implements Client {
 
   @Override
   public void generateLoad() {
-    if (!isBusy && Draws.drawChance(context.getRandom(), 50)) {
+    if (!isBusy && !isProducing && Draws.drawChance(context.getRandom(), 50)) {
       isBusy = true;
       DeviceConnection.connect(
           context,
@@ -88,11 +96,17 @@ public final class ExpiryProbe implements Client {
   private void onPacket(DeviceConnection source, int type, int flags, ByteBuffer body) {
     switch (type) {
       case Packets.CONNACK -> onConnAck(source, body.get() != 0, body.get());
-      case Packets.SUBACK -> sendMessage(source);
+      case Packets.SUBACK -> {
+        if (context.getRandom().nextBoolean()) {
+          sendMessage(source);
+        } else {
+          produceMessage();
+        }
+      }
       case Packets.PUBLISH -> onDelivery(source, body);
       case Packets.PUBACK -> {
         if (body.remaining() == Short.BYTES || body.get(Short.BYTES) >= 0) {
-          pendingMessages.add(publishNanos);
+          pendingMessages.put(publishNanos, context.getNowNanos());
         }
         closeConnection();
       }
@@ -123,15 +137,38 @@ public final class ExpiryProbe implements Client {
     source.sendPacket(Packets.encodePacket(Packets.PUBLISH, QOS_1_FLAG, body));
   }
 
+  /** The next connection waits for the outcome, so that acknowledged messages are in send order. */
+  private void produceMessage() {
+    closeConnection();
+    isProducing = true;
+    long sentNanos = context.getNowNanos();
+    producer.produceCommand(
+        TOPIC,
+        new WireWriter().writeLong(sentNanos).toByteArray(),
+        LIFETIME,
+        isAcknowledged -> {
+          isProducing = false;
+          if (isAcknowledged) {
+            pendingMessages.put(sentNanos, context.getNowNanos());
+          }
+        });
+  }
+
   /** Deliveries are in order, so a pending message that a later one has passed was dropped. */
   private void onDelivery(DeviceConnection source, ByteBuffer body) {
     Packets.readString(body);
     int packetId = Packets.readUnsignedShort(body);
     long sentNanos = body.getLong(body.limit() - Long.BYTES);
-    for (long droppedNanos : pendingMessages.headSet(sentNanos)) {
+    for (long droppedNanos : pendingMessages.headMap(sentNanos).keySet()) {
       context.recordEvent(new Event.Expired("a message", droppedNanos, LIFETIME));
     }
-    pendingMessages.headSet(sentNanos, true).clear();
+    Long acknowledgedNanos = pendingMessages.get(sentNanos);
+    if (acknowledgedNanos != null) {
+      context.recordEvent(
+          new Event.AgedMessageDelivered(
+              Duration.ofNanos(connectNanos - acknowledgedNanos), LIFETIME));
+    }
+    pendingMessages.headMap(sentNanos, true).clear();
     if (sentNanos < connectNanos) {
       source.sendPacket(Packets.encodeAcknowledgment(Packets.PUBACK, packetId));
     }

@@ -1,6 +1,8 @@
 package io.onelog.stream.server.compaction;
 
 import io.onelog.core.Environment;
+import io.onelog.core.codec.WireWriter;
+import io.onelog.core.time.AppendTime;
 import io.onelog.metadata.BatchConfig;
 import io.onelog.metadata.BatchConfig.CompressionType;
 import io.onelog.stream.record.BatchConverter;
@@ -8,6 +10,7 @@ import io.onelog.stream.record.Compression;
 import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.record.SparseBatchWriter;
 import io.onelog.stream.server.compaction.CompactedChunkIndex.CompactedChunk;
+import io.onelog.stream.server.state.RecordTimes;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +26,7 @@ final class ChunkWriter {
   private final BatchConverter converter;
   private final SparseBatchWriter writer = new SparseBatchWriter();
   private final List<CompactedChunk> chunks = new ArrayList<>();
+  private final RecordTimes times = new RecordTimes();
   private long writtenBytes;
 
   ChunkWriter(
@@ -45,7 +49,7 @@ final class ChunkWriter {
   }
 
   /** Copies the current record of {@code reader}, or returns false if no entry can hold it. */
-  boolean tryAddRecord(RecordReader reader) {
+  boolean tryAddRecord(RecordReader reader, AppendTime appendTime) {
     Compression sent = reader.getBatch().getCompression();
     boolean needsCompression = needsCompression(reader);
     if (needsCompression
@@ -54,6 +58,7 @@ final class ChunkWriter {
       flushChunk();
     }
     writer.appendRecord(reader);
+    times.addRecord(reader.getOffset(), appendTime);
     if (!needsCompression) {
       return true;
     }
@@ -105,12 +110,14 @@ final class ChunkWriter {
   }
 
   private void appendChunk(ByteBuffer batches) {
-    int sizeBytes = batches.remaining();
+    ByteBuffer contents = times.writeChange(new WireWriter()).writeRaw(batches).getView();
+    int sizeBytes = contents.remaining();
     writtenBytes += sizeBytes;
     chunks.add(
         new CompactedChunk(
-            log.appendChunk(batches), sizeBytes, writer.getEndOffset(), writer.getMaxTimestamp()));
+            log.appendChunk(contents), sizeBytes, writer.getEndOffset(), writer.getMaxTimestamp()));
     environment.metrics().counter("onelog.stream.compaction.copied.bytes").increment(sizeBytes);
     writer.clear();
+    times.clear();
   }
 }

@@ -24,17 +24,18 @@ public record CompactedChunkIndex(
       RecordCodec.of(CompactedChunkIndex.class);
 
   /**
-   * The tombstones below {@code offset} were served from chunks by {@code timeMillis}. Their
-   * retention counts from then, because until then a reader could get the values that they delete.
+   * The tombstones below {@code offset} were served from chunks by the elapsed time {@code
+   * timeMillis}. Their retention counts from then, because until then a reader could get the values
+   * that they delete.
    */
   public record TombstoneMark(long offset, long timeMillis) {}
 
-  /** Record batches, with gaps in their offsets, that end the state bytes of an entry. */
+  /** The {@link ChunkContents} that end the state bytes of an entry. */
   public record CompactedChunk(long entryIndex, int sizeBytes, long endOffset, long maxTimestamp) {
-    /** Gives {@code callback} the borrowed batches, or null if they cannot be read at present. */
-    void readBatch(Replica replica, Consumer<@Nullable ByteBuffer> callback) {
+    /** Gives {@code callback} the borrowed contents, or null if they cannot be read at present. */
+    void readContents(Replica replica, Consumer<@Nullable ChunkContents> callback) {
       replica.readState(
-          entryIndex, state -> callback.accept(state == null ? null : sliceBatches(state)));
+          entryIndex, state -> callback.accept(state == null ? null : sliceContents(state)));
     }
 
     /**
@@ -42,7 +43,12 @@ public record CompactedChunkIndex(
      * none if an accepted loss has replaced that entry.
      */
     public ByteBuffer sliceBatches(ByteBuffer state) {
-      return state.limit() == 0 ? state : state.slice(state.limit() - sizeBytes, sizeBytes);
+      return sliceContents(state).batches();
+    }
+
+    private ChunkContents sliceContents(ByteBuffer state) {
+      return ChunkContents.splitChunk(
+          state.limit() == 0 ? state : state.slice(state.limit() - sizeBytes, sizeBytes));
     }
   }
 

@@ -1,15 +1,11 @@
 package io.onelog.stream.server.compaction;
 
 import io.onelog.core.loop.EventLoop;
-import io.onelog.core.time.AppendTime;
 import io.onelog.replication.EntryVisitor;
 import io.onelog.replication.ReadListener;
 import io.onelog.replication.RecordSource;
 import io.onelog.replication.Replica;
-import io.onelog.storage.Entry;
-import io.onelog.storage.EntryType;
 import io.onelog.storage.IoClass;
-import io.onelog.stream.record.RecordBatch;
 import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.record.SparseBatchWriter;
 import java.nio.ByteBuffer;
@@ -62,17 +58,21 @@ public final class CompactedRecords implements RecordSource {
     } else if (chunk == null) {
       log.readRecords(logStartOffset, maxBytes, ioClass, listener);
     } else {
-      chunk.readBatch(
+      chunk.readContents(
           log,
-          batch -> {
-            if (batch == null) {
+          contents -> {
+            if (contents == null) {
               listener.onReadFailed();
-            } else if (!batch.hasRemaining()) {
+            } else if (!contents.batches().hasRemaining()) {
               readRecords(Math.min(chunk.endOffset(), logStartOffset), maxBytes, ioClass, listener);
             } else if (chunk.endOffset() <= logStartOffset) {
-              visitChunk(chunk, batch, listener);
+              visitChunk(chunk, contents, listener);
             } else if (!visitChunkPart(
-                chunk, reader.wrap(batch, offset), logStartOffset, listener)) {
+                chunk,
+                contents.times(),
+                reader.wrap(contents.batches(), offset),
+                logStartOffset,
+                listener)) {
               readRecords(logStartOffset, maxBytes, ioClass, listener);
             }
           });
@@ -80,8 +80,8 @@ public final class CompactedRecords implements RecordSource {
   }
 
   private static void visitChunk(
-      CompactedChunkIndex.CompactedChunk chunk, ByteBuffer batch, ReadListener listener) {
-    listener.visitEntry(encodeEntry(chunk, batch));
+      CompactedChunkIndex.CompactedChunk chunk, ChunkContents contents, ReadListener listener) {
+    listener.visitEntry(contents.toEntry(chunk));
     listener.onReadCompleted(chunk.endOffset());
   }
 
@@ -91,6 +91,7 @@ public final class CompactedRecords implements RecordSource {
    */
   private static boolean visitChunkPart(
       CompactedChunkIndex.CompactedChunk chunk,
+      ByteBuffer times,
       RecordReader records,
       long logStartOffset,
       ReadListener listener) {
@@ -108,7 +109,7 @@ public final class CompactedRecords implements RecordSource {
             writer.getSizeBytes(),
             writer.getEndOffset(),
             writer.getMaxTimestamp()),
-        writer.finish(),
+        new ChunkContents(times, writer.finish()),
         listener);
     return true;
   }
@@ -137,21 +138,5 @@ public final class CompactedRecords implements RecordSource {
   /** A replica that is replaying or catching up may know a log start but not its chunks. */
   private boolean isOutdated() {
     return chunkIndex.endOffset() < log.getLogStartOffset();
-  }
-
-  private static Entry encodeEntry(CompactedChunkIndex.CompactedChunk chunk, ByteBuffer bytes) {
-    RecordBatch batch = new RecordBatch().wrap(bytes, 0);
-    return new Entry()
-        .encode(
-            ByteBuffer.allocate(Entry.computeLength(0, chunk.sizeBytes())),
-            EntryType.DATA,
-            batch.getLeaderEpoch(),
-            chunk.entryIndex(),
-            batch.getBaseOffset(),
-            (int) (chunk.endOffset() - batch.getBaseOffset()),
-            chunk.maxTimestamp(),
-            AppendTime.fromTimestamp(chunk.maxTimestamp()),
-            ByteBuffer.allocate(0),
-            bytes);
   }
 }

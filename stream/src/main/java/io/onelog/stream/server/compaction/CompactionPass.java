@@ -9,6 +9,7 @@ import io.onelog.replication.Replica;
 import io.onelog.storage.Entry;
 import io.onelog.storage.IoClass;
 import io.onelog.stream.record.RecordReader;
+import io.onelog.stream.server.state.RecordTimes;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -74,6 +75,10 @@ final class CompactionPass {
   private final long endOffset;
   private final SupersededRecords superseded;
   private final ChunkWriter writer;
+
+  /** The append times of the records in {@link #reader}. */
+  private final RecordTimes times = new RecordTimes();
+
   private RemovedRecords removed = RemovedRecords.NONE;
   private boolean isReadingChunk;
   private Phase phase = Phase.READ_NEW_KEYS;
@@ -201,7 +206,7 @@ final class CompactionPass {
   /** Returns false if the record must be kept and is too large. */
   private boolean copyOrRemoveRecord() {
     if (shouldKeepRecord()) {
-      return writer.tryAddRecord(reader);
+      return writer.tryAddRecord(reader, times.getAppendTime(reader.getOffset()));
     }
     if (reader.getOffset() < replica.getLogStartOffset()) {
       removed = removed.mergeWith(new RemovedRecords(1, nextOffset));
@@ -214,8 +219,10 @@ final class CompactionPass {
         reader.getOffset() < previous.endOffset()
             ? superseded.isOldRecordSuperseded(reader, oldRecordIndex++)
             : superseded.isNewRecordSuperseded(reader.getOffset());
-    // A record without a timestamp has no age, and never expires.
-    long ageMillis = reader.getTimestamp() < 0 ? -1 : now.computeAgeMillis(reader.getTimestamp());
+    long startMillis =
+        times.getAppendTime(reader.getOffset()).computeLaterElapsedMillis(reader.getTimestamp());
+    // A record of an earlier release may have neither time, and then never expires.
+    long ageMillis = startMillis < 0 ? -1 : now.computeAgeMillis(startMillis);
     boolean isExpiredTombstone =
         reader.getValue().isNull()
             && !reader.getKey().isNull()
@@ -276,7 +283,7 @@ final class CompactionPass {
     CompactedChunkIndex.TombstoneMark mark =
         isTombstoneMarkExpired()
             ? new CompactedChunkIndex.TombstoneMark(
-                logStartOffset, environment.loop().getClock().getTimeMillis())
+                logStartOffset, environment.loop().getClock().getAppendTime().elapsedMillis())
             : previous.tombstoneMark();
     // An advance of the log start has counted the removals of the earlier passes.
     RemovedRecords uncounted =
@@ -293,17 +300,21 @@ final class CompactionPass {
 
   private void readBatches() {
     WireWriter batches = new WireWriter();
+    times.clear();
     CompactedChunkIndex.CompactedChunk chunk = previous.findChunk(nextOffset);
     isReadingChunk = chunk != null && nextOffset < previous.endOffset();
     if (chunk != null && isReadingChunk) {
-      chunk.readBatch(
+      chunk.readContents(
           replica,
-          batch -> {
-            if (batch != null && !batch.hasRemaining()) {
+          contents -> {
+            if (contents == null) {
+              abortPass();
+            } else if (contents.batches().hasRemaining()) {
+              addEntry(contents.toEntry(chunk), batches);
+              resumeWith(batches);
+            } else {
               nextOffset = Math.min(chunk.endOffset(), previous.endOffset());
               environment.loop().execute(this::processRecords);
-            } else {
-              resumeWith(batch == null ? batches : batches.writeRaw(batch));
             }
           });
       return;
@@ -316,7 +327,7 @@ final class CompactionPass {
         new ReadListener() {
           @Override
           public boolean visitEntry(Entry entry) {
-            batches.writeRaw(entry.sliceRecords());
+            addEntry(entry, batches);
             return true;
           }
 
@@ -331,6 +342,13 @@ final class CompactionPass {
             resumeWith(batches);
           }
         });
+  }
+
+  private void addEntry(Entry entry, WireWriter batches) {
+    if (entry.getRecordsLength() > 0) {
+      times.addEntry(entry);
+      batches.writeRaw(entry.sliceRecords());
+    }
   }
 
   private void resumeWith(WireWriter batches) {

@@ -157,10 +157,12 @@ public final class Compactor {
     for (SegmentSummary segment : replica.getSegments()) {
       boolean isSegmentOverdue =
           segment.endOffset() > segment.baseOffset()
-              && now.computeAgeMillis(segment.maxTimestamp()) >= cleanup.maxCompactionLagMs() / 2;
+              && now.computeAgeMillis(segment.maxElapsedMillis())
+                  >= cleanup.maxCompactionLagMs() / 2;
       if ((segment.endOffset() > maxEndOffset && !isSegmentOverdue)
           || (cleanup.minCompactionLagMs() > 0
-              && (segment.maxTimestamp() > newestMillis || segment.endOffset() > recentOffset))) {
+              && (segment.maxElapsedMillis() > newestMillis
+                  || segment.endOffset() > recentOffset))) {
         break;
       }
       if (segment.endOffset() > compacted.endOffset()) {

@@ -58,7 +58,7 @@ public final class RetainedSnapshotV1 {
     MqttMessage limited =
         message.withProperties(message.properties().withFirstUserProperties(maxCount));
     return StoredMessageCodec.encodeMessage(
-        new RetainedMessage(retained.offset(), retained.timestampMs(), limited),
+        new RetainedMessage(retained.offset(), retained.expiryStartMs(), limited),
         stored.sizeBytes());
   }
 }

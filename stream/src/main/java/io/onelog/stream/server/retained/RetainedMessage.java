@@ -2,8 +2,12 @@ package io.onelog.stream.server.retained;
 
 import io.onelog.stream.mapping.MqttMessage;
 
-/** The record at {@code offset} of a shard, which was published with the RETAIN flag. */
-public record RetainedMessage(long offset, long timestampMs, MqttMessage message) {
+/**
+ * The record at {@code offset} of a shard, which was published with the RETAIN flag.
+ *
+ * @param expiryStartMs the elapsed time from which its expiry interval runs
+ */
+public record RetainedMessage(long offset, long expiryStartMs, MqttMessage message) {
   /** Returns whether the message is a {@link RetainedForm#REFERENCE}, which has no payload. */
   public boolean isReference() {
     return message.payload().length == 0;

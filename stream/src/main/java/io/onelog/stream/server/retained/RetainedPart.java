@@ -2,6 +2,7 @@ package io.onelog.stream.server.retained;
 
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
+import io.onelog.core.time.AppendTime;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.record.RecordReader;
@@ -14,7 +15,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.ToLongFunction;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -91,12 +91,12 @@ public final class RetainedPart implements StatePart {
   public void applyRecords(
       RecordReader reader,
       ByteBuffer records,
-      ToLongFunction<RecordReader> getPublishTime,
+      AppendTime appendTime,
       @Nullable List<Replacement> replacements) {
     table.addRecords(
         reader.wrap(records, firstRetainedOffset),
         Objects.requireNonNull(entryPolicy),
-        getPublishTime,
+        appendTime,
         offset -> formsByOffset.getOrDefault(offset, RetainedForm.COMPLETE),
         publishersByOffset::get,
         replacements);

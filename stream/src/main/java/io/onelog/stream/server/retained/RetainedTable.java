@@ -2,11 +2,12 @@ package io.onelog.stream.server.retained;
 
 import io.onelog.core.codec.RecordCodec;
 import io.onelog.core.codec.TypeId;
+import io.onelog.core.time.AppendTime;
 import io.onelog.core.time.ClusterClock;
 import io.onelog.metadata.TopicTemplate;
-import io.onelog.stream.mapping.MqttMessage;
 import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.mapping.RecordDecoder;
+import io.onelog.stream.mapping.TimedMessage;
 import io.onelog.stream.record.RecordReader;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +19,6 @@ import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -271,26 +271,26 @@ public final class RetainedTable {
 
   /**
    * Queues the change of each retained record that {@code records} has yet to read. {@code getForm}
-   * and {@code getClientKey} take its offset. Expiry counts from {@code getPublishTime}.
+   * and {@code getClientKey} take its offset.
    *
    * @param replacements if not null, gets the messages that the records replace
    */
   public void addRecords(
       RecordReader records,
       Policy policy,
-      ToLongFunction<RecordReader> getPublishTime,
+      AppendTime appendTime,
       LongFunction<RetainedForm> getForm,
       LongUnaryOperator getClientKey,
       @Nullable List<Replacement> replacements) {
     while (records.next()) {
-      MqttMessage message =
+      TimedMessage timed =
           RecordDecoder.isRetained(template, records)
-              ? RecordDecoder.decodeMessage(template, records)
+              ? RecordDecoder.decodeTimedMessage(template, records, appendTime)
               : null;
-      if (message != null) {
+      if (timed != null) {
         RetainedMessage retained =
-            new RetainedMessage(records.getOffset(), getPublishTime.applyAsLong(records), message);
-        String topic = message.topic();
+            new RetainedMessage(records.getOffset(), timed.expiryStartMs(), timed.message());
+        String topic = timed.message().topic();
         long offset = retained.offset();
         if (replacements != null) {
           Optional.ofNullable(

@@ -47,7 +47,7 @@ public final class StoredMessageCodec {
     RetainedMessage reference =
         new RetainedMessage(
             retained.offset(),
-            retained.timestampMs(),
+            retained.expiryStartMs(),
             new MqttMessage(message.topic(), message.qos(), true, new byte[0], properties));
     return createStored(reference, measureTopic(message.topic()), MESSAGE_CODEC.encode(reference));
   }
@@ -60,7 +60,7 @@ public final class StoredMessageCodec {
         retained.offset(),
         expirySeconds == MessageProperties.NO_EXPIRY
             ? RetainedTable.NEVER
-            : retained.timestampMs() + expirySeconds * 1000,
+            : retained.expiryStartMs() + expirySeconds * 1000,
         sizeBytes,
         encoded);
   }

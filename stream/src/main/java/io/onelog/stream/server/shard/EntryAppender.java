@@ -1,8 +1,10 @@
 package io.onelog.stream.server.shard;
 
 import io.onelog.core.StageSampler;
+import io.onelog.core.time.AppendTime;
 import io.onelog.core.time.ClusterClock;
 import io.onelog.metadata.BatchConfig;
+import io.onelog.metadata.ExpiryStart;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.replication.Replica;
 import io.onelog.stream.record.BatchWriter;
@@ -31,11 +33,11 @@ final class EntryAppender {
   /** The settings by which the sizes of the batches in {@link #openEntry} were checked. */
   private BatchConfig format = BatchConfig.DEFAULT;
 
-  /** The append time of {@link #openEntry}, or {@link AppendTimes#NO_APPEND_TIME}. */
-  private long appendTimeMillis;
+  /** The timestamps of {@link #openEntry} minus their elapsed times. */
+  private long stepOffsetMillis;
 
-  private boolean expiresFromAppend;
-  private boolean hasRecordWithoutTimestamp;
+  /** Whether the records of {@link #openEntry} expire from the append. */
+  private boolean startsExpiry;
 
   EntryAppender(
       StreamShardContext context,
@@ -54,13 +56,46 @@ final class EntryAppender {
   }
 
   /** As {@link #getOpenEntry()}, for a request whose flush may wait for {@code maxDelayNanos}. */
-  EntryBuffer getOpenEntry(long maxDelayNanos) {
+  private EntryBuffer getOpenEntry(long maxDelayNanos) {
     if (openEntry != null && !format.equals(config.get().batches())) {
       flush();
     }
     replica.requestDeferredFlush(maxDelayNanos);
-    // In holdover, a gateway's timestamps rest on one monotonic clock, which may be slow.
-    return openEntry == null ? startEntry(context.loop().getClock().isInHoldover()) : openEntry;
+    return openEntry == null ? startEntry() : openEntry;
+  }
+
+  /**
+   * As {@link #getOpenEntry(long)}, for publishes, whose timestamps show their receipt.
+   *
+   * @param senderStepOffsetMillis the {@link ClusterClock#getStepOffsetMillis} of the receiving
+   *     node
+   */
+  EntryBuffer getEntryForPublishes(long maxDelayNanos, long senderStepOffsetMillis) {
+    // In holdover, such timestamps rest on one monotonic clock, which may be slow.
+    return getEntryForRecords(
+        maxDelayNanos, senderStepOffsetMillis, context.loop().getClock().isInHoldover());
+  }
+
+  /** As {@link #getOpenEntry(long)}, for a Kafka producer's batch. */
+  EntryBuffer getEntryForBatch(long maxDelayNanos, ExpiryStart expiryStart) {
+    return getEntryForRecords(
+        maxDelayNanos,
+        context.loop().getClock().getStepOffsetMillis(),
+        expiryStart == ExpiryStart.APPEND);
+  }
+
+  /** An entry has one {@link AppendTime}, so records that need another one start a new entry. */
+  private EntryBuffer getEntryForRecords(
+      long maxDelayNanos, long newStepOffsetMillis, boolean newStartsExpiry) {
+    if (openEntry != null
+        && openEntry.batches().getRecordCount() > 0
+        && (newStepOffsetMillis != stepOffsetMillis || newStartsExpiry != startsExpiry)) {
+      flush();
+    }
+    EntryBuffer entry = getOpenEntry(maxDelayNanos);
+    stepOffsetMillis = newStepOffsetMillis;
+    startsExpiry = newStartsExpiry;
+    return entry;
   }
 
   /**
@@ -73,36 +108,12 @@ final class EntryAppender {
     }
   }
 
-  /**
-   * Flushes, and opens an entry whose retention counts from now. Its records expire by their
-   * timestamps.
-   */
-  void startEntryWithAppendTime(long minTimestamp) {
-    flush();
-    replica.requestFlush();
-    startEntry(false);
-    hasRecordWithoutTimestamp = minTimestamp < 0;
-    appendTimeMillis = computeAppendTime();
-  }
-
-  private long computeAppendTime() {
-    ClusterClock clock = context.loop().getClock();
-    return Math.max(0, clock.isInHoldover() ? clock.getLatestMillis() : clock.getTimeMillis());
-  }
-
-  private EntryBuffer startEntry(boolean logsAppendTime) {
+  private EntryBuffer startEntry() {
     EntryBuffer entry =
         context.bufferPool().acquire(replica.getEndOffset(), replica.getLeaderEpoch());
     openEntry = entry;
     format = config.get().batches();
-    appendTimeMillis = AppendTimes.NO_APPEND_TIME;
-    expiresFromAppend = logsAppendTime;
-    hasRecordWithoutTimestamp = false;
-    if (logsAppendTime) {
-      appendTimeMillis = computeAppendTime();
-      AppendTimes.writeAppendTime(appendTimeMillis, entry.changes());
-    }
-
+    stepOffsetMillis = context.loop().getClock().getStepOffsetMillis();
     return entry;
   }
 
@@ -153,33 +164,25 @@ final class EntryAppender {
     long nowMillis = context.loop().getClock().getTimeMillis();
     ByteBuffer records = context.converter().convertBatches(batches.finish(), format, nowMillis);
     long maxTimestamp = batches.getMaxTimestamp();
-    // Retention and message expiry would take records without timestamps for very old ones.
-    if ((hasRecordWithoutTimestamp || format.useLogAppendTime()) && batches.getRecordCount() > 0) {
+    // Storage takes an entry without a timestamp for one without records.
+    if ((maxTimestamp < 0 || format.useLogAppendTime()) && batches.getRecordCount() > 0) {
       maxTimestamp = Math.max(maxTimestamp, nowMillis);
     }
-    if (appendTimeMillis != AppendTimes.NO_APPEND_TIME && batches.getRecordCount() > 0) {
-      AppendTimes.Range range =
-          new AppendTimes.Range(
-              replica.getEndOffset(), batches.getEndOffset(), appendTimeMillis, appendTimeMillis);
-      long firstKeptOffset = state.getFirstKeptOffset(replica);
-      if (expiresFromAppend) {
-        state.getAppendTimes().addAppendRange(range, firstKeptOffset, entry.changes());
-      } else {
-        state.getAppendTimes().addRetentionRange(range, firstKeptOffset, entry.changes());
-      }
-    }
+    long elapsedMillis = context.loop().getClock().getAppendTime().elapsedMillis();
+    AppendTime appendTime =
+        new AppendTime(
+            elapsedMillis + stepOffsetMillis,
+            elapsedMillis,
+            startsExpiry || format.useLogAppendTime());
     ByteBuffer changes = entry.changes().getView();
     if (state.getRetainedPart().hasRetainedRecords()) {
       List<Replacement> replacements = new ArrayList<>();
-      state.applyRetainedRecords(context.recordReader(), records, maxTimestamp, replacements);
+      state
+          .getRetainedPart()
+          .applyRecords(context.recordReader(), records, appendTime, replacements);
       changes = LoggedReplacements.insertReplacements(changes, replacements);
     }
-    replica.append(
-        changes,
-        records,
-        batches.getRecordCount(),
-        maxTimestamp,
-        context.loop().getClock().getAppendTime());
+    replica.append(changes, records, batches.getRecordCount(), maxTimestamp, appendTime);
     ShardMetrics metrics = context.metrics();
     metrics.publishAppendStage.finishStage(
         this, replica.getLastIndex(), metrics.publishCommitStage);

@@ -4,6 +4,7 @@ import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.stream.server.retained.Replacement;
 import io.onelog.stream.server.retained.RetainedPart;
+import io.onelog.stream.server.state.RecordTimes;
 import io.onelog.stream.server.state.StateChanges;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -65,7 +66,7 @@ public final class LoggedReplacements {
   private static WireReader skipLeadingChange(ByteBuffer changes) {
     WireReader input = StateChanges.openChanges(changes.duplicate());
     byte type = input.hasRemaining() ? input.getBuffer().get(input.getBuffer().position()) : 0;
-    if (type == AppendTimes.APPEND_TIME) {
+    if (type == RecordTimes.LEGACY_APPEND_TIME) {
       input.skip(1);
       input.readUnsignedVarint();
     }

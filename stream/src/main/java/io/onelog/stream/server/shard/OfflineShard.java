@@ -32,6 +32,7 @@ public final class OfflineShard {
   private final Map<Long, RetainedMessage> retainedByOffset = new TreeMap<>();
   private long appliedIndex;
   private long committedLogStartOffset;
+  private long stepOffsetMillis;
 
   /** Restores the snapshot of {@code log}, and applies the later entries that are intact. */
   public OfflineShard(OfflineStore store, OfflineStore.LogSummary log) throws IOException {
@@ -132,7 +133,15 @@ public final class OfflineShard {
     return List.copyOf(problems);
   }
 
+  /** Returns cluster time minus elapsed time, as of the last deletion of records. */
+  public long getStepOffsetMillis() {
+    return stepOffsetMillis;
+  }
+
   private boolean applyEntry(Entry entry) {
+    if (entry.getType() == EntryType.LOG_START) {
+      stepOffsetMillis = entry.getAppendTime().getStepOffsetMillis();
+    }
     if (entry.getIndex() > appliedIndex) {
       appliedIndex = entry.getIndex();
       if (entry.getType() == EntryType.DATA) {

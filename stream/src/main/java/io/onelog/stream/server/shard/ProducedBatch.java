@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.ShardId;
 import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.ExpiryStart;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.stream.record.InvalidBatchException;
 import java.nio.ByteBuffer;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param image the metadata by which the batch was validated
  * @param sent the bytes as the producer sent them
  * @param converted {@code sent} in the codec that the stream prescribes
+ * @param expiredRecordCount the records whose message expiry had passed when they arrived
  * @param maxTimestamp the greatest record timestamp as sent
  * @param fingerprint as in {@link ProducerTable.Batch}
  * @param isOnlyBatch whether its request has no other batch
@@ -28,7 +30,8 @@ public record ProducedBatch(
     ClusterMetadata image,
     ByteBuffer sent,
     ByteBuffer converted,
-    long minTimestamp,
+    ExpiryStart expiryStart,
+    int expiredRecordCount,
     long maxTimestamp,
     long fingerprint,
     boolean hasRetainedRecord,
@@ -39,13 +42,23 @@ public record ProducedBatch(
 
   /** Returns this batch as the only one of its request. */
   public ProducedBatch asOnlyBatch() {
+    return createOnlyBatch(expiryStart);
+  }
+
+  /** Returns this batch as a publish, whose timestamp shows when a node received it. */
+  public ProducedBatch asPublish() {
+    return createOnlyBatch(ExpiryStart.TIMESTAMP);
+  }
+
+  private ProducedBatch createOnlyBatch(ExpiryStart newExpiryStart) {
 
     return new ProducedBatch(
         shardId,
         image,
         sent,
         converted,
-        minTimestamp,
+        newExpiryStart,
+        expiredRecordCount,
         maxTimestamp,
         fingerprint,
         hasRetainedRecord,

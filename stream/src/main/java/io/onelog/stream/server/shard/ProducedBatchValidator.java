@@ -59,7 +59,7 @@ public final class ProducedBatchValidator {
     StreamInfo stream = requireNonNull(image.getStream(shardId.streamId()));
     BatchConfig format = stream.config().batches();
     ProducedRecordCheck recordCheck = new ProducedRecordCheck(resolver, stream, shardId.index());
-    recordCheck.startBatch(stream.config().cleanup().isCompacted());
+    recordCheck.startBatch(stream.config().cleanup().isCompacted(), clock.getEarliestMillis());
     long timestampLimit =
         format.useLogAppendTime()
             ? Long.MAX_VALUE
@@ -80,7 +80,8 @@ public final class ProducedBatchValidator {
         image,
         sent,
         converted,
-        recordCheck.getMinTimestamp(),
+        stream.config().messageExpiryStart(),
+        recordCheck.getExpiredRecordCount(),
         maxTimestamp,
         recordCheck.getFingerprint(),
         recordCheck.hasRetainedRecord(),

@@ -272,19 +272,12 @@ final class ProducerBatchHandler {
           "shard " + replica.getShardId() + " has no memory for another idempotent producer");
       return;
     }
-    // Such a batch gets an entry of its own, so that its append time applies to no other record.
-    boolean needsAppendTime =
-        !batch.hasLogAppendTime()
-            && (produced.minTimestamp() < nowMillis - AppendTimes.TOLERANCE_MILLIS
-                || maxTimestamp > nowMillis + AppendTimes.TOLERANCE_MILLIS);
-    if (needsAppendTime) {
-      appender.startEntryWithAppendTime(produced.minTimestamp());
-    } else if (state.getRetainedPart().hasRetainedRecords() && !produced.hasRetainedRecord()) {
+    if (state.getRetainedPart().hasRetainedRecords() && !produced.hasRetainedRecord()) {
       // The open entry's mark would apply to an mqtt.retain header that the validation has ignored.
       appender.flush();
     }
     long delayNanos = rate.recordBatch(source.remaining(), context.loop().getCycleNanos());
-    EntryBuffer entry = appender.getOpenEntry(delayNanos);
+    EntryBuffer entry = appender.getEntryForBatch(delayNanos, produced.expiryStart());
     long baseOffset = entry.batches().getEndOffset();
     long appendTimeMillis = batch.hasLogAppendTime() ? maxTimestamp : RecordBatch.NO_TIMESTAMP;
     if (produced.hasRetainedRecord()) {
@@ -304,6 +297,7 @@ final class ProducerBatchHandler {
       appender.markRetainedRecord();
     }
     entry.batches().appendBatch(source, maxTimestamp);
+    context.metrics().expiredArrivals.increment(produced.expiredRecordCount());
     Duration replyDelay = Duration.ZERO;
     if (batch.getProducerId() != RecordBatch.NO_PRODUCER_ID) {
 
@@ -338,7 +332,7 @@ final class ProducerBatchHandler {
             delayCallback(callback, replyDelay),
             ProduceResult.createSuccess(baseOffset, appendTimeMillis)),
         context.metrics().produceAppendStage);
-    if (needsAppendTime || appender.isFull()) {
+    if (appender.isFull()) {
       appender.flush();
     }
   }

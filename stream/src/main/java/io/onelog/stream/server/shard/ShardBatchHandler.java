@@ -85,7 +85,7 @@ final class ShardBatchHandler {
       context.refuseShardBatch(response, batch, ShardBatchRefusal.SEQUENCE_GAP);
     } else if (!replica.isWritable()) {
       context.refuseShardBatch(response, batch, ShardBatchRefusal.NOT_WRITABLE);
-    } else if (batch.mayHaveSlowClock(context.loop().getClock().getEarliestMillis())) {
+    } else if (batch.mayHaveSlowClock(context.loop().getClock().getEarliestElapsedMillis())) {
       context.refuseShardBatch(response, batch, ShardBatchRefusal.SLOW_CLOCK);
     } else if (transfers.isCatchAll()
         && batch.getDeletedStreamCount() > context.view().getMetadata().getDeletedStreamCount()) {
@@ -124,7 +124,7 @@ final class ShardBatchHandler {
     }
     // A shard batch of duplicates also writes an entry, whose commit implies that of the originals.
     do {
-      EntryBuffer entry = appender.getOpenEntry(maxDelayNanos);
+      EntryBuffer entry = appender.getEntryForPublishes(maxDelayNanos, batch.getStepOffsetMillis());
       orderGuard.advanceTime(context.loop().getCycleNanos(), entry.changes());
       for (; batch.hasOperation() && !appender.isFull(); endSequence++) {
         WriteOperation operation = batch.readOperation();

@@ -21,6 +21,7 @@ final class ShardMetrics {
   final Counter expiredProducers;
   final Counter refusedRetainedMessages;
   final Counter unretainedWills;
+  final Counter expiredArrivals;
   final StageSampler publishAppendStage;
   final StageSampler publishCommitStage;
   final StageSampler produceAppendStage;
@@ -45,6 +46,7 @@ final class ShardMetrics {
     produceCommitStage = new StageSampler(environment, Stage.PRODUCE_COMMIT);
     refusedRetainedMessages = registry.counter("onelog.stream.refused.retained");
     unretainedWills = registry.counter("onelog.stream.unretained.wills");
+    expiredArrivals = registry.counter("onelog.stream.expired.arrivals");
     receivedFrames = LoopCounter.register(registry, "onelog.stream.received.frames");
     appendedEntries = LoopCounter.register(registry, "onelog.stream.appended.entries");
     appendedRecords = registry.counter("onelog.stream.appended.records");

@@ -32,6 +32,7 @@ import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,11 +117,15 @@ public final class ShardServer {
   }
 
   /** Appends one batch from a Kafka producer. {@code batch} is borrowed. */
-  public void produce(ShardId shard, ByteBuffer batch, ProduceCallback callback) {
+  public void produce(
+      ShardId shard,
+      ByteBuffer batch,
+      UnaryOperator<ProducedBatch> markBatch,
+      ProduceCallback callback) {
     if (view.getMetadata().getShard(shard) == null) {
       refuseAsNotLeader(shard, callback);
     } else {
-      appendValidated(validateBatch(shard, batch), callback);
+      appendValidated(markBatch.apply(validateBatch(shard, batch)), callback);
     }
   }
 

@@ -1,6 +1,8 @@
 package io.onelog.stream.server.shard;
 
 import io.onelog.core.codec.WireWriter;
+import io.onelog.core.time.AppendTime;
+import io.onelog.core.time.ClusterClock;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
@@ -18,6 +20,7 @@ import io.onelog.stream.server.retained.RetainedRemover;
 import io.onelog.stream.server.retained.RetainedSource;
 import io.onelog.stream.server.retained.RetainedTable;
 import io.onelog.stream.server.shard.EntryBufferPool.EntryBuffer;
+import io.onelog.stream.server.state.RecordTimes;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -116,8 +119,10 @@ final class StreamShard
     deferredChanges.applyTo(state);
     state.apply(changes);
     if (state.getRetainedPart().hasRetainedRecords()) {
-      state.applyRetainedRecords(
-          context.recordReader(), entry.sliceRecords(), entry.getMaxTimestamp(), null);
+      AppendTime appendTime = RecordTimes.fromEntry(entry).getAppendTime(entry.getBaseOffset());
+      state
+          .getRetainedPart()
+          .applyRecords(context.recordReader(), entry.sliceRecords(), appendTime, null);
     }
     updateAccounts();
   }
@@ -294,8 +299,11 @@ final class StreamShard
   @Override
   public long findLogStartLimit(StreamConfig config) {
     CompactedChunkIndex compacted = state.getCompaction().getLatestIndex();
+    // The segments after the chunks were appended later, so only a chunk's timestamp can keep it.
+    ClusterClock clock = context.loop().getClock();
     long oldestKeptMillis =
-        context.loop().getClock().getRetentionReference().subtractAge(config.retentionMs());
+        clock.getRetentionReference().subtractAge(config.retentionMs())
+            + clock.getStepOffsetMillis();
     boolean isKept =
         compacted.coversLogStart(replica.getLogStartOffset())
             && compacted.chunks().stream()

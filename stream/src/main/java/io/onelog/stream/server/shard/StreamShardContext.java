@@ -42,7 +42,7 @@ record StreamShardContext(
     ShardBatchResult.writeRefusal(
         response.startItem(),
         shardBatch,
-        reason == ShardBatchRefusal.SLOW_CLOCK ? loop.getClock().getEarliestMillis() : 0);
+        reason == ShardBatchRefusal.SLOW_CLOCK ? loop.getClock().getEarliestElapsedMillis() : 0);
   }
 
   void refuseBatch(ProduceCallback callback, ProduceError error, @Nullable String message) {

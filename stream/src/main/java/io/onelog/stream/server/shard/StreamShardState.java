@@ -5,17 +5,16 @@ import io.onelog.core.codec.WireWriter;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.replication.Replica;
 import io.onelog.replication.SlicedTask;
-import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.server.compaction.CompactedChunkIndex;
 import io.onelog.stream.server.compaction.CompactionPart;
 import io.onelog.stream.server.compaction.CompactionState;
 import io.onelog.stream.server.fence.ClientFences;
 import io.onelog.stream.server.fence.SessionFenceTable;
+import io.onelog.stream.server.migration.LegacyAppendRanges;
 import io.onelog.stream.server.migration.LegacyChanges;
 import io.onelog.stream.server.migration.LegacyProducerChanges;
 import io.onelog.stream.server.producer.ProducerPart;
 import io.onelog.stream.server.producer.ProducerTable;
-import io.onelog.stream.server.retained.Replacement;
 import io.onelog.stream.server.retained.RetainedPart;
 import io.onelog.stream.server.retained.RetainedTable;
 import io.onelog.stream.server.state.ChangeDispatcher;
@@ -25,7 +24,6 @@ import io.onelog.stream.server.state.StatePart;
 import io.onelog.stream.server.writer.WriterTable;
 import java.nio.ByteBuffer;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated state of one stream shard, which consists of {@link StatePart}s. A feature adds
@@ -37,14 +35,14 @@ final class StreamShardState {
   private final SessionFenceTable sessions = new SessionFenceTable(changes);
   private final ClientFences clientFences = new ClientFences(changes);
   private final ProducerPart producers = new ProducerPart(changes);
-  private final AppendTimes appendTimes = new AppendTimes(changes);
+  private final LegacyAppendRanges legacyRanges = new LegacyAppendRanges();
   private final CompactionPart compaction = new CompactionPart(changes);
   private final RetainedPart retained;
   private final List<StatePart> parts;
 
   StreamShardState(TopicTemplate template) {
     retained = new RetainedPart(changes, template);
-    parts = List.of(writers, sessions, clientFences, producers, appendTimes, compaction, retained);
+    parts = List.of(writers, sessions, clientFences, producers, legacyRanges, compaction, retained);
     parts.forEach(changes::addHandler);
     changes.addHandler(new LegacyChanges(changes, retained));
     changes.addHandler(new LegacyProducerChanges(producers));
@@ -68,10 +66,6 @@ final class StreamShardState {
 
   ProducerTable getProducers() {
     return producers.getTable();
-  }
-
-  AppendTimes getAppendTimes() {
-    return appendTimes;
   }
 
   CompactionPart getCompactionPart() {
@@ -99,17 +93,7 @@ final class StreamShardState {
   }
 
   long findOffsetAppendedSince(long timeMillis, Replica log) {
-    return appendTimes.findOffsetAppendedSince(timeMillis, getFirstKeptOffset(log));
-  }
-
-  /** A leader passes {@code replacements}, which gets the messages that the records replace. */
-  void applyRetainedRecords(
-      RecordReader reader,
-      ByteBuffer records,
-      long maxTimestamp,
-      @Nullable List<Replacement> replacements) {
-    retained.applyRecords(
-        reader, records, record -> appendTimes.getPublishTime(record, maxTimestamp), replacements);
+    return legacyRanges.findOffsetAppendedSince(timeMillis, getFirstKeptOffset(log));
   }
 
   /** Returns whether the size that a budget counts may have changed since the last call. */

@@ -2,6 +2,7 @@ package io.onelog.stream.server.compaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.onelog.core.time.AppendTime;
 import io.onelog.stream.KafkaBatches;
 import io.onelog.stream.record.BatchConverter;
 import io.onelog.stream.record.Compression;
@@ -52,10 +53,13 @@ class ChunkWriterTest {
                       .position(RecordBatch.HEADER_BYTES);
                 }));
 
-    assertThat(writer.tryAddRecord(reader)).isTrue();
+    assertThat(writer.tryAddRecord(reader, AppendTime.fromTimestamp(1))).isTrue();
 
     assertThat(writer.finishChunks()).hasSize(1);
-    assertThat(KafkaBatches.readRecords(chunks.getFirst()).getFirst().value())
+    assertThat(
+            KafkaBatches.readRecords(ChunkContents.splitChunk(chunks.getFirst()).batches())
+                .getFirst()
+                .value())
         .isEqualTo(ByteBuffer.wrap(value));
   }
 }

@@ -10,6 +10,7 @@ import io.onelog.core.codec.RecordCodec;
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.core.loop.WorkBudget;
+import io.onelog.core.time.AppendTime;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MutableMetadataView;
 import io.onelog.metadata.TopicTemplate;
@@ -64,7 +65,7 @@ class RetainedTableTest {
     table.addRecords(
         new RecordReader((_, _) -> InputStream.nullInputStream()).wrap(batch.finish()),
         policy,
-        RecordReader::getTimestamp,
+        AppendTime.fromTimestamp(0),
         _ -> RetainedForm.COMPLETE,
         _ -> clientKey,
         null);
