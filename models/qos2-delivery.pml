@@ -13,8 +13,10 @@
 #define REPLAY_PUBREC 6    /* The gateway repeats each PUBREC that has no PUBREL yet. */
 #define ATTACH_OWNER 7     /* Only the session's owner may attach. */
 #define STARTED_UNKNOWN 8  /* Without an attachment, the whole inbox counts as started. */
-#define STARTED_EXPIRY 9   /* A started exchange is finished although its message has expired. */
+#define STARTED_EXPIRY 9   /* An expired entry in doubt still gets its PUBREL. */
 #define STARTED_DISCARD 10 /* It is also finished if it exceeds the new connection's packet size. */
+#define SENT_EVIDENCE 11   /* An expired entry is sent only if a gateway has reported it as sent. */
+#define FORMER_EXPIRY 12   /* An entry in doubt keeps the expiry that applied before a raise. */
 
 /* Bounds, from models/checks.txt: MESSAGE_COUNT, CONNECTION_COUNT, MAX_FAILOVERS and MAX_DROPS. */
 
@@ -30,6 +32,8 @@ typedef Inbox {
   byte started_sequence;
   byte received;
   byte completed;
+  byte sent; /* MarkSent */
+  byte former_expiry; /* the entries that keep the expiry from before the raise */
   byte second_source; /* the entries that came from the second source shard */
 }
 Inbox latest; /* at the end of the leader's log */
@@ -40,7 +44,7 @@ bool is_attached = true;
 byte send_sequence;
 byte pending_releases;
 
-/* InFlightDeliveries, in the gateway's memory. */
+/* OutboundDeliveries, in the gateway's memory. */
 byte next_sequence;
 mtype steps[ID_COUNT];
 
@@ -56,7 +60,10 @@ chan device_packets = [ID_COUNT + 1] of { mtype, byte }; /* device to gateway: t
 byte held_messages[ID_COUNT] = NO_MESSAGE;
 
 /* History, for the bounds and the assertions. The sets hold messages. */
-byte delivered, dropped, sent_on_connection;
+byte delivered, dropped, sent_on_connection, written, oversized;
+byte expired; /* by the default expiry from before the raise */
+bool is_expiry_raised;
+byte delivered_end_sequence;
 byte connection_count = 1;
 byte failover_count, drop_count;
 
@@ -85,6 +92,8 @@ inline copy_inbox(target, source) {
   target.started_sequence = source.started_sequence;
   target.received = source.received;
   target.completed = source.completed;
+  target.sent = source.sent;
+  target.former_expiry = source.former_expiry;
   target.second_source = source.second_source
 }
 
@@ -111,7 +120,7 @@ inline close_channel() {
   is_attached = false
 }
 
-/* SessionConnection.markReceived */
+/* OutboundDeliveries.requestRelease */
 inline mark_received(packet_id) {
   steps[packet_id] = AWAIT_RELEASE;
   if
@@ -120,7 +129,7 @@ inline mark_received(packet_id) {
   fi
 }
 
-/* SessionConnection.endExchange */
+/* OutboundDeliveries.endExchange */
 inline end_exchange(packet_id) {
   steps[packet_id] = 0;
   if
@@ -135,10 +144,14 @@ inline receive_publish() {
   /* P6: no failover repeats a PUBLISH on a connection. */
   assert(!CONTAINS(sent_on_connection, event_message));
   sent_on_connection = sent_on_connection | BIT(event_message);
+  written = written | BIT(event_message);
   if
   :: held_messages[PACKET_ID(sequence)] == NO_MESSAGE ->
     /* P3: no duplicate. */
     assert(!CONTAINS(delivered, event_message));
+    /* P2: a lost drop of an expired message does not reorder. */
+    assert(sequence >= delivered_end_sequence || CONTAINS(oversized, event_message));
+    delivered_end_sequence = MAX(delivered_end_sequence, sequence + 1);
     delivered = delivered | BIT(event_message);
     held_messages[PACKET_ID(sequence)] = event_message
   :: else ->
@@ -155,6 +168,13 @@ inline receive_publish() {
   (is_attached && send_sequence < (HAS_RULE(REFERENCE_COMMIT) -> \
     committed.end_sequence : latest.end_sequence))
 #define IS_UNRECEIVED(entry) (IS_OPEN(latest, entry) && !CONTAINS(latest.received, entry))
+#define IS_IN_DOUBT(entry) ((entry) < latest.started_sequence && !CONTAINS(latest.sent, entry))
+/* ExpiryResolver.resolveExpiry */
+#define HAS_EXPIRED(entry, entry_message) \
+  (CONTAINS(expired, entry_message) && (!is_expiry_raised || \
+    (IS_IN_DOUBT(entry) && CONTAINS(latest.former_expiry, entry) && HAS_RULE(FORMER_EXPIRY))))
+#define IS_RESEND_REQUIRED(entry) \
+  (CONTAINS(latest.sent, entry) || (IS_IN_DOUBT(entry) && !HAS_RULE(SENT_EVIDENCE)))
 #define CAN_RELEASE(entry) \
   (CONTAINS(pending_releases, entry) && \
     (CONTAINS(committed.received, entry) || !HAS_RULE(PUBREC_COMMIT)))
@@ -185,25 +205,46 @@ end:
     }
   /* Dispatcher.dispatchEntry */
   :: d_step {
-      CAN_DISPATCH && nfull(events) ->
+      CAN_DISPATCH && !CONTAINS(latest.received & ~committed.received, send_sequence) &&
+      nfull(events) ->
       find_message(send_sequence);
       if
-      :: IS_UNRECEIVED(send_sequence) -> events ! PUBLISH, send_sequence, message
-      :: CONTAINS(latest.received, send_sequence) -> events ! PUBREL, send_sequence, 0
-      :: else
-      fi;
-      send_sequence++
+      :: IS_UNRECEIVED(send_sequence) ->
+        if
+        :: HAS_EXPIRED(send_sequence, message) && !IS_RESEND_REQUIRED(send_sequence) ->
+          printf("leader: drops expired message %d\n", message);
+          dropped = dropped | BIT(message);
+          if
+          :: IS_IN_DOUBT(send_sequence) && HAS_RULE(STARTED_EXPIRY) ->
+            latest.received = latest.received | BIT(send_sequence)
+          :: else -> complete_entry(send_sequence)
+          fi
+        :: else ->
+          /* P3: no message is first sent after its expiry. */
+          assert(!CONTAINS(expired, message) || is_expiry_raised || CONTAINS(written, message));
+          events ! PUBLISH, send_sequence, message;
+          send_sequence++
+        fi
+      :: CONTAINS(latest.received, send_sequence) ->
+        events ! PUBREL, send_sequence, 0;
+        send_sequence++
+      :: else -> send_sequence++
+      fi
     }
-  /* Dispatcher.sendMessage, for an expired message */
+  /* Time passes for the next entry. */
   :: d_step {
-      CAN_DISPATCH && IS_UNRECEIVED(send_sequence) && drop_count < MAX_DROPS &&
-      (send_sequence >= latest.started_sequence || !HAS_RULE(STARTED_EXPIRY)) ->
+      CAN_DISPATCH && drop_count < MAX_DROPS && !is_expiry_raised ->
       find_message(send_sequence);
-      printf("leader: drops expired message %d\n", message);
-      dropped = dropped | BIT(message);
-      drop_count++;
-      complete_entry(send_sequence);
-      send_sequence++
+      expired = expired | BIT(message);
+      drop_count++
+    }
+  /* DefaultExpiries.applyChange. A new leader repeats it if it was lost, so it counts as committed. */
+  :: d_step {
+      expired != 0 && !is_expiry_raised ->
+      printf("operator: raises the default expiry\n");
+      is_expiry_raised = true;
+      latest.former_expiry = BIT(latest.end_sequence) - 1;
+      committed.former_expiry = BIT(committed.end_sequence) - 1
     }
   /* Dispatcher.handleReceived and handleComplete */
   :: d_step {
@@ -243,7 +284,7 @@ end:
 active proctype run_gateway() {
 end:
   do
-  /* SessionConnection.handleDeliver and handleRelease, and the device's reaction */
+  /* OutboundDeliveries.handleDeliver and handleRelease, and the device's reaction */
   :: d_step {
       events ? type, sequence, event_message ->
       if
@@ -268,6 +309,7 @@ end:
       events ? _, sequence, event_message;
       printf("gateway: drops oversized message %d\n", event_message);
       dropped = dropped | BIT(event_message);
+      oversized = oversized | BIT(event_message);
       drop_count++;
       next_sequence = sequence + 1;
       if
@@ -276,6 +318,29 @@ end:
       :: else -> end_exchange(PACKET_ID(sequence))
       fi;
       clear_variables()
+    }
+  /* OutboundDeliveries.handleDeliver, for a message that expires on its way */
+  :: d_step {
+      drop_count < MAX_DROPS && !is_expiry_raised && !IS_RESEND_REQUIRED(next_sequence) &&
+      events ? [PUBLISH, eval(next_sequence), _] ->
+      events ? _, sequence, event_message;
+      printf("gateway: drops expired message %d\n", event_message);
+      expired = expired | BIT(event_message);
+      dropped = dropped | BIT(event_message);
+      drop_count++;
+      next_sequence = sequence + 1;
+      if
+      :: IS_IN_DOUBT(sequence) && HAS_RULE(STARTED_EXPIRY) -> mark_received(PACKET_ID(sequence))
+      :: else -> end_exchange(PACKET_ID(sequence))
+      fi;
+      clear_variables()
+    }
+  /* SessionLifecycle.recordSentEntries. A reconnect need not wait for it. */
+  :: d_step {
+      connection_count < CONNECTION_COUNT && (steps[0] == PUBREC || steps[1] == PUBREC) ->
+      FOR_EACH(i, next_sequence, latest.sent =
+        latest.sent | (IS_IN_FLIGHT(i) && steps[PACKET_ID(i)] == PUBREC -> BIT(i) : 0));
+      skip
     }
   :: d_step {
       device_packets ? type, sequence ->
@@ -286,7 +351,7 @@ end:
       fi;
       clear_variables()
     }
-  /* SessionConnection.replayPosition and Dispatcher.restorePosition */
+  /* OutboundDeliveries.replayPosition and Dispatcher.restorePosition */
   :: d_step {
       !is_attached ->
       is_attached = true;

@@ -28,6 +28,7 @@ public abstract class Checker {
         new OrderChecker(history, cluster.getShape().hasRetention()),
         new ConnectionOrderChecker(history),
         new ExactlyOnceChecker(history),
+        new Qos2ExpiryChecker(),
         new SubscriptionStartChecker(),
         new ResumptionChecker(history),
         new SavedGroupChecker(),

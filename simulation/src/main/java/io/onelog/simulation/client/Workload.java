@@ -13,6 +13,7 @@ import io.onelog.simulation.client.mqtt.ExpiryProbe;
 import io.onelog.simulation.client.mqtt.LimitClient;
 import io.onelog.simulation.client.mqtt.MeterClients;
 import io.onelog.simulation.client.mqtt.SessionFloodClient;
+import io.onelog.simulation.client.mqtt.SlowQos2Subscriber;
 import io.onelog.simulation.cluster.ClusterShape;
 import io.onelog.simulation.cluster.Draws;
 import io.onelog.simulation.cluster.LogContext;
@@ -101,6 +102,9 @@ public final class Workload {
     }
     if (Draws.drawChance(random, 40)) {
       addClient("expiry", ExpiryProbe::new);
+    }
+    if (Draws.drawChance(random, 40)) {
+      addClient("slow", SlowQos2Subscriber::new);
     }
     if (Draws.drawChance(random, 40)) {
       MeterClients.addClients(this);

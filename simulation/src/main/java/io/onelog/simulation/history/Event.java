@@ -27,6 +27,14 @@ public sealed interface Event {
   /** A message with {@code lifetime} was sent to a device at an age of at least {@code minAge}. */
   record AgedMessageDelivered(Duration minAge, Duration lifetime) implements Event {}
 
+  /**
+   * A device got a QoS 2 message for the first time, with no expiry interval left. It had expired
+   * by {@code deadlineNanos}, and the device's Receive Maximum allowed no PUBLISH of it before
+   * {@code earliestSendNanos}.
+   */
+  record ExpiredMessageDelivered(int messageNumber, long deadlineNanos, long earliestSendNanos)
+      implements Event {}
+
   /** A consumer at {@code position} has been given the record at {@code offset}. */
   record Consumed(String consumer, TopicPartition partition, long position, long offset)
       implements Event {}

@@ -60,7 +60,8 @@ final class Packets {
     return encodePacket(CONNECT, 0, body);
   }
 
-  static ByteBuffer encodePublish(boolean isVersion5, SimulatedMessage message, int packetId) {
+  static ByteBuffer encodePublish(
+      boolean isVersion5, SimulatedMessage message, int packetId, boolean omitsDuplicateFlag) {
     SimulatedMessage.Origin origin = message.getOrigin();
     WireWriter body =
         writeString(new WireWriter(), formatTopic(origin.partition().topic(), origin.key()));
@@ -70,7 +71,7 @@ final class Packets {
     writeEmptyProperties(body, isVersion5).writeRaw(message.createPayload());
     return encodePacket(
         PUBLISH,
-        (message.getTransmissionCount() > 0 ? 0b1000 : 0)
+        (message.getTransmissionCount() > 0 && !omitsDuplicateFlag ? 0b1000 : 0)
             | origin.qos() << 1
             | (message.isRetained() ? RETAIN_FLAG : 0),
         body);

@@ -3,6 +3,7 @@ package io.onelog.simulation.client.mqtt;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.simulation.client.ClientContext;
+import io.onelog.simulation.cluster.Draws;
 import io.onelog.simulation.history.Event;
 import io.onelog.simulation.history.SimulatedMessage;
 import java.util.ArrayDeque;
@@ -30,6 +31,10 @@ final class Publisher {
 
   private @Nullable DeviceConnection connection;
   private int windowSize;
+
+  /** As Paho Python can, this connection sends a new message before its resends, which lack DUP. */
+  private boolean overtakesResends;
+
   private int lastPacketId = MAX_PACKET_ID - 10;
 
   Publisher(ClientContext context, DeviceProfile profile) {
@@ -50,6 +55,18 @@ final class Publisher {
     connection = established;
     windowSize = Math.min(profile.maxInFlight(), serverReceiveMaximum);
     unresumedIds.addAll(exchanges.keySet());
+    overtakesResends = Draws.drawChance(context.getRandom(), 30);
+    // Overtaking a message that is already stored keeps the order of the log.
+    if (overtakesResends
+        && !unsent.isEmpty()
+        && !exchanges.isEmpty()
+        && exchanges.size() < serverReceiveMaximum
+        && exchanges.values().stream()
+            .allMatch(
+                message -> message.getOrigin().qos() == 2 && !message.getOffsets().isEmpty())) {
+      context.coverage().increment("mqtt.qos2_resend_overtaken");
+      sendNewMessage(established);
+    }
     sendPackets();
   }
 
@@ -102,13 +119,16 @@ final class Publisher {
         int packetId = unresumedIds.remove();
         resumeExchange(connection, requireNonNull(exchanges.get(packetId)), packetId);
       } else if (!unsent.isEmpty()) {
-        SimulatedMessage message = unsent.remove();
-        sendPublish(
-            connection, message, message.getOrigin().qos() == 0 ? 0 : startExchange(message));
+        sendNewMessage(connection);
       } else {
         return;
       }
     }
+  }
+
+  private void sendNewMessage(DeviceConnection target) {
+    SimulatedMessage message = unsent.remove();
+    sendPublish(target, message, message.getOrigin().qos() == 0 ? 0 : startExchange(message));
   }
 
   private void resumeExchange(DeviceConnection target, SimulatedMessage message, int packetId) {
@@ -135,7 +155,8 @@ final class Publisher {
   }
 
   private void sendPublish(DeviceConnection target, SimulatedMessage message, int packetId) {
-    target.sendPacket(Packets.encodePublish(profile.isVersion5(), message, packetId));
+    target.sendPacket(
+        Packets.encodePublish(profile.isVersion5(), message, packetId, overtakesResends));
     context.recordEvent(new Event.Sent(message));
   }
 }
