@@ -12,7 +12,7 @@ import io.onelog.metadata.access.Resource;
 import io.onelog.metadata.access.Subject;
 import io.onelog.metadata.access.User;
 import io.onelog.security.Principal;
-import io.onelog.session.server.shard.SessionShard;
+import io.onelog.session.server.shard.leader.SessionShard;
 import io.onelog.session.testing.Device;
 import io.onelog.session.testing.SessionCluster;
 import java.util.ArrayList;

@@ -2,8 +2,8 @@ package io.onelog.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.onelog.session.server.shard.SessionAdministration.Action;
-import io.onelog.session.server.shard.SessionShard;
+import io.onelog.session.server.shard.leader.SessionAdministration.Action;
+import io.onelog.session.server.shard.leader.SessionShard;
 import io.onelog.session.server.state.SessionDescription;
 import io.onelog.session.server.state.SessionDescription.DeliveryState;
 import io.onelog.session.testing.Device;

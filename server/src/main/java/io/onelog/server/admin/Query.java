@@ -2,7 +2,7 @@ package io.onelog.server.admin;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.TypeId;
-import io.onelog.session.server.shard.SessionAdministration;
+import io.onelog.session.server.shard.leader.SessionAdministration;
 import io.onelog.transport.Message;
 import java.util.List;
 import java.util.Map;

@@ -5,7 +5,7 @@ import io.onelog.core.codec.TypeId;
 import io.onelog.metadata.DiskStatus;
 import io.onelog.metadata.GroupProtection;
 import io.onelog.metadata.clock.ClockReport;
-import io.onelog.session.server.shard.SessionAdministration;
+import io.onelog.session.server.shard.leader.SessionAdministration;
 import io.onelog.transport.Message;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package io.onelog.server.api;
 
 import io.onelog.session.Subscription;
-import io.onelog.session.server.shard.SessionAdministration;
+import io.onelog.session.server.shard.leader.SessionAdministration;
 import io.onelog.session.server.state.SessionDescription;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

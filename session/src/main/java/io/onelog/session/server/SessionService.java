@@ -18,12 +18,13 @@ import io.onelog.session.server.routing.LogReader;
 import io.onelog.session.server.routing.Router;
 import io.onelog.session.server.shard.SessionAccess;
 import io.onelog.session.server.shard.SessionMetrics;
-import io.onelog.session.server.shard.SessionShard;
 import io.onelog.session.server.shard.SessionShardContext;
-import io.onelog.session.server.shard.ShardLeader;
 import io.onelog.session.server.shard.connection.EventSender;
 import io.onelog.session.server.shard.delivery.DeliveryWindow;
 import io.onelog.session.server.shard.delivery.MessageCache;
+import io.onelog.session.server.shard.leader.LeaderServices;
+import io.onelog.session.server.shard.leader.SessionShard;
+import io.onelog.session.server.shard.leader.ShardLeader;
 import io.onelog.session.server.shard.sharing.ShareTransport;
 import io.onelog.session.server.source.CommitOffsetAnnouncer;
 import io.onelog.session.server.source.CommitOffsetConfirmer;
@@ -47,6 +48,7 @@ public final class SessionService {
   private final Messenger messenger;
   private final ReplicaManager replicas;
   private final SessionShardContext context;
+  private final LeaderServices services;
   private final SourceService source;
 
   private final Map<Integer, ShardLeader> leaders = new TreeMap<>();
@@ -70,6 +72,14 @@ public final class SessionService {
     SubscriptionIndex index = new SubscriptionIndex();
     ShareTransport shareTransport =
         new ShareTransport(environment.loop(), messenger, metadataView, leaders);
+    services =
+        new LeaderServices(
+            new EventSender(environment, messenger),
+            shareTransport,
+            environment.getShared(
+                MessageCache.Capacity.class,
+                () -> new MessageCache.Capacity(config.limits().messageCacheBytes())),
+            new DeliveryWindow(environment, config.limits().nodeWindowBytes()));
     context =
         new SessionShardContext(
             environment.loop(),
@@ -81,13 +91,7 @@ public final class SessionService {
             new Router(environment, config, messenger, metadataView, index),
             new LogReader(environment, config, messenger, metadataView, index),
             new CommitOffsetConfirmer(environment.loop(), messenger, metadataView, replicas),
-            new EventSender(environment, messenger),
-            shareTransport,
             fenceClients,
-            environment.getShared(
-                MessageCache.Capacity.class,
-                () -> new MessageCache.Capacity(config.limits().messageCacheBytes())),
-            new DeliveryWindow(environment, config.limits().nodeWindowBytes()),
             new StateBudget(HeapShare.SESSIONS, StreamInfo::isInternal, metadataView, environment),
             new StateBudget(HeapShare.INBOXES, StreamInfo::isInternal, metadataView, environment));
 
@@ -125,13 +129,13 @@ public final class SessionService {
 
   /** Creates the state machine of {@code replica}, which belongs to the session stream. */
   public ShardStateMachine createStateMachine(Replica replica) {
-    return new SessionShard(context, replica, leaders);
+    return new SessionShard(context, services, replica, leaders);
   }
 
   private void handleBatch(Endpoint gateway, long gatewayId, GatewayFrame.RequestBatch batch) {
     ShardLeader leader = leaders.get(batch.shardIndex());
     if (leader == null) {
-      context.eventSender().sendReset(gateway, batch.shardIndex(), batch.channelId());
+      services.eventSender().sendReset(gateway, batch.shardIndex(), batch.channelId());
     } else {
       leader.handleBatch(gateway, gatewayId, batch);
     }
@@ -146,7 +150,7 @@ public final class SessionService {
               ? ChannelHeartbeat.UNKNOWN_CHANNEL
               : leader.handleHeartbeat(gateway, heartbeat, index);
     }
-    context
+    services
         .eventSender()
         .sendHeartbeatReply(
             gateway,
@@ -194,7 +198,7 @@ public final class SessionService {
     context.router().onTick();
     context.logReader().onTick();
     context.offsetConfirmer().onTick();
-    context.deliveryWindow().onTick();
+    services.deliveryWindow().onTick();
     source.onTick();
   }
 }

@@ -79,7 +79,7 @@ public final class MemoryAdmission {
   private final RangeAdmission ranges;
   private boolean isRoutingPaused;
 
-  MemoryAdmission(
+  public MemoryAdmission(
       SessionShardContext context, SessionShardState state, StateBudget.Account account) {
     this.context = context;
     this.state = state;
@@ -92,7 +92,7 @@ public final class MemoryAdmission {
    * shard's equal part. See journal/106-one-shard-exhausts-heap.md. Due wills within their
    * allowance are not charged.
    */
-  static void updateAccount(
+  public static void updateAccount(
       SessionShardContext context, SessionShardState state, StateBudget.Account account) {
     long willBytes = getUnchargedWillBytes(state, account);
     long snapshotBytes = StateSize.estimateSnapshotBytes(state) - willBytes;
@@ -150,7 +150,7 @@ public final class MemoryAdmission {
     return admitGrowth(growthBytes, ESSENTIAL_PERCENT);
   }
 
-  boolean admitUsedShard(Session session, ShardId shard) {
+  public boolean admitUsedShard(Session session, ShardId shard) {
     return session.getUsedShardCount() == 0
         || session.getUsedShards().contains(shard)
         || admitGrowth(StateSize.USED_SHARD_BYTES, ESSENTIAL_PERCENT);
@@ -235,7 +235,7 @@ public final class MemoryAdmission {
   }
 
   /** Ends a pause of {@link #admitRouting} if there is memory, and returns whether it did. */
-  boolean tryResumeRouting() {
+  public boolean tryResumeRouting() {
     if (!isRoutingPaused || !hasRoomForRouting()) {
       return false;
     }

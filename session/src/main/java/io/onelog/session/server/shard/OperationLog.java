@@ -50,7 +50,7 @@ public final class OperationLog {
 
   private boolean closed;
 
-  OperationLog(
+  public OperationLog(
       EventLoop loop,
       Replica replica,
       SessionShardState state,
@@ -66,7 +66,7 @@ public final class OperationLog {
   }
 
   /** Applies the operations of {@code entry}, as a follower or in recovery. */
-  static void applyEntry(Entry entry, SessionShardState state) {
+  public static void applyEntry(Entry entry, SessionShardState state) {
     WireReader reader = new WireReader(entry.sliceState());
     int version = reader.readByte();
     if (version != VERSION) {
@@ -144,7 +144,7 @@ public final class OperationLog {
   /**
    * Writes the operations that no other one has taken along. With many shards, they wait longer.
    */
-  void onTick() {
+  public void onTick() {
     clock.setRunning(replica.isWritable());
     if (clock.isLoggingDue()) {
       logClock();
@@ -154,7 +154,7 @@ public final class OperationLog {
     }
   }
 
-  void flush() {
+  public void flush() {
     // A handover stops writes and then flushes, so its successor loses no time.
     if (clock.hasUnloggedTime() && !replica.isAvailableForWrites()) {
       clock.setRunning(false);
@@ -168,7 +168,7 @@ public final class OperationLog {
     }
   }
 
-  void runCommittedWaiters() {
+  public void runCommittedWaiters() {
     waiterJob.runSteps();
   }
 
@@ -181,7 +181,7 @@ public final class OperationLog {
     return clock;
   }
 
-  void close() {
+  public void close() {
     closed = true;
   }
 

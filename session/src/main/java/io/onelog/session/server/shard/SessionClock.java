@@ -26,7 +26,7 @@ public final class SessionClock {
   private long tickMonotonicMs;
   private boolean isRunning;
 
-  SessionClock(
+  public SessionClock(
       ClusterClock hostClock, EndedConnections logged, Duration tickInterval, boolean isWritable) {
     this.hostClock = hostClock;
     this.logged = logged;

@@ -6,10 +6,6 @@ import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.session.SessionConfig;
 import io.onelog.session.server.routing.LogReader;
 import io.onelog.session.server.routing.Router;
-import io.onelog.session.server.shard.connection.EventSender;
-import io.onelog.session.server.shard.delivery.DeliveryWindow;
-import io.onelog.session.server.shard.delivery.MessageCache;
-import io.onelog.session.server.shard.sharing.ShareTransport;
 import io.onelog.session.server.source.CommitOffsetConfirmer;
 import io.onelog.session.server.state.SubscriptionIndex;
 import io.onelog.stream.client.FenceClient;
@@ -25,11 +21,7 @@ public record SessionShardContext(
     Router router,
     LogReader logReader,
     CommitOffsetConfirmer offsetConfirmer,
-    EventSender eventSender,
-    ShareTransport shareTransport,
     FenceClientFactory fenceClients,
-    MessageCache.Capacity cacheCapacity,
-    DeliveryWindow deliveryWindow,
     StateBudget sessionBudget,
     StateBudget inboxBudget) {
 

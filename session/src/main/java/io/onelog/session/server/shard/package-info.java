@@ -1,4 +1,4 @@
-/** The state machine of a session shard, and its leader, which assembles the subpackages. */
+/** What all parts of a session shard's leader use: its log, clock, memory and access checks. */
 @NullMarked
 package io.onelog.session.server.shard;
 

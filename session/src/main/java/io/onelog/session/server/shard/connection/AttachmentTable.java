@@ -1,23 +1,18 @@
 package io.onelog.session.server.shard.connection;
 
-import io.onelog.session.InFlightLimits;
-import io.onelog.session.server.shard.delivery.MessageCache;
 import io.onelog.session.server.state.Session;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The latest attachment of each connected session. It stays here after its channel closes, since it
- * still bounds what the connection was sent.
- */
+/** The latest attachment of each connected session. It stays here after its channel closes. */
 public final class AttachmentTable {
 
   private final Long2ObjectHashMap<Attachment> attachments = new Long2ObjectHashMap<>();
-  private final MessageCache cache;
+  private final DeliveryControl deliveries;
 
-  public AttachmentTable(MessageCache cache) {
+  public AttachmentTable(DeliveryControl deliveries) {
 
-    this.cache = cache;
+    this.deliveries = deliveries;
   }
 
   @Nullable Attachment findAttachment(Session session) {
@@ -29,20 +24,10 @@ public final class AttachmentTable {
     return attachment != null && attachment.isActive() ? attachment : null;
   }
 
-  /**
-   * Returns the sequence below which the connection of {@code session} may have been sent entries.
-   */
-  long getStartedSequence(Session session) {
-    Attachment attachment = findAttachment(session);
-    long endSequence = session.getLatestConnectionEndSequence();
-    return attachment == null ? endSequence : Math.min(attachment.sendSequence, endSequence);
-  }
-
   /** Attaches {@code session} to {@code channel}, in place of any earlier attachment. */
-  Attachment attachSession(
-      Session session, GatewayChannel channel, long connectionId, InFlightLimits limits) {
+  Attachment attachSession(Session session, GatewayChannel channel, long connectionId) {
     detachSession(session);
-    Attachment attachment = new Attachment(session, channel, connectionId, limits);
+    Attachment attachment = new Attachment(session, channel, connectionId);
     attachments.put(session.getSessionId(), attachment);
     channel.addAttachment(attachment);
     return attachment;
@@ -54,7 +39,7 @@ public final class AttachmentTable {
     if (attachment != null) {
       attachment.setPhase(AttachmentPhase.DETACHED);
       attachment.channel.removeAttachment(attachment);
-      cache.removeMessages(attachment);
+      deliveries.onDetached(attachment);
     }
     return attachment;
   }

@@ -16,8 +16,6 @@ import io.onelog.session.server.shard.MemoryAdmission;
 import io.onelog.session.server.shard.OperationLog;
 import io.onelog.session.server.shard.SessionMetrics;
 import io.onelog.session.server.shard.SessionShardContext;
-import io.onelog.session.server.shard.delivery.Dispatcher;
-import io.onelog.session.server.shard.sharing.ShareMembers;
 import io.onelog.session.server.state.Credential;
 import io.onelog.session.server.state.Drain;
 import io.onelog.session.server.state.Session;
@@ -47,8 +45,7 @@ public final class ConnectHandler {
   private final SessionLifecycle lifecycle;
   private final Predecessors predecessors;
   private final PublishDrains drains;
-  private final Dispatcher dispatcher;
-  private final ShareMembers members;
+  private final DeliveryControl deliveries;
 
   public ConnectHandler(
       SessionShardContext context,
@@ -61,8 +58,7 @@ public final class ConnectHandler {
       SessionLifecycle lifecycle,
       Predecessors predecessors,
       PublishDrains drains,
-      Dispatcher dispatcher,
-      ShareMembers members) {
+      DeliveryControl deliveries) {
     this.context = context;
     this.replica = replica;
     this.state = state;
@@ -73,8 +69,7 @@ public final class ConnectHandler {
     this.lifecycle = lifecycle;
     this.predecessors = predecessors;
     this.drains = drains;
-    this.dispatcher = dispatcher;
-    this.members = members;
+    this.deliveries = deliveries;
   }
 
   public void handleConnect(GatewayChannel channel, SessionRequest.Connect request) {
@@ -103,14 +98,9 @@ public final class ConnectHandler {
       sendClosed(channel, request.connectionId(), CloseReason.CONNECTION_LOST);
       return;
     }
-    Attachment attachment =
-        attachments.attachSession(session, channel, request.connectionId(), request.limits());
-    dispatcher.restorePosition(
-        establishConnection(attachment),
-        request.nextSequence(),
-        request.inFlightSequences(),
-        request.withheldSequences());
-    members.requestReports(session);
+    Attachment attachment = attachments.attachSession(session, channel, request.connectionId());
+    establishConnection(attachment);
+    deliveries.onReattached(attachment, request);
   }
 
   public void handleAwaitPredecessors(Attachment attachment) {
@@ -275,11 +265,9 @@ public final class ConnectHandler {
       SessionRequest.Connect request,
       long previousEpoch,
       @Nullable PublishReceipts receipts) {
-    Attachment attachment =
-        attachments.attachSession(
-            session, channel, request.connectionId(), request.options().limits());
+    Attachment attachment = attachments.attachSession(session, channel, request.connectionId());
     attachment.previousConnectionEpoch = previousEpoch;
-    dispatcher.dispatchAfterCommit(attachment);
+    deliveries.onAccepted(attachment, request.options().limits());
     SessionInfo info =
         new SessionInfo(
             session.getSessionId() != session.getConnectionEpoch(),
@@ -317,15 +305,14 @@ public final class ConnectHandler {
               info,
               attachment.session.hasNoLocalSubscription(),
               arePublishesHeld));
-      dispatcher.dispatchInbox(establishConnection(attachment));
-      members.requestReports(attachment.session);
+      establishConnection(attachment);
+      deliveries.onEstablished(attachment);
     }
   }
 
-  private Attachment establishConnection(Attachment attachment) {
+  private void establishConnection(Attachment attachment) {
     attachment.setPhase(AttachmentPhase.ESTABLISHED);
     arbiter.requestCheck(attachment.session.getClientId());
-    return attachment;
   }
 
   /**

@@ -7,7 +7,6 @@ import io.onelog.session.protocol.SessionEvent;
 import io.onelog.session.protocol.SessionFrameBatcher;
 import io.onelog.session.protocol.ShardFrame;
 import io.onelog.session.server.shard.SessionShardContext;
-import io.onelog.session.server.shard.delivery.DeliveryWindow;
 import io.onelog.session.server.state.SessionShardState;
 import io.onelog.transport.Endpoint;
 import java.util.ArrayList;
@@ -20,6 +19,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A leader's end of the channel to one gateway. See {@link GatewayFrame}. */
 public final class GatewayChannel {
+  /** The bound on the delivery bytes of all of a node's channels. */
+  public interface NodeWindow {
+    boolean isCongested();
+
+    void addInFlightBytes(long deltaBytes);
+  }
+
   private final EventLoop loop;
   private final Endpoint gateway;
   private final long gatewayId;
@@ -27,7 +33,7 @@ public final class GatewayChannel {
   private final long channelId;
   private final int windowBytes;
   private final EventSender sender;
-  private final DeliveryWindow nodeWindow;
+  private final NodeWindow nodeWindow;
   private final SessionShardState state;
   private final SilenceTimer silenceTimer;
   private final Long2ObjectHashMap<Attachment> attachmentsByConnectionId =
@@ -59,15 +65,17 @@ public final class GatewayChannel {
       GatewayFrame.RequestBatch first,
       SessionShardContext context,
       SessionShardState state,
-      SilenceTimer silenceTimer) {
+      SilenceTimer silenceTimer,
+      EventSender sender,
+      NodeWindow nodeWindow) {
     this.loop = context.loop();
     this.gateway = gateway;
     this.gatewayId = gatewayId;
     this.shardIndex = first.shardIndex();
     this.channelId = first.channelId();
     this.windowBytes = context.config().limits().channelWindowBytes();
-    this.sender = context.eventSender();
-    this.nodeWindow = context.deliveryWindow();
+    this.sender = sender;
+    this.nodeWindow = nodeWindow;
     this.silenceTimer = silenceTimer;
     this.state = state;
     sender.onChannelOpened(gateway);
@@ -191,9 +199,13 @@ public final class GatewayChannel {
     return queueReaders;
   }
 
-  /**
-   * Returns whether a delivery of {@code sizeBytes} needs no room in the {@link DeliveryWindow}.
-   */
+  public void addQueueReader(Attachment attachment) {
+    if (attachment.isActive()) {
+      queueReaders.add(attachment);
+    }
+  }
+
+  /** Returns whether a delivery of {@code sizeBytes} needs no room in the {@link NodeWindow}. */
   public boolean fitsInReserve(long sizeBytes) {
     return sentBytes - receivedBytes + sizeBytes <= getReserveBytes();
   }
@@ -210,7 +222,9 @@ public final class GatewayChannel {
   }
 
   public void awaitWindow(Attachment attachment) {
-    waitingForWindow.add(attachment);
+    if (attachment.isActive()) {
+      waitingForWindow.add(attachment);
+    }
   }
 
   public boolean hasWaitingAttachments() {

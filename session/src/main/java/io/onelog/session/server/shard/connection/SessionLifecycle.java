@@ -7,7 +7,6 @@ import io.onelog.session.EndReason;
 import io.onelog.session.protocol.DeliveryPosition;
 import io.onelog.session.server.shard.OperationLog;
 import io.onelog.session.server.shard.SessionShardContext;
-import io.onelog.session.server.shard.sharing.ShareMembers;
 import io.onelog.session.server.state.ConnectionState;
 import io.onelog.session.server.state.Inbox;
 import io.onelog.session.server.state.InboxEntry;
@@ -53,7 +52,7 @@ public final class SessionLifecycle {
   private final ConnectArbiter arbiter;
   private final WillPublisher wills;
   private final UsedShardManager usedShards;
-  private final ShareMembers members;
+  private final DeliveryControl deliveries;
   private final LostConnections lostConnections;
   private final SessionDeadlines deadlines;
   private final GracePeriods gracePeriods;
@@ -74,7 +73,7 @@ public final class SessionLifecycle {
       ConnectArbiter arbiter,
       WillPublisher wills,
       UsedShardManager usedShards,
-      ShareMembers members) {
+      DeliveryControl deliveries) {
     this.context = context;
     this.state = state;
     this.log = log;
@@ -82,7 +81,7 @@ public final class SessionLifecycle {
     this.arbiter = arbiter;
     this.wills = wills;
     this.usedShards = usedShards;
-    this.members = members;
+    this.deliveries = deliveries;
     Duration gracePeriod = context.config().timeouts().gatewayGracePeriod();
     lostConnections = new LostConnections(context.loop().getClock(), gracePeriod);
     deadlines = new SessionDeadlines(log.getClock(), context.loop().getClock());
@@ -152,7 +151,7 @@ public final class SessionLifecycle {
         < session.getLatestConnectionEndSequence()) {
       log.appendOperation(
           new SessionOperation.RecordFinalPosition(session.getSessionId(), nextSequence));
-      members.requestReports(session);
+      deliveries.onEndLogged(session);
     }
   }
 
@@ -337,7 +336,7 @@ public final class SessionLifecycle {
 
   /** The only place that ends a connection. */
   private void logEnd(Session session, ConnectionState.Ended next) {
-    long startedSequence = attachments.getStartedSequence(session);
+    long startedSequence = deliveries.getStartedSequence(session);
     countUnsentQos0Entries(session, attachments.detachSession(session), startedSequence);
     context
         .loop()
@@ -347,7 +346,7 @@ public final class SessionLifecycle {
                 + session.getInbox().getEntryCount() / INBOX_ENTRIES_PER_WORK_UNIT);
     log.appendOperation(
         new SessionOperation.EndConnection(session.getSessionId(), next, startedSequence));
-    members.requestReports(session);
+    deliveries.onEndLogged(session);
     arbiter.requestCheck(session.getClientId());
   }
 
@@ -412,7 +411,7 @@ public final class SessionLifecycle {
     context.metrics().endedSessionMessages.increment(session.getInbox().getEntryCount());
     log.appendOperation(new SessionOperation.EndSession(session.getSessionId()));
     usedShards.closeUnlessDraining(session.getClientId(), session.getSessionId());
-    members.requestReports(session);
+    deliveries.onEndLogged(session);
   }
 
   private boolean hasEnded(Session session) {

@@ -2,7 +2,6 @@ package io.onelog.session.server.shard.delivery;
 
 import io.onelog.session.server.shard.SessionAccess;
 import io.onelog.session.server.shard.SessionShardContext;
-import io.onelog.session.server.shard.connection.Attachment;
 import io.onelog.session.server.state.InboxEntry;
 import io.onelog.session.server.state.Membership;
 import io.onelog.session.server.state.Session;
@@ -34,8 +33,8 @@ public final class DeliveryGuard {
     this.connectionEvictor = connectionEvictor;
   }
 
-  Verdict checkDelivery(Attachment attachment, long sequence, InboxEntry entry, String topic) {
-    Session session = attachment.session;
+  Verdict checkDelivery(Receiver receiver, long sequence, InboxEntry entry, String topic) {
+    Session session = receiver.session;
     if (session.isAnonymous()) {
       return Verdict.SEND;
     }
@@ -51,21 +50,21 @@ public final class DeliveryGuard {
     boolean isStartedExchange =
         entry.options().qos() == 2 && sequence < session.getStartedSequence();
     if (access.hasStaleLogin(session) || (isHolderRefused && !isStartedExchange)) {
-      scheduleEviction(attachment);
+      scheduleEviction(receiver);
       return Verdict.KEEP;
     }
     return entry.options().qos() == 0 && access.isUpToDate() ? Verdict.DROP : Verdict.WITHHOLD;
   }
 
   /** The caller is iterating over the inbox, which a disconnect changes. */
-  private void scheduleEviction(Attachment attachment) {
-    attachment.writable = false;
+  private void scheduleEviction(Receiver receiver) {
+    receiver.writable = false;
     context
         .loop()
         .execute(
             () -> {
-              if (attachment.isActive()) {
-                connectionEvictor.accept(attachment.session);
+              if (receiver.isActive()) {
+                connectionEvictor.accept(receiver.session);
               }
             });
   }

@@ -3,7 +3,7 @@ package io.onelog.session.server.shard.delivery;
 import io.onelog.core.Environment;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.BatchConfig;
-import io.onelog.session.server.shard.connection.Attachment;
+import io.onelog.session.server.shard.connection.GatewayChannel;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -24,7 +24,7 @@ import java.util.function.Consumer;
  * <p>Each shard loop has an instance with its own waiters. They share the bytes, and take turns in
  * the order of the waiters' tickets.
  */
-public final class DeliveryWindow {
+public final class DeliveryWindow implements GatewayChannel.NodeWindow {
   /** A grant that is this old has lost its connection, or waits for a shard that is down. */
   private static final int GRANT_TIMEOUT_TICKS = 10;
 
@@ -38,7 +38,7 @@ public final class DeliveryWindow {
 
   private static final long NO_TICKET = Long.MAX_VALUE;
 
-  private record Waiter(long sizeBytes, Consumer<Attachment> onGranted, long ticket) {}
+  private record Waiter(long sizeBytes, Consumer<Receiver> onGranted, long ticket) {}
 
   private static final class NodeState {
     final List<DeliveryWindow> windows = new CopyOnWriteArrayList<>();
@@ -55,13 +55,13 @@ public final class DeliveryWindow {
   private final EventLoop loop;
   private final NodeState node;
   private final long limitBytes;
-  private final SequencedMap<Attachment, Waiter> waiters = new LinkedHashMap<>();
+  private final SequencedMap<Receiver, Waiter> waiters = new LinkedHashMap<>();
 
   /** These join {@link #waiters} at a limited rate. */
-  private final SequencedMap<Attachment, Waiter> oversizedWaiters = new LinkedHashMap<>();
+  private final SequencedMap<Receiver, Waiter> oversizedWaiters = new LinkedHashMap<>();
 
   /** Room that is set aside while a former waiter reads its message again. */
-  private final Map<Attachment, Grant> grants = new LinkedHashMap<>();
+  private final Map<Receiver, Grant> grants = new LinkedHashMap<>();
 
   private long tickCount;
   private long oversizedDebtBytes;
@@ -79,19 +79,19 @@ public final class DeliveryWindow {
   }
 
   /**
-   * Returns whether {@code attachment} may send a message now. Otherwise {@code onGranted} runs
-   * when it may, in order of arrival.
+   * Returns whether {@code receiver} may send a message now. Otherwise {@code onGranted} runs when
+   * it may, in order of arrival.
    */
-  boolean checkOrAwaitRoom(Attachment attachment, long sizeBytes, Consumer<Attachment> onGranted) {
-    Grant grant = grants.isEmpty() ? null : grants.remove(attachment);
+  boolean checkOrAwaitRoom(Receiver receiver, long sizeBytes, Consumer<Receiver> onGranted) {
+    Grant grant = grants.isEmpty() ? null : grants.remove(receiver);
     if (grant != null) {
       addInFlightBytes(-grant.sizeBytes());
     } else if (sizeBytes > OVERSIZED_BYTES) {
-      oversizedWaiters.putIfAbsent(attachment, new Waiter(sizeBytes, onGranted, NO_TICKET));
+      oversizedWaiters.putIfAbsent(receiver, new Waiter(sizeBytes, onGranted, NO_TICKET));
       hasOversizedWaiters = true;
       return false;
-    } else if (!attachment.channel.fitsInReserve(sizeBytes) && isCongested()) {
-      addWaiter(attachment, sizeBytes, onGranted);
+    } else if (!receiver.getChannel().fitsInReserve(sizeBytes) && isCongested()) {
+      addWaiter(receiver, sizeBytes, onGranted);
       // Another loop may have made room since the check.
       wakeFirstWindow();
       return false;
@@ -99,15 +99,17 @@ public final class DeliveryWindow {
     return true;
   }
 
+  @Override
   public boolean isCongested() {
     return node.waiterCount.get() > 0 || !hasRoom();
   }
 
-  boolean isWaiting(Attachment attachment) {
-    return (!waiters.isEmpty() && waiters.containsKey(attachment))
-        || (!oversizedWaiters.isEmpty() && oversizedWaiters.containsKey(attachment));
+  boolean isWaiting(Receiver receiver) {
+    return (!waiters.isEmpty() && waiters.containsKey(receiver))
+        || (!oversizedWaiters.isEmpty() && oversizedWaiters.containsKey(receiver));
   }
 
+  @Override
   public void addInFlightBytes(long deltaBytes) {
     if (deltaBytes != 0) {
       node.usedBytes.addAndGet(deltaBytes);
@@ -116,12 +118,12 @@ public final class DeliveryWindow {
 
   void resumeWaiters() {
     while (!waiters.isEmpty() && hasRoom() && equals(findFirstWindow())) {
-      Map.Entry<Attachment, Waiter> first = waiters.pollFirstEntry();
+      Map.Entry<Receiver, Waiter> first = waiters.pollFirstEntry();
       onWaitersChanged(-1);
       if (first.getKey().isActive()) {
         long sizeBytes = first.getValue().sizeBytes();
         // One that cannot send for another reason queues again when that has passed.
-        if (first.getKey().writable && first.getKey().channel.hasWindow()) {
+        if (first.getKey().writable && first.getKey().getChannel().hasWindow()) {
           grants.put(first.getKey(), new Grant(sizeBytes, tickCount + GRANT_TIMEOUT_TICKS));
           addInFlightBytes(sizeBytes);
         }
@@ -151,7 +153,7 @@ public final class DeliveryWindow {
     long bytesPerTick = OVERSIZED_BYTES_PER_TICK / Math.max(1, windowCount);
     oversizedDebtBytes = Math.max(0, oversizedDebtBytes - bytesPerTick);
     while (oversizedDebtBytes < bytesPerTick && !oversizedWaiters.isEmpty()) {
-      Map.Entry<Attachment, Waiter> first = oversizedWaiters.pollFirstEntry();
+      Map.Entry<Receiver, Waiter> first = oversizedWaiters.pollFirstEntry();
       if (first.getKey().isActive()) {
         oversizedDebtBytes += first.getValue().sizeBytes();
         addWaiter(first.getKey(), first.getValue().sizeBytes(), first.getValue().onGranted());
@@ -159,10 +161,10 @@ public final class DeliveryWindow {
     }
   }
 
-  private void addWaiter(Attachment attachment, long sizeBytes, Consumer<Attachment> onGranted) {
-    Waiter previous = waiters.get(attachment);
+  private void addWaiter(Receiver receiver, long sizeBytes, Consumer<Receiver> onGranted) {
+    Waiter previous = waiters.get(receiver);
     long ticket = previous == null ? node.nextTicket.getAndIncrement() : previous.ticket();
-    waiters.put(attachment, new Waiter(sizeBytes, onGranted, ticket));
+    waiters.put(receiver, new Waiter(sizeBytes, onGranted, ticket));
     onWaitersChanged(previous == null ? 1 : 0);
   }
 

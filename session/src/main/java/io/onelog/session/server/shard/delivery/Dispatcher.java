@@ -32,6 +32,8 @@ import java.util.function.Consumer;
 /** Sends committed inbox entries to their connections in order, and records acknowledgments. */
 public final class Dispatcher {
   private final SessionShardContext context;
+  private final DeliveryWindow window;
+  private final ReceiverTable receivers;
   private final OperationLog log;
   private final MessageCache cache;
   private final Consumer<Session> onEntryCompleted;
@@ -43,10 +45,12 @@ public final class Dispatcher {
   private final QueueReader queues;
   private final BudgetedJob resumeJob;
   private final SequencedSet<GatewayChannel> resumedChannels = new LinkedHashSet<>();
-  private final BacklogReader<Attachment> backlogs;
+  private final BacklogReader<Receiver> backlogs;
 
   public Dispatcher(
       SessionShardContext context,
+      DeliveryWindow window,
+      ReceiverTable receivers,
       Replica replica,
       OperationLog log,
       MessageCache cache,
@@ -55,6 +59,8 @@ public final class Dispatcher {
       Consumer<Session> onEntryCompleted,
       DeliveryGuard guard,
       ExpiryResolver expiries) {
+    this.window = window;
+    this.receivers = receivers;
     this.expiries = expiries;
     this.guard = guard;
     this.policy = policy;
@@ -68,6 +74,7 @@ public final class Dispatcher {
     queues =
         new QueueReader(
             context,
+            receivers,
             replica,
             log,
             policy,
@@ -80,11 +87,11 @@ public final class Dispatcher {
   }
 
   /** Takes the {@code message} of the entry that was just added to the inbox. */
-  void addRoutedMessage(Attachment attachment, SourceMessage message) {
-    long sequence = attachment.session.getInbox().getEndSequence() - 1;
-    cache.offerMessage(attachment, sequence, message);
-    context.metrics().commitStage.startStage(attachment, sequence);
-    dispatchAfterCommit(attachment);
+  void addRoutedMessage(Receiver receiver, SourceMessage message) {
+    long sequence = receiver.session.getInbox().getEndSequence() - 1;
+    cache.offerMessage(receiver, sequence, message);
+    context.metrics().commitStage.startStage(receiver, sequence);
+    dispatchAfterCommit(receiver);
     LatencySampler latency = context.metrics().deliveryLatency;
     if (latency.selectEvent()) {
       long timestampMs = message.timestampMs();
@@ -96,24 +103,24 @@ public final class Dispatcher {
   }
 
   /** Sends the entries that the inbox holds now, once they are committed. */
-  public void dispatchAfterCommit(Attachment attachment) {
-    long endSequence = attachment.session.getInbox().getEndSequence();
+  public void dispatchAfterCommit(Receiver receiver) {
+    long endSequence = receiver.session.getInbox().getEndSequence();
     log.runAfterCommit(
         () -> {
-          attachment.committedSequence = endSequence;
-          context.metrics().commitStage.finishStage(attachment, endSequence - 1);
-          dispatchInbox(attachment);
+          receiver.committedSequence = endSequence;
+          context.metrics().commitStage.finishStage(receiver, endSequence - 1);
+          dispatchInbox(receiver);
         });
   }
 
   /** Has the next tick look at the backlog, in case no acknowledgment does so first. */
-  void scheduleRefill(Attachment attachment) {
-    backlogs.scheduleRefill(attachment);
+  void scheduleRefill(Receiver receiver) {
+    backlogs.scheduleRefill(receiver);
   }
 
   /** A record was added to the queue of one of the session's filters. */
-  void requestQueuedRecords(Attachment attachment) {
-    queues.requestTurn(attachment);
+  void requestQueuedRecords(Receiver receiver) {
+    queues.requestTurn(receiver);
   }
 
   /** Starts the refills that were scheduled. The shard must be writable. */
@@ -126,63 +133,61 @@ public final class Dispatcher {
 
   /** Continues from the position that the gateway replayed, and logs what it has completed. */
   public void restorePosition(
-      Attachment attachment,
-      long nextSequence,
-      long[] inFlightSequences,
-      long[] withheldSequences) {
-    Inbox inbox = attachment.session.getInbox();
+      Receiver receiver, long nextSequence, long[] inFlightSequences, long[] withheldSequences) {
+    Inbox inbox = receiver.session.getInbox();
     for (long sequence : withheldSequences) {
-      EntryWithholder.reportIfDropped(attachment, sequence);
+      EntryWithholder.reportIfDropped(receiver, sequence);
     }
     for (long sequence = inbox.getHeadSequence();
         sequence < nextSequence;
         sequence = inbox.findNextSequence(sequence + 1)) {
       InboxEntry entry = Objects.requireNonNull(inbox.getEntry(sequence));
       if (Arrays.binarySearch(inFlightSequences, sequence) >= 0) {
-        attachment.addInFlightCount(entry.options().qos(), 1);
+        receiver.addInFlightCount(entry.options().qos(), 1);
       } else if (Arrays.binarySearch(withheldSequences, sequence) >= 0) {
-        withholder.restoreEntry(attachment, sequence);
+        withholder.restoreEntry(receiver, sequence);
       } else {
-        completeEntry(attachment, sequence);
+        completeEntry(receiver, sequence);
       }
     }
-    attachment.sendSequence = Math.max(nextSequence, inbox.getHeadSequence());
-    if (inbox.getEntryCount() > 0 || !attachment.session.getBacklog().isEmpty()) {
-      dispatchAfterCommit(attachment);
+    receiver.sendSequence = Math.max(nextSequence, inbox.getHeadSequence());
+    if (inbox.getEntryCount() > 0 || !receiver.session.getBacklog().isEmpty()) {
+      dispatchAfterCommit(receiver);
     }
-    queues.requestTurn(attachment);
+    queues.requestTurn(receiver);
   }
 
-  public void handleComplete(Attachment attachment, long sequence) {
-    InboxEntry entry = attachment.session.getInbox().getEntry(sequence);
+  public void handleComplete(Receiver receiver, long sequence) {
+    InboxEntry entry = receiver.session.getInbox().getEntry(sequence);
     if (entry != null) {
-      attachment.addInFlightCount(entry.options().qos(), -1);
-      completeEntry(attachment, sequence);
-      dispatchInbox(attachment);
+      receiver.addInFlightCount(entry.options().qos(), -1);
+      completeEntry(receiver, sequence);
+      dispatchInbox(receiver);
     }
   }
 
   /** Commits the PUBREC before the PUBREL goes out, so that no leader sends the PUBLISH again. */
-  public void handleReceived(Attachment attachment, long sequence) {
-    InboxEntry entry = attachment.session.getInbox().getEntry(sequence);
+  public void handleReceived(Receiver receiver, long sequence) {
+    InboxEntry entry = receiver.session.getInbox().getEntry(sequence);
     if (entry != null && !entry.received()) {
       log.appendOperation(
-          new SessionOperation.MarkReceived(attachment.session.getSessionId(), sequence));
+          new SessionOperation.MarkReceived(receiver.session.getSessionId(), sequence));
     }
     Runnable releaseSender =
         () ->
-            attachment.channel.sendEvent(
-                new SessionEvent.Release(attachment.connectionId, sequence));
-    if (needsPromptCompletion(attachment)) {
+            receiver
+                .getChannel()
+                .sendEvent(new SessionEvent.Release(receiver.getConnectionId(), sequence));
+    if (needsPromptCompletion(receiver)) {
       log.runAfterCommit(releaseSender);
     } else {
       log.runAfterDeferredCommit(releaseSender);
     }
   }
 
-  public void setWritable(Attachment attachment, boolean writable) {
-    attachment.writable = writable;
-    dispatchInbox(attachment);
+  public void setWritable(Receiver receiver, boolean writable) {
+    receiver.writable = writable;
+    dispatchInbox(receiver);
   }
 
   /** Continues the connections that wait for room in the window of {@code channel}. */
@@ -192,7 +197,7 @@ public final class Dispatcher {
       resumedChannels.add(channel);
       resumeJob.runSteps();
     }
-    context.deliveryWindow().resumeWaiters();
+    window.resumeWaiters();
   }
 
   private boolean resumeNextConnection() {
@@ -203,104 +208,105 @@ public final class Dispatcher {
     if (waiting == null) {
       resumedChannels.removeFirst();
     } else {
-      dispatchInbox(waiting);
+      dispatchInbox(receivers.getReceiver(waiting));
     }
     return true;
   }
 
   /** Sends as many entries as the connection takes, and refills the inbox if it has room. */
-  public void dispatchInbox(Attachment attachment) {
-    if (!attachment.isActive() || !attachment.isEstablished()) {
+  public void dispatchInbox(Receiver receiver) {
+    if (!receiver.isActive() || !receiver.isEstablished()) {
       return;
     }
-    if (attachment.withheld != null) {
-      attachment.withheld.retryIfRulesChanged(context.access().getVersion());
+    if (receiver.withheld != null) {
+      receiver.withheld.retryIfRulesChanged(context.access().getVersion());
     }
-    while (attachment.writable && dispatchNextEntry(attachment)) {
+    while (receiver.writable && dispatchNextEntry(receiver)) {
       context.loop().getWorkBudget().charge(1);
     }
-    Inbox inbox = attachment.session.getInbox();
+    Inbox inbox = receiver.session.getInbox();
     if (inbox.countFreePacketIds() <= 0 && inbox.getEntryCount() < PacketIds.ID_COUNT) {
-      log.appendOperation(
-          new SessionOperation.SkipUsedPacketIds(attachment.session.getSessionId()));
+      log.appendOperation(new SessionOperation.SkipUsedPacketIds(receiver.session.getSessionId()));
     }
-    queues.requestTurn(attachment);
+    queues.requestTurn(receiver);
     // Messages that wait behind a payload read would fill the cache, and then be read twice.
-    if (!attachment.readingPayloads) {
-      backlogs.refillInbox(attachment);
+    if (!receiver.readingPayloads) {
+      backlogs.refillInbox(receiver);
     }
   }
 
   /** Sends, skips or withholds one entry, and returns false if it has to wait. */
-  private boolean dispatchNextEntry(Attachment attachment) {
-    long sequence = EntryWithholder.findDueSequence(attachment, 0);
-    if (sequence >= attachment.committedSequence) {
+  private boolean dispatchNextEntry(Receiver receiver) {
+    long sequence = EntryWithholder.findDueSequence(receiver, 0);
+    if (sequence >= receiver.committedSequence) {
       // Any remaining entries below committedSequence were completed without being sent.
-      attachment.sendSequence = Math.max(attachment.sendSequence, attachment.committedSequence);
+      receiver.sendSequence = Math.max(receiver.sendSequence, receiver.committedSequence);
       return false;
     }
-    if (!dispatchEntry(attachment, sequence)) {
+    if (!dispatchEntry(receiver, sequence)) {
       return false;
     }
-    EntryWithholder.advancePast(attachment, sequence);
+    EntryWithholder.advancePast(receiver, sequence);
     return true;
   }
 
-  private boolean dispatchEntry(Attachment attachment, long sequence) {
-    InboxEntry entry = attachment.session.getInbox().getEntry(sequence);
+  private boolean dispatchEntry(Receiver receiver, long sequence) {
+    InboxEntry entry = receiver.session.getInbox().getEntry(sequence);
     if (entry == null) {
       return true;
     }
     if (entry.received()) {
-      attachment.addInFlightCount(entry.options().qos(), 1);
-      attachment.channel.sendEvent(new SessionEvent.Release(attachment.connectionId, sequence));
+      receiver.addInFlightCount(entry.options().qos(), 1);
+      receiver
+          .getChannel()
+          .sendEvent(new SessionEvent.Release(receiver.getConnectionId(), sequence));
       return true;
     }
-    if (!attachment.hasRoomFor(entry.options().qos())) {
+    if (!receiver.hasRoomFor(entry.options().qos())) {
       return false;
     }
     if (!expiries.checkOrLogDefault(entry)) {
-      dispatchAfterCommit(attachment);
+      dispatchAfterCommit(receiver);
       return false;
     }
-    if (context.deliveryWindow().isWaiting(attachment)) {
+    if (window.isWaiting(receiver)) {
       return false;
     }
-    if (!attachment.channel.hasWindow()) {
-      attachment.channel.awaitWindow(attachment);
+    if (!receiver.getChannel().hasWindow()) {
+      receiver.getChannel().awaitWindow(receiver.attachment);
       return false;
     }
-    SourceMessage message = cache.takeMessage(attachment, sequence);
+    SourceMessage message = cache.takeMessage(receiver, sequence);
     if (message == null) {
-      payloads.readPayloads(attachment, entry.source());
+      payloads.readPayloads(receiver, entry.source());
       return false;
     }
     // A cached message outlives its stream, whose default expiry is then unknown.
     if (context.logReader().isSourceDeleted(entry.source())) {
-      return dropEntry(attachment, sequence, context.metrics().deletedMessages);
+      return dropEntry(receiver, sequence, context.metrics().deletedMessages);
     }
     int sizeBytes = MessageSizes.estimateBytes(message.message());
-    if (!context.deliveryWindow().checkOrAwaitRoom(attachment, sizeBytes, this::dispatchInbox)) {
-      cache.offerMessage(attachment, sequence, message);
+    if (!window.checkOrAwaitRoom(receiver, sizeBytes, this::dispatchInbox)) {
+      cache.offerMessage(receiver, sequence, message);
       return false;
     }
-    SourceMessage resolved = expiries.resolveExpiry(attachment.session, sequence, entry, message);
-    return switch (guard.checkDelivery(attachment, sequence, entry, message.message().topic())) {
+    SourceMessage resolved = expiries.resolveExpiry(receiver.session, sequence, entry, message);
+    return switch (guard.checkDelivery(receiver, sequence, entry, message.message().topic())) {
       case SEND -> {
-        if (isDroppedAsExpired(attachment.session, sequence, resolved)) {
-          yield dropEntry(attachment, sequence, context.metrics().expiredMessages);
+        if (isDroppedAsExpired(receiver.session, sequence, resolved)) {
+          yield dropEntry(receiver, sequence, context.metrics().expiredMessages);
         }
-        sendMessage(attachment, sequence, entry.options(), resolved);
+        sendMessage(receiver, sequence, entry.options(), resolved);
         yield true;
       }
-      case DROP -> dropEntry(attachment, sequence, context.metrics().unauthorizedMessages);
+      case DROP -> dropEntry(receiver, sequence, context.metrics().unauthorizedMessages);
       case WITHHOLD -> {
         AgeReference now = context.loop().getClock().getDeliveryReference();
         if (!resolved.hasExpired(now)) {
-          withholder.withholdEntry(attachment, sequence, resolved.getExpiryMs(now));
+          withholder.withholdEntry(receiver, sequence, resolved.getExpiryMs(now));
           yield true;
         }
-        yield dropEntry(attachment, sequence, context.metrics().expiredMessages);
+        yield dropEntry(receiver, sequence, context.metrics().expiredMessages);
       }
       case KEEP -> false;
     };
@@ -318,42 +324,42 @@ public final class Dispatcher {
    * then false. A device that has the message completes it once, and any other only answers
    * PUBCOMP.
    */
-  private boolean dropEntry(Attachment attachment, long sequence, Counter droppedMessages) {
+  private boolean dropEntry(Receiver receiver, long sequence, Counter droppedMessages) {
     droppedMessages.increment();
-    Session session = attachment.session;
+    Session session = receiver.session;
     if (!session.isStartedExchange(sequence)) {
-      completeEntry(attachment, sequence);
+      completeEntry(receiver, sequence);
       return true;
     }
     log.appendOperation(new SessionOperation.MarkReceived(session.getSessionId(), sequence));
-    dropCachedStartedEntries(attachment, sequence + 1);
-    attachment.committedSequence = sequence;
-    dispatchAfterCommit(attachment);
+    dropCachedStartedEntries(receiver, sequence + 1);
+    receiver.committedSequence = sequence;
+    dispatchAfterCommit(receiver);
     return false;
   }
 
   /** Lets the consecutive expired exchanges from {@code fromSequence} on share one commit. */
-  private void dropCachedStartedEntries(Attachment attachment, long fromSequence) {
-    Session session = attachment.session;
-    for (long sequence = EntryWithholder.findDueSequence(attachment, fromSequence);
+  private void dropCachedStartedEntries(Receiver receiver, long fromSequence) {
+    Session session = receiver.session;
+    for (long sequence = EntryWithholder.findDueSequence(receiver, fromSequence);
         session.isStartedExchange(sequence);
-        sequence = EntryWithholder.findDueSequence(attachment, sequence + 1)) {
+        sequence = EntryWithholder.findDueSequence(receiver, sequence + 1)) {
       InboxEntry entry = Objects.requireNonNull(session.getInbox().getEntry(sequence));
-      SourceMessage message = cache.findMessage(attachment, sequence);
+      SourceMessage message = cache.findMessage(receiver, sequence);
       if (message == null
           || !isDroppedAsExpired(
               session, sequence, expiries.resolveExpiry(session, sequence, entry, message))) {
         return;
       }
-      cache.takeMessage(attachment, sequence);
+      cache.takeMessage(receiver, sequence);
       context.metrics().expiredMessages.increment();
       log.appendOperation(new SessionOperation.MarkReceived(session.getSessionId(), sequence));
     }
   }
 
   private void sendMessage(
-      Attachment attachment, long sequence, DeliveryOptions options, SourceMessage source) {
-    boolean started = sequence < attachment.session.getStartedSequence();
+      Receiver receiver, long sequence, DeliveryOptions options, SourceMessage source) {
+    boolean started = sequence < receiver.session.getStartedSequence();
     MqttMessage message = source.message();
     long expirySeconds = message.properties().expirySeconds();
     DeliveryDeadline deadline = null;
@@ -366,11 +372,11 @@ public final class Dispatcher {
           new DeliveryDeadline(
               now.nowMillis(),
               source.getExpiryMs(now) - now.nowMillis(),
-              attachment.channel.getContactNanos(),
-              attachment.session.getInbox().isReportedSent(sequence));
+              receiver.getChannel().getContactNanos(),
+              receiver.session.getInbox().isReportedSent(sequence));
     }
     boolean acknowledged = options.qos() > 0;
-    attachment.addInFlightCount(options.qos(), 1);
+    receiver.addInFlightCount(options.qos(), 1);
     context.metrics().deliveries.increment();
     Delivery delivery =
         new Delivery(
@@ -380,26 +386,28 @@ public final class Dispatcher {
             options.retain(),
             options.subscriptionIds(),
             message);
-    attachment.channel.sendDelivery(
-        new SessionEvent.Deliver(
-            attachment.connectionId,
-            sequence,
-            delivery,
-            needsPromptCompletion(attachment),
-            deadline));
+    receiver
+        .getChannel()
+        .sendDelivery(
+            new SessionEvent.Deliver(
+                receiver.getConnectionId(),
+                sequence,
+                delivery,
+                needsPromptCompletion(receiver),
+                deadline));
   }
 
   /** Returns whether the Receive Maximum or the inbox may soon hold back deliveries. */
-  private boolean needsPromptCompletion(Attachment attachment) {
-    Session session = attachment.session;
-    return attachment.isHalfFull()
+  private boolean needsPromptCompletion(Receiver receiver) {
+    Session session = receiver.session;
+    return receiver.isHalfFull()
         || policy.getFreeCount(session) <= session.getInbox().getEntryCount()
         || !session.getBacklog().isEmpty();
   }
 
-  private void completeEntry(Attachment attachment, long sequence) {
+  private void completeEntry(Receiver receiver, long sequence) {
     log.appendOperation(
-        new SessionOperation.CompleteDelivery(attachment.session.getSessionId(), sequence));
-    onEntryCompleted.accept(attachment.session);
+        new SessionOperation.CompleteDelivery(receiver.session.getSessionId(), sequence));
+    onEntryCompleted.accept(receiver.session);
   }
 }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.onelog.core.loop.BudgetedJob;
 import io.onelog.session.protocol.SessionEvent;
 import io.onelog.session.server.shard.SessionShardContext;
-import io.onelog.session.server.shard.connection.Attachment;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Iterator;
@@ -19,13 +18,13 @@ final class EntryWithholder {
 
   private final SessionShardContext context;
 
-  private final Consumer<Attachment> inboxDispatcher;
+  private final Consumer<Receiver> inboxDispatcher;
   private final BudgetedJob checkJob;
-  private Set<Attachment> attachments = new LinkedHashSet<>();
-  private Iterator<Attachment> dueAttachments = Collections.emptyIterator();
+  private Set<Receiver> receivers = new LinkedHashSet<>();
+  private Iterator<Receiver> dueReceivers = Collections.emptyIterator();
   private long nextCheckNanos;
 
-  EntryWithholder(SessionShardContext context, Consumer<Attachment> inboxDispatcher) {
+  EntryWithholder(SessionShardContext context, Consumer<Receiver> inboxDispatcher) {
 
     this.context = context;
     this.inboxDispatcher = inboxDispatcher;
@@ -33,77 +32,79 @@ final class EntryWithholder {
   }
 
   /** Returns the first sequence from {@code fromSequence} on that is to be dispatched. */
-  static long findDueSequence(Attachment attachment, long fromSequence) {
+  static long findDueSequence(Receiver receiver, long fromSequence) {
     Long sequence =
-        attachment.withheld == null ? null : attachment.withheld.findRetrySequence(fromSequence);
+        receiver.withheld == null ? null : receiver.withheld.findRetrySequence(fromSequence);
     return sequence == null
-        ? attachment
+        ? receiver
             .session
             .getInbox()
-            .findNextSequence(Math.max(fromSequence, attachment.sendSequence))
+            .findNextSequence(Math.max(fromSequence, receiver.sendSequence))
         : sequence;
   }
 
   /** Ends the turn of {@code sequence}, which stays withheld only if this turn has withheld it. */
-  static void advancePast(Attachment attachment, long sequence) {
-    if (sequence >= attachment.sendSequence) {
-      attachment.sendSequence = sequence + 1;
-    } else if (findDueSequence(attachment, 0) == sequence) {
-      requireNonNull(attachment.withheld).removeEntry(sequence);
-      reportIfDropped(attachment, sequence);
+  static void advancePast(Receiver receiver, long sequence) {
+    if (sequence >= receiver.sendSequence) {
+      receiver.sendSequence = sequence + 1;
+    } else if (findDueSequence(receiver, 0) == sequence) {
+      requireNonNull(receiver.withheld).removeEntry(sequence);
+      reportIfDropped(receiver, sequence);
     }
   }
 
   /** Lets the gateway forget the withheld {@code sequence}, if its entry no longer exists. */
-  static void reportIfDropped(Attachment attachment, long sequence) {
-    if (attachment.session.getInbox().getEntry(sequence) == null) {
-      attachment.channel.sendEvent(
-          new SessionEvent.Withhold(attachment.connectionId, sequence, false));
+  static void reportIfDropped(Receiver receiver, long sequence) {
+    if (receiver.session.getInbox().getEntry(sequence) == null) {
+      receiver
+          .getChannel()
+          .sendEvent(new SessionEvent.Withhold(receiver.getConnectionId(), sequence, false));
     }
   }
 
   /** Also tells the gateway, which otherwise replays the entry as complete after a failover. */
-  void withholdEntry(Attachment attachment, long sequence, long expiryMs) {
-    if (getEntries(attachment).addEntry(sequence, expiryMs)) {
-      attachment.channel.sendEvent(
-          new SessionEvent.Withhold(attachment.connectionId, sequence, true));
+  void withholdEntry(Receiver receiver, long sequence, long expiryMs) {
+    if (getEntries(receiver).addEntry(sequence, expiryMs)) {
+      receiver
+          .getChannel()
+          .sendEvent(new SessionEvent.Withhold(receiver.getConnectionId(), sequence, true));
     }
   }
 
   /** Takes an entry that was withheld on the connection's previous channel. */
-  void restoreEntry(Attachment attachment, long sequence) {
-    getEntries(attachment).retryEntry(sequence);
+  void restoreEntry(Receiver receiver, long sequence) {
+    getEntries(receiver).retryEntry(sequence);
   }
 
   void onTick() {
     long nowNanos = context.loop().getMonotonicNanos();
-    if (nowNanos >= nextCheckNanos && !attachments.isEmpty() && !dueAttachments.hasNext()) {
+    if (nowNanos >= nextCheckNanos && !receivers.isEmpty() && !dueReceivers.hasNext()) {
       nextCheckNanos = nowNanos + CHECK_INTERVAL_NANOS;
-      dueAttachments = attachments.iterator();
-      attachments = new LinkedHashSet<>();
+      dueReceivers = receivers.iterator();
+      receivers = new LinkedHashSet<>();
       checkJob.runSteps();
     }
   }
 
-  private WithheldEntries getEntries(Attachment attachment) {
-    if (attachment.withheld == null) {
-      attachment.withheld = new WithheldEntries(context.access().getVersion());
+  private WithheldEntries getEntries(Receiver receiver) {
+    if (receiver.withheld == null) {
+      receiver.withheld = new WithheldEntries(context.access().getVersion());
     }
 
-    attachments.add(attachment);
-    return attachment.withheld;
+    receivers.add(receiver);
+    return receiver.withheld;
   }
 
   private boolean checkNextConnection() {
-    if (!dueAttachments.hasNext()) {
-      dueAttachments = Collections.emptyIterator();
+    if (!dueReceivers.hasNext()) {
+      dueReceivers = Collections.emptyIterator();
       return false;
     }
-    Attachment attachment = dueAttachments.next();
-    if (attachment.isActive() && attachment.withheld != null && !attachment.withheld.isEmpty()) {
-      attachments.add(attachment);
-      attachment.withheld.retryIfExpired(context.loop().getClock().getEarliestMillis());
-      inboxDispatcher.accept(attachment);
+    Receiver receiver = dueReceivers.next();
+    if (receiver.isActive() && receiver.withheld != null && !receiver.withheld.isEmpty()) {
+      receivers.add(receiver);
+      receiver.withheld.retryIfExpired(context.loop().getClock().getEarliestMillis());
+      inboxDispatcher.accept(receiver);
     }
     return true;
   }

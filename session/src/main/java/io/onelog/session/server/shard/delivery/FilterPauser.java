@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.onelog.core.ShardId;
 import io.onelog.session.server.routing.StreamInterest;
 import io.onelog.session.server.shard.SessionShardContext;
-import io.onelog.session.server.shard.connection.Attachment;
-import io.onelog.session.server.shard.connection.AttachmentTable;
 import io.onelog.session.server.state.ActiveSubscription;
 import io.onelog.session.server.state.BacklogCursor;
 import io.onelog.session.server.state.FilterQueues;
@@ -47,17 +45,17 @@ final class FilterPauser {
 
   private final SessionShardContext context;
   private final SessionShardState state;
-  private final AttachmentTable attachments;
+  private final ReceiverTable receivers;
   private final ToIntFunction<Session> getCapacity;
 
   FilterPauser(
       SessionShardContext context,
       SessionShardState state,
-      AttachmentTable attachments,
+      ReceiverTable receivers,
       ToIntFunction<Session> getCapacity) {
     this.context = context;
     this.state = state;
-    this.attachments = attachments;
+    this.receivers = receivers;
     this.getCapacity = getCapacity;
   }
 
@@ -195,8 +193,8 @@ final class FilterPauser {
   }
 
   private @Nullable WithheldEntries findWithheldEntries(Session session) {
-    Attachment attachment =
-        session.getInbox().getEntryCount() == 0 ? null : attachments.findActiveAttachment(session);
-    return attachment == null ? null : attachment.withheld;
+    Receiver receiver =
+        session.getInbox().getEntryCount() == 0 ? null : receivers.findActiveReceiver(session);
+    return receiver == null ? null : receiver.withheld;
   }
 }

@@ -4,7 +4,6 @@ import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.session.SessionConfig;
 import io.onelog.session.server.shard.MemoryAdmission;
 import io.onelog.session.server.shard.SessionShardContext;
-import io.onelog.session.server.shard.connection.AttachmentTable;
 import io.onelog.session.server.state.Session;
 import io.onelog.session.server.state.SessionShardState;
 
@@ -39,12 +38,12 @@ public final class InboxPolicy {
       SessionShardState state,
       StateBudget.Account account,
       MemoryAdmission memory,
-      AttachmentTable attachments) {
+      ReceiverTable receivers) {
     this.memory = memory;
     this.account = account;
     this.limits = context.config().limits();
     this.state = state;
-    pauser = new FilterPauser(context, state, attachments, this::getCapacity);
+    pauser = new FilterPauser(context, state, receivers, this::getCapacity);
   }
 
   /** Returns the number of records above which a filter's queue is compacted. */

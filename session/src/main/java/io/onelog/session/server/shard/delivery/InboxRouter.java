@@ -8,9 +8,6 @@ import io.onelog.session.server.shard.MemoryAdmission;
 import io.onelog.session.server.shard.OperationLog;
 import io.onelog.session.server.shard.SessionMetrics;
 import io.onelog.session.server.shard.SessionShardContext;
-import io.onelog.session.server.shard.connection.Attachment;
-import io.onelog.session.server.shard.connection.AttachmentTable;
-import io.onelog.session.server.shard.sharing.ShareGroups;
 import io.onelog.session.server.state.ActiveSubscription;
 import io.onelog.session.server.state.DeliveryOptions;
 import io.onelog.session.server.state.FilterQueues;
@@ -24,6 +21,7 @@ import io.onelog.session.server.state.SubscriptionRing;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,17 +40,17 @@ public final class InboxRouter implements RouteTarget {
   private final StreamCursors cursors;
   private final InboxPolicy policy;
   private final MemoryAdmission memory;
-  private final AttachmentTable attachments;
+  private final ReceiverTable receivers;
   private final Dispatcher dispatcher;
-  private final ShareGroups groups;
+  private final Consumer<Session> onRoutedToGroup;
 
   // The outcome of the record being routed.
   private final List<ActiveSubscription> matches = new ArrayList<>();
   private final List<SessionOperation.Recipient> recipients = new ArrayList<>();
   private final List<Long> overflowedSessionIds = new ArrayList<>();
   private final List<Session> routedGroups = new ArrayList<>();
-  private final List<Attachment> recipientAttachments = new ArrayList<>();
-  private final List<Attachment> overflowedAttachments = new ArrayList<>();
+  private final List<Receiver> recipientReceivers = new ArrayList<>();
+  private final List<Receiver> overflowedReceivers = new ArrayList<>();
 
   public InboxRouter(
       SessionShardContext context,
@@ -62,17 +60,17 @@ public final class InboxRouter implements RouteTarget {
       StreamCursors cursors,
       InboxPolicy policy,
       MemoryAdmission memory,
-      AttachmentTable attachments,
+      ReceiverTable receivers,
       Dispatcher dispatcher,
-      ShareGroups groups) {
-    this.groups = groups;
+      Consumer<Session> onRoutedToGroup) {
+    this.onRoutedToGroup = onRoutedToGroup;
     this.metrics = context.metrics();
     this.replica = replica;
     this.log = log;
     this.cursors = cursors;
     this.policy = policy;
     this.memory = memory;
-    this.attachments = attachments;
+    this.receivers = receivers;
     this.dispatcher = dispatcher;
     maxDirectSubscriptions = context.config().routing().maxDirectSubscriptions();
     queues = new QueueWriter(context, state, log, policy, this::onRecordQueued);
@@ -154,11 +152,11 @@ public final class InboxRouter implements RouteTarget {
   }
 
   private void onRecordQueued(Session session) {
-    Attachment attachment = attachments.findActiveAttachment(session);
-    if (attachment != null) {
-      dispatcher.requestQueuedRecords(attachment);
+    Receiver receiver = receivers.findActiveReceiver(session);
+    if (receiver != null) {
+      dispatcher.requestQueuedRecords(receiver);
     } else if (session.isShareGroup()) {
-      groups.onRouted(session);
+      onRoutedToGroup.accept(session);
     }
   }
 
@@ -176,16 +174,16 @@ public final class InboxRouter implements RouteTarget {
     }
     log.appendOperation(
         new SessionOperation.Route(source, message.offset(), recipients, overflowedSessionIds));
-    for (Attachment attachment : recipientAttachments) {
-      dispatcher.addRoutedMessage(attachment, message);
+    for (Receiver receiver : recipientReceivers) {
+      dispatcher.addRoutedMessage(receiver, message);
     }
-    overflowedAttachments.forEach(dispatcher::scheduleRefill);
-    routedGroups.forEach(groups::onRouted);
+    overflowedReceivers.forEach(dispatcher::scheduleRefill);
+    routedGroups.forEach(onRoutedToGroup);
     routedGroups.clear();
     recipients.clear();
     overflowedSessionIds.clear();
-    recipientAttachments.clear();
-    overflowedAttachments.clear();
+    recipientReceivers.clear();
+    overflowedReceivers.clear();
   }
 
   private void addSession(
@@ -212,9 +210,9 @@ public final class InboxRouter implements RouteTarget {
       metrics.inboxOverflows.increment();
       overflowedSessionIds.add(session.getSessionId());
     }
-    Attachment attachment = attachments.findActiveAttachment(session);
-    if (attachment != null) {
-      (hasRoom ? recipientAttachments : overflowedAttachments).add(attachment);
+    Receiver receiver = receivers.findActiveReceiver(session);
+    if (receiver != null) {
+      (hasRoom ? recipientReceivers : overflowedReceivers).add(receiver);
     } else if (session.isShareGroup()) {
       routedGroups.add(session);
     }

@@ -2,7 +2,6 @@ package io.onelog.session.server.shard.delivery;
 
 import io.onelog.session.protocol.MessageSizes;
 import io.onelog.session.server.protocol.SourceMessage;
-import io.onelog.session.server.shard.connection.Attachment;
 import java.util.concurrent.atomic.AtomicLong;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -36,45 +35,45 @@ public final class MessageCache {
   }
 
   /** Keeps {@code message} for the entry at {@code sequence}, if there is room. */
-  void offerMessage(Attachment attachment, long sequence, SourceMessage message) {
+  void offerMessage(Receiver receiver, long sequence, SourceMessage message) {
     if (message.hasContent()
         && MessageSizes.estimateBytes(message.message())
             <= (capacity.maxBytes - capacity.usedBytes.get()) / 2
-        && (hasFreeCapacity() || (attachment.messages == null && attachment.canSend()))) {
-      putMessage(attachment, sequence, message);
+        && (hasFreeCapacity() || (receiver.messages == null && receiver.canSend()))) {
+      putMessage(receiver, sequence, message);
     }
   }
 
   /** Keeps {@code message} whatever the size of the cache, because it is sent at once. */
-  void putMessage(Attachment attachment, long sequence, SourceMessage message) {
-    if (attachment.messages == null) {
-      attachment.messages = new Long2ObjectHashMap<>();
+  void putMessage(Receiver receiver, long sequence, SourceMessage message) {
+    if (receiver.messages == null) {
+      receiver.messages = new Long2ObjectHashMap<>();
     }
-    if (attachment.messages.put(sequence, message) == null) {
+    if (receiver.messages.put(sequence, message) == null) {
       addBytes(MessageSizes.estimateBytes(message.message()));
     }
   }
 
-  @Nullable SourceMessage findMessage(Attachment attachment, long sequence) {
-    return attachment.messages == null ? null : attachment.messages.get(sequence);
+  @Nullable SourceMessage findMessage(Receiver receiver, long sequence) {
+    return receiver.messages == null ? null : receiver.messages.get(sequence);
   }
 
-  @Nullable SourceMessage takeMessage(Attachment attachment, long sequence) {
-    Long2ObjectHashMap<SourceMessage> messages = attachment.messages;
+  @Nullable SourceMessage takeMessage(Receiver receiver, long sequence) {
+    Long2ObjectHashMap<SourceMessage> messages = receiver.messages;
     SourceMessage message = messages == null ? null : messages.remove(sequence);
     if (messages != null && message != null) {
       addBytes(-MessageSizes.estimateBytes(message.message()));
-      attachment.messages = messages.isEmpty() ? null : messages;
+      receiver.messages = messages.isEmpty() ? null : messages;
     }
     return message;
   }
 
-  public void removeMessages(Attachment attachment) {
-    if (attachment.messages != null) {
-      for (SourceMessage message : attachment.messages.values()) {
+  public void removeMessages(Receiver receiver) {
+    if (receiver.messages != null) {
+      for (SourceMessage message : receiver.messages.values()) {
         addBytes(-MessageSizes.estimateBytes(message.message()));
       }
-      attachment.messages = null;
+      receiver.messages = null;
     }
   }
 

@@ -7,7 +7,6 @@ import io.onelog.session.server.protocol.Selection;
 import io.onelog.session.server.protocol.SourceMessage;
 import io.onelog.session.server.shard.OperationLog;
 import io.onelog.session.server.shard.SessionShardContext;
-import io.onelog.session.server.shard.connection.Attachment;
 import io.onelog.session.server.state.InboxEntry;
 import io.onelog.session.server.state.Session;
 import io.onelog.session.server.state.SessionOperation;
@@ -21,13 +20,13 @@ public final class PayloadReader {
   private final SessionShardContext context;
   private final OperationLog log;
   private final MessageCache cache;
-  private final Consumer<Attachment> onRead;
+  private final Consumer<Receiver> onRead;
 
   PayloadReader(
       SessionShardContext context,
       OperationLog log,
       MessageCache cache,
-      Consumer<Attachment> onRead) {
+      Consumer<Receiver> onRead) {
     this.context = context;
     this.log = log;
     this.cache = cache;
@@ -38,23 +37,23 @@ public final class PayloadReader {
    * Reads the message of the next entry to send, which is in {@code source}, together with those of
    * the later entries from there.
    */
-  void readPayloads(Attachment attachment, ShardId source) {
-    if (attachment.readingPayloads) {
+  void readPayloads(Receiver receiver, ShardId source) {
+    if (receiver.readingPayloads) {
       return;
     }
-    attachment.readingPayloads = true;
-    long firstSequence = EntryWithholder.findDueSequence(attachment, 0);
-    long endSequence = cache.hasFreeCapacity() ? attachment.committedSequence : firstSequence + 1;
+    receiver.readingPayloads = true;
+    long firstSequence = EntryWithholder.findDueSequence(receiver, 0);
+    long endSequence = cache.hasFreeCapacity() ? receiver.committedSequence : firstSequence + 1;
     LongArrayList sequences = new LongArrayList();
     LongArrayList offsets = new LongArrayList();
     for (long sequence = firstSequence;
         sequence < endSequence;
-        sequence = EntryWithholder.findDueSequence(attachment, sequence + 1)) {
-      InboxEntry entry = attachment.session.getInbox().getEntry(sequence);
+        sequence = EntryWithholder.findDueSequence(receiver, sequence + 1)) {
+      InboxEntry entry = receiver.session.getInbox().getEntry(sequence);
       if (entry != null
           && !entry.received()
           && entry.source().equals(source)
-          && cache.findMessage(attachment, sequence) == null
+          && cache.findMessage(receiver, sequence) == null
           // Retained messages and shared subscriptions put offsets out of order.
           && (offsets.isEmpty() || entry.offset() > offsets.getLong(offsets.size() - 1))) {
         sequences.addLong(sequence);
@@ -66,32 +65,32 @@ public final class PayloadReader {
         .readRecords(
             source,
             Selection.ofOffsets(offsets.toLongArray()),
-            attachment::isActive,
-            page -> storePayloads(attachment, sequences.toLongArray(), page));
+            receiver::isActive,
+            page -> storePayloads(receiver, sequences.toLongArray(), page));
   }
 
-  private void storePayloads(Attachment attachment, long[] sequences, MessagePage page) {
-    attachment.readingPayloads = false;
+  private void storePayloads(Receiver receiver, long[] sequences, MessagePage page) {
+    receiver.readingPayloads = false;
     List<SourceMessage> messages = page.messages();
     int messageIndex = 0;
     for (long sequence : sequences) {
       // Dispatch has been waiting at the first of these entries, so all of them still exist.
-      InboxEntry entry = Objects.requireNonNull(attachment.session.getInbox().getEntry(sequence));
+      InboxEntry entry = Objects.requireNonNull(receiver.session.getInbox().getEntry(sequence));
       if (entry.offset() >= page.nextOffset()) {
         break;
       }
       if (messageIndex == messages.size()
           || messages.get(messageIndex).offset() != entry.offset()) {
-        dropEntry(log, attachment.session, sequence, context.metrics().deletedMessages);
-      } else if (sequence == EntryWithholder.findDueSequence(attachment, 0)
-          && attachment.writable
-          && attachment.channel.hasWindow()) {
-        cache.putMessage(attachment, sequence, messages.get(messageIndex++));
+        dropEntry(log, receiver.session, sequence, context.metrics().deletedMessages);
+      } else if (sequence == EntryWithholder.findDueSequence(receiver, 0)
+          && receiver.writable
+          && receiver.getChannel().hasWindow()) {
+        cache.putMessage(receiver, sequence, messages.get(messageIndex++));
       } else {
-        cache.offerMessage(attachment, sequence, messages.get(messageIndex++));
+        cache.offerMessage(receiver, sequence, messages.get(messageIndex++));
       }
     }
-    onRead.accept(attachment);
+    onRead.accept(receiver);
   }
 
   /** A started QoS 2 exchange continues with PUBREL, which frees the packet id in the device. */

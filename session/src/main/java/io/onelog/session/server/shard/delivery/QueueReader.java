@@ -6,7 +6,6 @@ import io.onelog.replication.Replica;
 import io.onelog.session.server.protocol.SourceMessage;
 import io.onelog.session.server.shard.OperationLog;
 import io.onelog.session.server.shard.SessionShardContext;
-import io.onelog.session.server.shard.connection.Attachment;
 import io.onelog.session.server.shard.connection.GatewayChannel;
 import io.onelog.session.server.state.BacklogCursor;
 import io.onelog.session.server.state.FilterQueues;
@@ -34,29 +33,32 @@ final class QueueReader {
   private static final int TURN_RECORDS = 32;
 
   private final SessionShardContext context;
+  private final ReceiverTable receivers;
   private final Replica replica;
   private final OperationLog log;
   private final InboxPolicy policy;
   private final MessageCache cache;
   private final TakeoverOrder order;
-  private final Consumer<Attachment> onTaken;
+  private final Consumer<Receiver> onTaken;
   private final BudgetedJob job;
 
   /** The channels that may have a waiting connection and room for its records. */
   private final SequencedSet<GatewayChannel> readyChannels = new LinkedHashSet<>();
 
-  private final SequencedSet<Attachment> deferredReaders = new LinkedHashSet<>();
+  private final SequencedSet<Receiver> deferredReaders = new LinkedHashSet<>();
 
   private int uncommittedCount;
 
   QueueReader(
       SessionShardContext context,
+      ReceiverTable receivers,
       Replica replica,
       OperationLog log,
       InboxPolicy policy,
       MessageCache cache,
       TakeoverOrder order,
-      Consumer<Attachment> onTaken) {
+      Consumer<Receiver> onTaken) {
+    this.receivers = receivers;
     this.context = context;
     this.replica = replica;
     this.log = log;
@@ -68,17 +70,17 @@ final class QueueReader {
   }
 
   /**
-   * Gives {@code attachment} a turn, if it has queued records and has sent those of its last turn.
+   * Gives {@code receiver} a turn, if it has queued records and has sent those of its last turn.
    */
-  void requestTurn(Attachment attachment) {
-    if (canTakeRecords(attachment)) {
-      addReader(attachment);
+  void requestTurn(Receiver receiver) {
+    if (canTakeRecords(receiver)) {
+      addReader(receiver);
     }
   }
 
-  private void addReader(Attachment attachment) {
-    attachment.channel.getQueueReaders().add(attachment);
-    resumeChannel(attachment.channel);
+  private void addReader(Receiver receiver) {
+    receiver.getChannel().addQueueReader(receiver.attachment);
+    resumeChannel(receiver.getChannel());
   }
 
   /** Must be called when the gateway has confirmed deliveries, or the shard has become writable. */
@@ -97,12 +99,12 @@ final class QueueReader {
     }
   }
 
-  private boolean canTakeRecords(Attachment attachment) {
-    return FilterQueues.hasQueuedRecords(attachment.session)
-        && attachment.isActive()
-        && attachment.isEstablished()
-        && attachment.sendSequence >= attachment.dequeuedSequence
-        && policy.getFreeCount(attachment.session) > 0;
+  private boolean canTakeRecords(Receiver receiver) {
+    return FilterQueues.hasQueuedRecords(receiver.session)
+        && receiver.isActive()
+        && receiver.isEstablished()
+        && receiver.sendSequence >= receiver.dequeuedSequence
+        && policy.getFreeCount(receiver.session) > 0;
   }
 
   private boolean serveNextConnection() {
@@ -111,26 +113,26 @@ final class QueueReader {
     }
     GatewayChannel channel = readyChannels.removeFirst();
     if (channel.hasWindowForQueuedRecords() && !channel.getQueueReaders().isEmpty()) {
-      Attachment attachment = channel.getQueueReaders().removeFirst();
+      Receiver receiver = receivers.getReceiver(channel.getQueueReaders().removeFirst());
       if (!channel.getQueueReaders().isEmpty()) {
         readyChannels.add(channel);
       }
-      if (canTakeRecords(attachment)) {
-        takeRecords(attachment, readyChannels.isEmpty() ? SLICE_RECORDS : TURN_RECORDS);
-      } else if (!attachment.session.getBacklog().isEmpty()) {
+      if (canTakeRecords(receiver)) {
+        takeRecords(receiver, readyChannels.isEmpty() ? SLICE_RECORDS : TURN_RECORDS);
+      } else if (!receiver.session.getBacklog().isEmpty()) {
         // The queued records that a cursor was waiting for may have expired.
-        onTaken.accept(attachment);
+        onTaken.accept(receiver);
       }
     }
     return true;
   }
 
   /** A dequeue cannot leave out the records that must wait, but skips those behind a cursor. */
-  private void bypassBlockedSources(Attachment attachment, int dequeueCount) {
-    if (attachment.withheld == null && dequeueCount > 1) {
+  private void bypassBlockedSources(Receiver receiver, int dequeueCount) {
+    if (receiver.withheld == null && dequeueCount > 1) {
       return;
     }
-    Session session = attachment.session;
+    Session session = receiver.session;
     List<ShardId> sources = FilterQueues.listQueuedSources(session);
     // After an outage, older records of the catch-all stream can be queued behind a new stream's.
     if (order.isBlocked(session, sources.getFirst())) {
@@ -148,32 +150,32 @@ final class QueueReader {
     }
   }
 
-  private void takeRecords(Attachment attachment, int maxCount) {
-    Session session = attachment.session;
+  private void takeRecords(Receiver receiver, int maxCount) {
+    Session session = receiver.session;
     int dequeueCount =
         order.limitDequeueCount(session, Math.min(maxCount, policy.getFreeCount(session)));
     if (dequeueCount == 0 || !policy.getMemoryAdmission().admitQueuedRanges(session)) {
       context.loop().getWorkBudget().charge(TURN_RECORDS);
-      deferredReaders.add(attachment);
+      deferredReaders.add(receiver);
       return;
     }
-    bypassBlockedSources(attachment, dequeueCount);
+    bypassBlockedSources(receiver, dequeueCount);
     Inbox inbox = session.getInbox();
     long firstSequence = inbox.getEndSequence();
     log.appendOperation(new SessionOperation.Dequeue(session.getSessionId(), dequeueCount));
-    attachment.dequeuedSequence = inbox.getEndSequence();
+    receiver.dequeuedSequence = inbox.getEndSequence();
     for (long sequence = firstSequence; sequence < inbox.getEndSequence(); sequence++) {
       InboxEntry entry = Objects.requireNonNull(inbox.getEntry(sequence));
       SourceMessage message =
           context.logReader().getCache().findMessage(entry.source(), entry.offset());
       if (message != null) {
-        cache.offerMessage(attachment, sequence, message);
+        cache.offerMessage(receiver, sequence, message);
       }
     }
     int count = Math.max(1, (int) (inbox.getEndSequence() - firstSequence));
     context.loop().getWorkBudget().charge((long) count + session.getSubscriptions().size());
     uncommittedCount += count;
-    onTaken.accept(attachment);
+    onTaken.accept(receiver);
     log.runAfterCommit(
         () -> {
           uncommittedCount -= count;

@@ -10,8 +10,6 @@ import io.onelog.session.server.routing.StreamInterest;
 import io.onelog.session.server.shard.MemoryAdmission;
 import io.onelog.session.server.shard.OperationLog;
 import io.onelog.session.server.shard.SessionShardContext;
-import io.onelog.session.server.shard.connection.Attachment;
-import io.onelog.session.server.shard.sharing.ShareMembers;
 import io.onelog.session.server.state.ActiveSubscription;
 import io.onelog.session.server.state.FilterQueues;
 import io.onelog.session.server.state.Session;
@@ -41,7 +39,7 @@ public final class SubscribeHandler {
   private final OperationLog log;
   private final StreamCursors cursors;
   private final Dispatcher dispatcher;
-  private final ShareMembers members;
+  private final SharedSubscriptions members;
 
   public SubscribeHandler(
       SessionShardContext context,
@@ -50,7 +48,7 @@ public final class SubscribeHandler {
       OperationLog log,
       StreamCursors cursors,
       Dispatcher dispatcher,
-      ShareMembers members) {
+      SharedSubscriptions members) {
     this.context = context;
     this.state = state;
     this.memory = memory;
@@ -60,8 +58,8 @@ public final class SubscribeHandler {
     this.members = members;
   }
 
-  public void handleSubscribe(Attachment attachment, SessionRequest.Subscribe request) {
-    Session session = attachment.session;
+  public void handleSubscribe(Receiver receiver, SessionRequest.Subscribe request) {
+    Session session = receiver.session;
     if (!context.access().isUpToDate()
         && !request.subscriptions().stream()
             .allMatch(
@@ -71,8 +69,8 @@ public final class SubscribeHandler {
           .schedule(
               context.config().timeouts().heartbeatInterval(),
               () -> {
-                if (attachment.isActive()) {
-                  handleSubscribe(attachment, request);
+                if (receiver.isActive()) {
+                  handleSubscribe(receiver, request);
                 }
               });
       return;
@@ -122,7 +120,7 @@ public final class SubscribeHandler {
             cursors,
             barrierFilters,
             newFilters::contains,
-            attachment::isActive,
+            receiver::isActive,
             barrier -> {
               Set<String> refusedFilters =
                   findFiltersWithoutMemory(session, granted.values(), barrier);
@@ -138,17 +136,17 @@ public final class SubscribeHandler {
                   granted.values(),
                   () -> {
                     replyAfterCommit(
-                        attachment,
+                        receiver,
                         new SessionEvent.Subscribed(
-                            attachment.connectionId, results, session.hasNoLocalSubscription()));
-                    resumeBacklog(attachment);
+                            receiver.getConnectionId(), results, session.hasNoLocalSubscription()));
+                    resumeBacklog(receiver);
                   });
             })
         .start();
   }
 
-  public void handleUnsubscribe(Attachment attachment, SessionRequest.Unsubscribe request) {
-    Session session = attachment.session;
+  public void handleUnsubscribe(Receiver receiver, SessionRequest.Unsubscribe request) {
+    Session session = receiver.session;
     List<Boolean> existed = recordUnsubscribe(session, request);
     for (String filter : request.filters()) {
       boolean exists = hasSubscription(session, filter);
@@ -159,11 +157,11 @@ public final class SubscribeHandler {
       }
     }
     replyAfterCommit(
-        attachment,
+        receiver,
         new SessionEvent.Unsubscribed(
-            attachment.connectionId, existed, session.hasNoLocalSubscription()));
+            receiver.getConnectionId(), existed, session.hasNoLocalSubscription()));
     // A cursor may have been waiting for a queued record or a retained scan of a removed filter.
-    resumeBacklog(attachment);
+    resumeBacklog(receiver);
   }
 
   /**
@@ -190,9 +188,9 @@ public final class SubscribeHandler {
     return IntStream.range(0, filters.size()).mapToObj(existed::get).toList();
   }
 
-  private void resumeBacklog(Attachment attachment) {
-    if (!attachment.session.getBacklog().isEmpty()) {
-      dispatcher.dispatchAfterCommit(attachment);
+  private void resumeBacklog(Receiver receiver) {
+    if (!receiver.session.getBacklog().isEmpty()) {
+      dispatcher.dispatchAfterCommit(receiver);
     }
   }
 
@@ -297,7 +295,7 @@ public final class SubscribeHandler {
     return List.copyOf(sources);
   }
 
-  private void replyAfterCommit(Attachment attachment, SessionEvent reply) {
-    log.runAfterCommit(() -> attachment.channel.sendEvent(reply));
+  private void replyAfterCommit(Receiver receiver, SessionEvent reply) {
+    log.runAfterCommit(() -> receiver.getChannel().sendEvent(reply));
   }
 }

@@ -26,6 +26,7 @@ final class MemberProber {
   }
 
   private final SessionShardContext context;
+  private final ShareTransport transport;
   private final SessionShardState state;
   private final ReportLookup reports;
   private final BudgetedJob probeJob;
@@ -37,7 +38,12 @@ final class MemberProber {
   private boolean hasSentProbe;
   private long nextPassNanos;
 
-  MemberProber(SessionShardContext context, SessionShardState state, ReportLookup reports) {
+  MemberProber(
+      SessionShardContext context,
+      ShareTransport transport,
+      SessionShardState state,
+      ReportLookup reports) {
+    this.transport = transport;
     this.context = context;
     this.state = state;
     this.reports = reports;
@@ -79,7 +85,7 @@ final class MemberProber {
           || countLosses(report.leaderEpoch())
               < lossCounts.get(SessionIds.getShardIndex(memberId))) {
         hasSentProbe = true;
-        context.shareTransport().sendProbe(new ShareFrame.Probe(sharedFilter, memberId));
+        transport.sendProbe(new ShareFrame.Probe(sharedFilter, memberId));
       }
     }
     return true;

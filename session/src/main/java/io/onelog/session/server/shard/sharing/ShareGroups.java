@@ -64,6 +64,7 @@ public final class ShareGroups {
   }
 
   private final SessionShardContext context;
+  private final ShareTransport transport;
   private final Replica replica;
   private final SessionShardState state;
   private final OperationLog log;
@@ -82,11 +83,13 @@ public final class ShareGroups {
 
   public ShareGroups(
       SessionShardContext context,
+      ShareTransport transport,
       Replica replica,
       SessionShardState state,
       OperationLog log,
       StreamCursors cursors,
       InboxPolicy policy) {
+    this.transport = transport;
     this.context = context;
     this.replica = replica;
     this.state = state;
@@ -96,7 +99,7 @@ public final class ShareGroups {
         new BacklogReader<>(
             context, replica, log, (_, _, _) -> {}, cursors, policy, this::scheduleLeases);
     this.policy = policy;
-    prober = new MemberProber(context, state, this::findReport);
+    prober = new MemberProber(context, transport, state, this::findReport);
     leaseJob = new BudgetedJob(context.loop(), this::leaseNextGroup);
   }
 
@@ -386,7 +389,7 @@ public final class ShareGroups {
     ShareFrame.Grant grant =
         new ShareFrame.Grant(
             report.memberId(), report.number(), leases, report.returnedLeases(), report.leaving());
-    log.runAfterCommit(() -> context.shareTransport().sendGrant(reporter.peer(), grant));
+    log.runAfterCommit(() -> transport.sendGrant(reporter.peer(), grant));
   }
 
   private ShareGroupMember getMember(Group group, long memberId) {

@@ -10,9 +10,10 @@ import io.onelog.session.Subscription;
 import io.onelog.session.server.protocol.ShareFrame;
 import io.onelog.session.server.shard.OperationLog;
 import io.onelog.session.server.shard.SessionShardContext;
-import io.onelog.session.server.shard.connection.Attachment;
-import io.onelog.session.server.shard.connection.AttachmentTable;
 import io.onelog.session.server.shard.delivery.InboxPolicy;
+import io.onelog.session.server.shard.delivery.Receiver;
+import io.onelog.session.server.shard.delivery.ReceiverTable;
+import io.onelog.session.server.shard.delivery.SharedSubscriptions;
 import io.onelog.session.server.state.Membership;
 import io.onelog.session.server.state.Session;
 import io.onelog.session.server.state.SessionOperation;
@@ -35,18 +36,19 @@ import org.jspecify.annotations.Nullable;
  * The members' side of shared subscriptions: it reports their state, and puts leases in their
  * inboxes.
  */
-public final class ShareMembers {
+public final class ShareMembers implements SharedSubscriptions {
   /** The most leases that one member holds, and so the most that a stalled member delays. */
   private static final int MAX_HELD_LEASES = 256;
 
   private static final int REPORT_COUNTER_BITS = 40;
 
   private final SessionShardContext context;
+  private final ShareTransport transport;
   private final SessionShardState state;
   private final OperationLog log;
-  private final AttachmentTable attachments;
+  private final ReceiverTable receivers;
   private final InboxPolicy policy;
-  private final Consumer<Attachment> onEntriesAdded;
+  private final Consumer<Receiver> onEntriesAdded;
   private final Consumer<Session> connectionEvictor;
   private final int leaderEpoch;
   private final CoalescingTimer reportTimer;
@@ -72,17 +74,19 @@ public final class ShareMembers {
 
   public ShareMembers(
       SessionShardContext context,
+      ShareTransport transport,
       SessionShardState state,
       OperationLog log,
-      AttachmentTable attachments,
+      ReceiverTable receivers,
       InboxPolicy policy,
-      Consumer<Attachment> onEntriesAdded,
+      Consumer<Receiver> onEntriesAdded,
       Consumer<Session> connectionEvictor,
       int leaderEpoch) {
+    this.transport = transport;
     this.context = context;
     this.state = state;
     this.log = log;
-    this.attachments = attachments;
+    this.receivers = receivers;
     this.policy = policy;
     this.onEntriesAdded = onEntriesAdded;
     this.connectionEvictor = connectionEvictor;
@@ -99,10 +103,7 @@ public final class ShareMembers {
             membership -> unansweredReportNumbers.put(membership.getMemberId(), nextReportNumber));
   }
 
-  /**
-   * Adds the shared ones of {@code subscriptions}, and runs {@code onJoined} once their groups
-   * exist.
-   */
+  @Override
   public void joinGroups(
       Session session, Collection<Subscription> subscriptions, Runnable onJoined) {
     Set<Long> waitingIds = new HashSet<>();
@@ -131,6 +132,7 @@ public final class ShareMembers {
     }
   }
 
+  @Override
   public void leaveGroup(Session session, String filter) {
     long memberId = requireNonNull(state.getShares().findMembership(session, filter)).getMemberId();
     appendChange(new ShareChange.Leave(memberId));
@@ -161,7 +163,7 @@ public final class ShareMembers {
             List.of(),
             0,
             false);
-    log.runAfterCommit(() -> context.shareTransport().sendReport(report));
+    log.runAfterCommit(() -> transport.sendReport(report));
   }
 
   void handleGrant(ShareFrame.Grant grant) {
@@ -217,14 +219,12 @@ public final class ShareMembers {
     if (leases.isEmpty()) {
       return;
     }
-    Attachment attachment = findAttachment(membership);
+    Receiver receiver = findReceiver(membership);
     int keptCount =
-        attachment == null
-            ? 0
-            : Math.clamp(policy.getFreeCount(attachment.session), 0, leases.size());
+        receiver == null ? 0 : Math.clamp(policy.getFreeCount(receiver.session), 0, leases.size());
     appendChange(new ShareChange.Accept(membership.getMemberId(), leases, keptCount));
-    if (attachment != null) {
-      onEntriesAdded.accept(attachment);
+    if (receiver != null) {
+      onEntriesAdded.accept(receiver);
     }
     requestReport(membership.getMemberId());
   }
@@ -253,15 +253,15 @@ public final class ShareMembers {
       evictIfNewlyRefused(due);
       ShareFrame.Report report = createReport(due);
       nextReportNumber++;
-      log.runAfterCommit(() -> context.shareTransport().sendReport(report));
+      log.runAfterCommit(() -> transport.sendReport(report));
     }
     return true;
   }
 
   /** MQTT has no other way than a disconnect to tell a member that it gets no more messages. */
   private void evictIfNewlyRefused(Membership membership) {
-    Attachment connection = findConnection(membership);
-    if (findAttachment(membership) != null) {
+    Receiver connection = findConnection(membership);
+    if (findReceiver(membership) != null) {
       authorizedMemberIds.add(membership.getMemberId());
     } else if (authorizedMemberIds.remove(membership.getMemberId()) && connection != null) {
       connectionEvictor.accept(connection.session);
@@ -270,13 +270,13 @@ public final class ShareMembers {
 
   private ShareFrame.Report createReport(Membership membership) {
     List<Long> held = listHeldLeases(membership);
-    Attachment attachment = findAttachment(membership);
+    Receiver receiver = findReceiver(membership);
     int freeCount =
-        attachment == null
+        receiver == null
             ? 0
             : Math.min(
-                policy.getFreeCount(attachment.session),
-                computeMaxLeaseCount(membership, attachment.limits) - held.size());
+                policy.getFreeCount(receiver.session),
+                computeMaxLeaseCount(membership, receiver.limits) - held.size());
     return new ShareFrame.Report(
         membership.getSubscription().filter(),
         membership.getMemberId(),
@@ -305,20 +305,20 @@ public final class ShareMembers {
   }
 
   /** Returns the connection that takes the member's new leases, if there is one. */
-  private @Nullable Attachment findAttachment(Membership membership) {
-    Attachment attachment = findConnection(membership);
+  private @Nullable Receiver findReceiver(Membership membership) {
+    Receiver receiver = findConnection(membership);
     String filter = membership.getSubscription().filter();
-    return attachment != null && context.access().canSubscribe(attachment.session, filter)
-        ? attachment
+    return receiver != null && context.access().canSubscribe(receiver.session, filter)
+        ? receiver
         : null;
   }
 
   /** Returns the connection of a member that has not left, whatever the access rules say. */
-  private @Nullable Attachment findConnection(Membership membership) {
+  private @Nullable Receiver findConnection(Membership membership) {
     Session session = state.findSession(membership.getSessionId());
     return session == null || !membership.isSubscribed()
         ? null
-        : attachments.findActiveAttachment(session);
+        : receivers.findActiveReceiver(session);
   }
 
   private void appendChange(ShareChange change) {

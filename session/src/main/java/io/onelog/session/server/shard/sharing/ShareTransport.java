@@ -10,7 +10,6 @@ import io.onelog.session.protocol.ClientIdPartitioner;
 import io.onelog.session.protocol.MessageSizes;
 import io.onelog.session.protocol.SessionFrameBatcher;
 import io.onelog.session.server.protocol.ShareFrame;
-import io.onelog.session.server.shard.ShardLeader;
 import io.onelog.session.server.state.SessionIds;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
@@ -22,6 +21,13 @@ import org.jspecify.annotations.Nullable;
  * Carries {@link ShareFrame}s between session shard leaders, as one frame per peer and loop cycle.
  */
 public final class ShareTransport {
+  /** The parts of a session shard's leader that receive frames. */
+  public interface Leader {
+    ShareGroups getShareGroups();
+
+    ShareMembers getShareMembers();
+  }
+
   private final Messenger messenger;
   private final MetadataView metadataView;
   private final SessionFrameBatcher<ShareFrame.Report> reports;
@@ -34,7 +40,7 @@ public final class ShareTransport {
       EventLoop loop,
       Messenger messenger,
       MetadataView metadataView,
-      Map<Integer, ShardLeader> leaders) {
+      Map<Integer, ? extends Leader> leaders) {
     this.messenger = messenger;
     this.metadataView = metadataView;
     reports = new SessionFrameBatcher<>(messenger, ShareFrame::new);
@@ -45,7 +51,7 @@ public final class ShareTransport {
         ShareFrame.class,
         (peer, frame) -> {
           for (ShareFrame.Report report : frame.reports()) {
-            ShardLeader leader = leaders.get(getGroupShardIndex(report.sharedFilter()));
+            Leader leader = leaders.get(getGroupShardIndex(report.sharedFilter()));
             if (leader != null) {
               leader.getShareGroups().handleReport(peer, report);
             }
@@ -55,7 +61,7 @@ public final class ShareTransport {
         ShareFrame.ProbeBatch.class,
         (_, batch) -> {
           for (ShareFrame.Probe probe : batch.probes()) {
-            ShardLeader leader = leaders.get(SessionIds.getShardIndex(probe.memberId()));
+            Leader leader = leaders.get(SessionIds.getShardIndex(probe.memberId()));
             if (leader != null) {
               leader.getShareMembers().handleProbe(probe);
             }
@@ -65,7 +71,7 @@ public final class ShareTransport {
         ShareFrame.Reply.class,
         (_, reply) -> {
           for (ShareFrame.Grant grant : reply.grants()) {
-            ShardLeader leader = leaders.get(SessionIds.getShardIndex(grant.memberId()));
+            Leader leader = leaders.get(SessionIds.getShardIndex(grant.memberId()));
             if (leader != null) {
               leader.getShareMembers().handleGrant(grant);
             }

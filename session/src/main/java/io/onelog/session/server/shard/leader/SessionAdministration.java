@@ -1,11 +1,13 @@
-package io.onelog.session.server.shard;
+package io.onelog.session.server.shard.leader;
 
 import io.onelog.replication.Replica;
 import io.onelog.session.EndReason;
+import io.onelog.session.server.shard.OperationLog;
 import io.onelog.session.server.shard.connection.Attachment;
 import io.onelog.session.server.shard.connection.AttachmentTable;
 import io.onelog.session.server.shard.connection.ConnectHandler;
 import io.onelog.session.server.shard.connection.SessionLifecycle;
+import io.onelog.session.server.shard.delivery.ReceiverTable;
 import io.onelog.session.server.state.Credential;
 import io.onelog.session.server.state.Session;
 import io.onelog.session.server.state.SessionDescription;
@@ -38,6 +40,7 @@ public final class SessionAdministration {
   private final SessionShardState state;
   private final OperationLog log;
   private final AttachmentTable attachments;
+  private final ReceiverTable receivers;
   private final SessionLifecycle lifecycle;
   private final ConnectHandler connects;
 
@@ -46,12 +49,14 @@ public final class SessionAdministration {
       SessionShardState state,
       OperationLog log,
       AttachmentTable attachments,
+      ReceiverTable receivers,
       SessionLifecycle lifecycle,
       ConnectHandler connects) {
     this.replica = replica;
     this.state = state;
     this.log = log;
     this.attachments = attachments;
+    this.receivers = receivers;
     this.lifecycle = lifecycle;
     this.connects = connects;
   }
@@ -98,7 +103,9 @@ public final class SessionAdministration {
         attachment == null
             ? SessionDescription.describeSession(session, null, 0)
             : SessionDescription.describeSession(
-                session, attachment.channel.getGateway(), attachment.sendSequence);
+                session,
+                attachment.channel.getGateway(),
+                receivers.getReceiver(attachment).sendSequence);
     if (action != Action.DESCRIBE && session.isConnected()) {
       connects.endConnection(session, EndReason.ADMINISTRATIVE_ACTION);
     }

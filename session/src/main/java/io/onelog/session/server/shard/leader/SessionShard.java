@@ -1,4 +1,4 @@
-package io.onelog.session.server.shard;
+package io.onelog.session.server.shard.leader;
 
 import io.onelog.core.codec.WireWriter;
 import io.onelog.core.loop.BudgetedJob;
@@ -8,6 +8,9 @@ import io.onelog.replication.ShardStateMachine;
 import io.onelog.replication.SlicedTask;
 import io.onelog.session.server.migration.SessionMigration;
 import io.onelog.session.server.protocol.UnreadOffsetsQuery;
+import io.onelog.session.server.shard.MemoryAdmission;
+import io.onelog.session.server.shard.OperationLog;
+import io.onelog.session.server.shard.SessionShardContext;
 import io.onelog.session.server.shard.delivery.InboxPolicy;
 import io.onelog.session.server.shard.retention.HoldReporter;
 import io.onelog.session.server.state.SessionShardSnapshot;
@@ -27,6 +30,7 @@ public final class SessionShard implements ShardStateMachine {
   private static final int SNAPSHOT_BYTES_PER_SESSION = 100;
 
   private final SessionShardContext context;
+  private final LeaderServices services;
   private final Replica replica;
   private final int shardIndex;
   private final Map<Integer, ShardLeader> leaders;
@@ -40,7 +44,11 @@ public final class SessionShard implements ShardStateMachine {
 
   /** Creates an empty shard, which lists itself in {@code leaders} while it leads. */
   public SessionShard(
-      SessionShardContext context, Replica replica, Map<Integer, ShardLeader> leaders) {
+      SessionShardContext context,
+      LeaderServices services,
+      Replica replica,
+      Map<Integer, ShardLeader> leaders) {
+    this.services = services;
     this.context = context;
     this.replica = replica;
     this.shardIndex = replica.getShardId().index();
@@ -120,7 +128,7 @@ public final class SessionShard implements ShardStateMachine {
   @Override
   public void onLeadershipAcquired() {
     MemoryAdmission memory = new MemoryAdmission(context, state, sessionAccount);
-    leader = new ShardLeader(context, replica, state, memory, inboxAccount);
+    leader = new ShardLeader(context, services, replica, state, memory, inboxAccount);
     leaders.put(shardIndex, leader);
     leader.start(migration == null ? List.of() : migration.listFinalOperations());
     migration = null;

@@ -1,4 +1,4 @@
-package io.onelog.session.server.shard;
+package io.onelog.session.server.shard.leader;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.loop.BudgetedJob;
@@ -12,12 +12,17 @@ import io.onelog.session.protocol.CredentialRequest;
 import io.onelog.session.protocol.GatewayFrame;
 import io.onelog.session.protocol.SessionRequest;
 import io.onelog.session.server.protocol.UnreadOffsetsQuery;
+import io.onelog.session.server.shard.MemoryAdmission;
+import io.onelog.session.server.shard.OperationLog;
+import io.onelog.session.server.shard.SessionClock;
+import io.onelog.session.server.shard.SessionShardContext;
 import io.onelog.session.server.shard.connection.Attachment;
 import io.onelog.session.server.shard.connection.AttachmentTable;
 import io.onelog.session.server.shard.connection.ConnectArbiter;
 import io.onelog.session.server.shard.connection.ConnectHandler;
 import io.onelog.session.server.shard.connection.CredentialHandler;
 import io.onelog.session.server.shard.connection.DeferredRequests;
+import io.onelog.session.server.shard.connection.DeliveryControl;
 import io.onelog.session.server.shard.connection.GatewayChannel;
 import io.onelog.session.server.shard.connection.OwnershipConfirmer;
 import io.onelog.session.server.shard.connection.Predecessors;
@@ -32,12 +37,14 @@ import io.onelog.session.server.shard.delivery.ExpiryResolver;
 import io.onelog.session.server.shard.delivery.InboxPolicy;
 import io.onelog.session.server.shard.delivery.InboxRouter;
 import io.onelog.session.server.shard.delivery.MessageCache;
+import io.onelog.session.server.shard.delivery.ReceiverTable;
 import io.onelog.session.server.shard.delivery.StreamCursors;
 import io.onelog.session.server.shard.delivery.SubscribeHandler;
 import io.onelog.session.server.shard.retention.ExpirySweeper;
 import io.onelog.session.server.shard.retention.HoldReporter;
 import io.onelog.session.server.shard.sharing.ShareGroups;
 import io.onelog.session.server.shard.sharing.ShareMembers;
+import io.onelog.session.server.shard.sharing.ShareTransport;
 import io.onelog.session.server.state.Session;
 import io.onelog.session.server.state.SessionOperation;
 import io.onelog.session.server.state.SessionShardState;
@@ -50,13 +57,15 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** One term of leadership of a session shard: its channels, and the parts that serve them. */
-public final class ShardLeader {
+public final class ShardLeader implements ShareTransport.Leader {
   private final SessionShardContext context;
+  private final LeaderServices services;
   private final Replica replica;
   private final SessionShardState state;
   private final int leaderEpoch;
   private final OperationLog log;
   private final MessageCache cache;
+  private final ReceiverTable receivers;
   private final MemoryAdmission memory;
   private final StreamCursors cursors;
   private final Dispatcher dispatcher;
@@ -83,10 +92,12 @@ public final class ShardLeader {
 
   ShardLeader(
       SessionShardContext context,
+      LeaderServices services,
       Replica replica,
       SessionShardState state,
       MemoryAdmission memory,
       StateBudget.Account inboxAccount) {
+    this.services = services;
     this.memory = memory;
     this.context = context;
     this.replica = replica;
@@ -101,14 +112,16 @@ public final class ShardLeader {
     log =
         new OperationLog(
             context.loop(), replica, state, clock, context.router().getSessionShardCount());
-    cache = new MessageCache(context.cacheCapacity());
-    AttachmentTable attachments = new AttachmentTable(cache);
-    InboxPolicy policy = new InboxPolicy(context, state, inboxAccount, memory, attachments);
+    cache = new MessageCache(services.cacheCapacity());
+    receivers = new ReceiverTable(cache);
+    InboxPolicy policy = new InboxPolicy(context, state, inboxAccount, memory, receivers);
     cursors = new StreamCursors(context, state, log, policy);
 
     dispatcher =
         new Dispatcher(
             context,
+            services.deliveryWindow(),
+            receivers,
             replica,
             log,
             cache,
@@ -120,17 +133,30 @@ public final class ShardLeader {
     members =
         new ShareMembers(
             context,
+            services.shareTransport(),
             state,
             log,
-            attachments,
+            receivers,
             policy,
             dispatcher::dispatchAfterCommit,
             this::evictConnection,
             leaderEpoch);
-    groups = new ShareGroups(context, replica, state, log, cursors, policy);
+    groups =
+        new ShareGroups(context, services.shareTransport(), replica, state, log, cursors, policy);
     inboxRouter =
         new InboxRouter(
-            context, replica, state, log, cursors, policy, memory, attachments, dispatcher, groups);
+            context,
+            replica,
+            state,
+            log,
+            cursors,
+            policy,
+            memory,
+            receivers,
+            dispatcher,
+            groups::onRouted);
+    DeliveryControl deliveries = new LeaderDeliveryControl(receivers, dispatcher, members);
+    AttachmentTable attachments = new AttachmentTable(deliveries);
     FenceClient fences =
         context.fenceClients().createFenceClient(state.getShardIndex(), leaderEpoch);
     Predecessors predecessors = new Predecessors();
@@ -140,7 +166,8 @@ public final class ShardLeader {
     drains = new PublishDrains(context, state, log, predecessors, wills, usedShards);
     arbiter = new ConnectArbiter(context, state, attachments, this::admitRequest);
     lifecycle =
-        new SessionLifecycle(context, state, log, attachments, arbiter, wills, usedShards, members);
+        new SessionLifecycle(
+            context, state, log, attachments, arbiter, wills, usedShards, deliveries);
     connects =
         new ConnectHandler(
             context,
@@ -153,11 +180,10 @@ public final class ShardLeader {
             lifecycle,
             predecessors,
             drains,
-            dispatcher,
-            members);
+            deliveries);
     credentials = new CredentialHandler(context, state, memory, log, lifecycle, connects);
     administration =
-        new SessionAdministration(replica, state, log, attachments, lifecycle, connects);
+        new SessionAdministration(replica, state, log, attachments, receivers, lifecycle, connects);
     subscribes = new SubscribeHandler(context, state, memory, log, cursors, dispatcher, members);
     sweeper = new ExpirySweeper(context, replica, state, log, cursors);
     holds = new HoldReporter(context, state, cursors::isPinned, sweeper::startSweeps);
@@ -201,13 +227,21 @@ public final class ShardLeader {
       closeChannel(gateway);
 
       GatewayChannel opened =
-          new GatewayChannel(gateway, gatewayId, batch, context, state, silenceTimer);
+          new GatewayChannel(
+              gateway,
+              gatewayId,
+              batch,
+              context,
+              state,
+              silenceTimer,
+              services.eventSender(),
+              services.deliveryWindow());
       channels.put(gateway, opened);
       drains.onChannelOpened(opened);
     }
     GatewayChannel channel = channels.get(gateway);
     if (channel == null || channel.getChannelId() != batch.channelId()) {
-      context.eventSender().sendReset(gateway, batch.shardIndex(), batch.channelId());
+      services.eventSender().sendReset(gateway, batch.shardIndex(), batch.channelId());
     } else if (channel.acceptBatch(batch)) {
 
       batch.requests().forEach(request -> admitRequest(channel, request));
@@ -249,7 +283,7 @@ public final class ShardLeader {
     GatewayChannel channel = channels.remove(gateway);
     if (channel != null) {
       channel.close();
-      channel.getAttachments().forEach(cache::removeMessages);
+      receivers.onChannelClosed(channel);
       lifecycle.startGracePeriod(channel);
     }
   }
@@ -292,10 +326,12 @@ public final class ShardLeader {
     return administration;
   }
 
+  @Override
   public ShareMembers getShareMembers() {
     return members;
   }
 
+  @Override
   public ShareGroups getShareGroups() {
     return groups;
   }
@@ -409,14 +445,15 @@ public final class ShardLeader {
   private void handleSessionRequest(Attachment attachment, SessionRequest request) {
     switch (request) {
       case SessionRequest.Complete complete ->
-          dispatcher.handleComplete(attachment, complete.sequence());
+          dispatcher.handleComplete(receivers.getReceiver(attachment), complete.sequence());
       case SessionRequest.MarkReceived received ->
-          dispatcher.handleReceived(attachment, received.sequence());
+          dispatcher.handleReceived(receivers.getReceiver(attachment), received.sequence());
       case SessionRequest.SetWritable change ->
-          dispatcher.setWritable(attachment, change.writable());
-      case SessionRequest.Subscribe subscribe -> subscribes.handleSubscribe(attachment, subscribe);
+          dispatcher.setWritable(receivers.getReceiver(attachment), change.writable());
+      case SessionRequest.Subscribe subscribe ->
+          subscribes.handleSubscribe(receivers.getReceiver(attachment), subscribe);
       case SessionRequest.Unsubscribe unsubscribe ->
-          subscribes.handleUnsubscribe(attachment, unsubscribe);
+          subscribes.handleUnsubscribe(receivers.getReceiver(attachment), unsubscribe);
       case SessionRequest.AwaitPredecessors _ -> connects.handleAwaitPredecessors(attachment);
       case SessionRequest.AllowTakeover allow -> {
         lifecycle.recordSentEntries(attachment.session, allow.position());

@@ -1,0 +1,87 @@
+package io.onelog.session.server.shard.delivery;
+
+import io.onelog.session.InFlightLimits;
+import io.onelog.session.server.protocol.SourceMessage;
+import io.onelog.session.server.shard.connection.Attachment;
+import io.onelog.session.server.shard.connection.GatewayChannel;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The state of the deliveries to one {@link Attachment}, in the leader's memory. */
+public final class Receiver extends InboxOwner {
+  final Attachment attachment;
+  public final InFlightLimits limits;
+
+  /** Inbox entries below this sequence have been sent on this connection, or skipped. */
+  public long sendSequence;
+
+  /** Inbox entries below this sequence are committed, so their packet ids are final. */
+  long committedSequence;
+
+  /** The end of the inbox after the session last took records from the queues of its filters. */
+  long dequeuedSequence;
+
+  /** The QoS 1 and 2 entries below {@link #sendSequence} that are not complete. */
+  private int inFlightCount;
+
+  /** Those of {@link #inFlightCount} that have QoS 2. */
+  private int qos2InFlightCount;
+
+  public boolean writable = true;
+
+  boolean readingPayloads;
+
+  /** Null unless a rule has denied an entry since the last one that a retry sent. */
+  @Nullable WithheldEntries withheld;
+
+  /** Messages for unsent entries, by sequence. Owned by {@link MessageCache}; null if empty. */
+  @Nullable Long2ObjectHashMap<SourceMessage> messages;
+
+  Receiver(Attachment attachment, InFlightLimits limits) {
+    super(attachment.session);
+    this.attachment = attachment;
+    this.limits = limits;
+    sendSequence = session.getInbox().getHeadSequence();
+  }
+
+  @Override
+  public boolean isActive() {
+    return attachment.isActive();
+  }
+
+  /** See {@link Attachment#isEstablished}. */
+  public boolean isEstablished() {
+    return attachment.isEstablished();
+  }
+
+  GatewayChannel getChannel() {
+    return attachment.channel;
+  }
+
+  long getConnectionId() {
+    return attachment.connectionId;
+  }
+
+  /** Returns whether the connection would take a QoS 1 or 2 message now. */
+  boolean canSend() {
+    return writable && hasRoomFor(2) && getChannel().hasWindow();
+  }
+
+  /** Returns whether the device's limits allow another message with {@code qos}. */
+  boolean hasRoomFor(int qos) {
+    return (qos == 0 || inFlightCount < limits.receiveMaximum())
+        && (qos < 2 || qos2InFlightCount < limits.qos2Maximum());
+  }
+
+  /** Returns whether the unfinished messages have reached half of one of the device's limits. */
+  boolean isHalfFull() {
+    return 2 * inFlightCount >= limits.receiveMaximum()
+        || 2 * qos2InFlightCount >= limits.qos2Maximum();
+  }
+
+  /** Adds {@code delta} to the count of unfinished messages with {@code qos}. */
+  void addInFlightCount(int qos, int delta) {
+    inFlightCount += qos > 0 ? delta : 0;
+    qos2InFlightCount += qos == 2 ? delta : 0;
+  }
+}

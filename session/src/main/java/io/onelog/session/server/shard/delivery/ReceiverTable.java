@@ -1,0 +1,57 @@
+package io.onelog.session.server.shard.delivery;
+
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.session.InFlightLimits;
+import io.onelog.session.server.shard.connection.Attachment;
+import io.onelog.session.server.shard.connection.GatewayChannel;
+import io.onelog.session.server.state.Session;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link Receiver} of each attached session. It outlasts its channel, since it still bounds
+ * what was sent.
+ */
+public final class ReceiverTable {
+  private final Long2ObjectHashMap<Receiver> receiversBySessionId = new Long2ObjectHashMap<>();
+  private final MessageCache cache;
+
+  public ReceiverTable(MessageCache cache) {
+    this.cache = cache;
+  }
+
+  public Receiver addReceiver(Attachment attachment, InFlightLimits limits) {
+    Receiver receiver = new Receiver(attachment, limits);
+    receiversBySessionId.put(attachment.session.getSessionId(), receiver);
+    return receiver;
+  }
+
+  /** Requires an {@code attachment} that is not detached. */
+  public Receiver getReceiver(Attachment attachment) {
+    return requireNonNull(receiversBySessionId.get(attachment.session.getSessionId()));
+  }
+
+  public @Nullable Receiver findActiveReceiver(Session session) {
+    Receiver receiver = receiversBySessionId.get(session.getSessionId());
+    return receiver != null && receiver.isActive() ? receiver : null;
+  }
+
+  public void removeReceiver(Attachment attachment) {
+    cache.removeMessages(
+        requireNonNull(receiversBySessionId.remove(attachment.session.getSessionId())));
+  }
+
+  public void onChannelClosed(GatewayChannel channel) {
+    channel.getAttachments().forEach(attachment -> cache.removeMessages(getReceiver(attachment)));
+  }
+
+  /**
+   * Returns the sequence below which the connection of {@code session} may have been sent entries.
+   */
+  public long getStartedSequence(Session session) {
+    Receiver receiver = receiversBySessionId.get(session.getSessionId());
+    long endSequence = session.getLatestConnectionEndSequence();
+    return receiver == null ? endSequence : Math.min(receiver.sendSequence, endSequence);
+  }
+}
