@@ -22,7 +22,7 @@ import io.onelog.kafka.fetch.FetchHandler;
 import io.onelog.kafka.fetch.LeaderEpochHandler;
 import io.onelog.kafka.fetch.ListOffsetsHandler;
 import io.onelog.kafka.group.GroupCoordinator;
-import io.onelog.kafka.group.LogEndQueries;
+
 import io.onelog.kafka.produce.ProduceService;
 import io.onelog.kafka.produce.ProducerIdHandler;
 import io.onelog.kafka.protocol.ApiRegistry;
@@ -126,7 +126,7 @@ public final class KafkaService {
     new AlterConfigsHandler(cluster, errors).registerApis(registry);
     new DeleteRecordsHandler(loop, cluster, shards, deletionTimes, errors).registerApis(registry);
     coordinator.registerApis(
-        registry, new LogEndQueries(loop, messenger, metadata, shards), errors);
+        registry,  errors);
     new AclRefusalHandler(errors).registerApis(registry);
     guards.registerGuards(registry, quotas, cluster, config.topics());
     mainLoopApis = new MainLoopApis(loop, registry, metadata, new Authorizer(view));

@@ -1,5 +1,6 @@
 package io.onelog.metadata;
 
+import java.util.stream.Stream;
 import io.onelog.core.ShardId;
 import io.onelog.metadata.access.AccessControl;
 import java.time.Duration;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Successive images share the {@link NodeInfo}, {@link StreamInfo} and {@link ShardInfo} objects
  * that did not change, except after a controller failover or a reconnection. An image may skip
  * intermediate states, such as the leaderless phase of an election.
+ *
+ * <p>A {@linkplain StreamSeal sealed} stream counts as deleted. Only the methods for stored streams
+ * and for shards include it, because its remaining shards are replicated like any other.
  */
 public final class ClusterMetadata {
   public static final int DEFAULT_COMMIT_QUORUM = 2;
@@ -50,7 +54,7 @@ public final class ClusterMetadata {
   private final AccessControl accessControl;
   private final ClusterMembership membership;
   private final List<NodeInfo> nodes;
-  private final List<StreamInfo> streams;
+  private final List<StreamInfo> streams; private final List<StreamInfo> storedStreams; private final List<StreamInfo> sealedStreams;
   private final List<StreamDeletion> recentDeletions;
   private final List<IdentifierSkip> identifierSkips;
   private final List<Integer> deletedBuiltInStreamIds;
@@ -81,7 +85,9 @@ public final class ClusterMetadata {
     this.accessControl = accessControl;
     this.membership = membership;
     this.nodes = nodes.stream().sorted(Comparator.comparingInt(NodeInfo::id)).toList();
-    this.streams = streams.stream().sorted(Comparator.comparingInt(StreamInfo::id)).toList();
+    this.storedStreams = streams.stream().sorted(Comparator.comparingInt(StreamInfo::id)).toList();
+this.sealedStreams = storedStreams.stream().filter(StreamInfo::isSealed).toList();
+this.streams = sealedStreams.isEmpty() ? storedStreams : storedStreams.stream().filter(stream -> !stream.isSealed()).toList();
     this.maxRecordBytes =
         nodes.stream()
             .mapToInt(node -> node.descriptor().maxRecordBytes())
@@ -93,8 +99,7 @@ public final class ClusterMetadata {
     }
     for (StreamInfo stream : streams) {
       streamsById.put(stream.id(), stream);
-      if (!stream.isInternal()) {
-        clientStreamsByName.put(stream.name(), stream);
+      if (!stream.isInternal() && !stream.isSealed()) { clientStreamsByName.put(stream.name(), stream);
         clientStreamsByUuid.put(stream.uuid(), stream);
       }
     }
@@ -106,7 +111,7 @@ public final class ClusterMetadata {
             .orElse(0);
     deletedBuiltInStreamIds =
         IntStream.range(StreamInfo.SESSION_STREAM_ID + 1, catchAllId)
-            .filter(id -> !streamsById.containsKey(id))
+            .filter(id -> getStream(id) == null)
             .boxed()
             .toList();
   }
@@ -201,9 +206,24 @@ public final class ClusterMetadata {
     return streams;
   }
 
-  public @Nullable StreamInfo getStream(int streamId) {
-    return streamsById.get(streamId);
-  }
+public @Nullable StreamInfo getStream(int streamId) {
+StreamInfo stream = streamsById.get(streamId);
+return stream == null || stream.isSealed() ? null : stream;
+}
+
+/** Returns the streams that have shards, sealed or not, by ascending id. */
+public List<StreamInfo> getStoredStreams() { return storedStreams; }
+
+/** Returns the stream with {@code streamId}, sealed or not. */
+public @Nullable StreamInfo getStoredStream(int streamId) { return streamsById.get(streamId); }
+
+public List<StreamInfo> getSealedStreams() { return sealedStreams; }
+
+/** Returns the offset that stands for every lower position in {@code shardId}. */
+public long getBaseOffset(ShardId shardId) {
+StreamInfo stream = getStoredStream(shardId.streamId());
+return stream == null ? 0 : stream.getBaseOffset(shardId.index()).offset();
+}
 
   /** Returns the users and access rules. */
   public AccessControl getAccessControl() {
@@ -282,7 +302,7 @@ public final class ClusterMetadata {
   }
 
   public @Nullable ShardInfo getShard(ShardId shardId) {
-    StreamInfo stream = getStream(shardId.streamId());
+    StreamInfo stream = getStoredStream(shardId.streamId());
     return stream == null ? null : stream.getShard(shardId.index());
   }
 
@@ -296,8 +316,7 @@ public final class ClusterMetadata {
    * Returns the number of shards with a replica on {@code nodeId}, in time linear in all shards.
    */
   public long countReplicasOn(int nodeId) {
-    return streams.stream()
-        .flatMap(stream -> stream.shards().stream())
+    return streamShards()
         .filter(shard -> shard.replicas().contains(nodeId))
         .count();
   }
@@ -327,12 +346,12 @@ public final class ClusterMetadata {
     return streamIds;
   }
 
-  /** Visits every shard by ascending stream id and index. */
-  public void forEachShard(BiConsumer<ShardId, ShardInfo> visitor) {
-    for (StreamInfo stream : streams) {
-      for (int index = 0; index < stream.getShardCount(); index++) {
-        visitor.accept(new ShardId(stream.id(), index), stream.shards().get(index));
-      }
-    }
-  }
+public Stream<ShardInfo> streamShards() {
+return storedStreams.stream().flatMap(stream -> stream.shards().stream()).filter(shard -> !shard.isRemoved());
+}
+
+/** Visits every shard by ascending stream id and index. */
+public void forEachShard(BiConsumer<ShardId, ShardInfo> visitor) {
+storedStreams.forEach(stream -> stream.forEachShard(visitor));
+}
 }

@@ -93,7 +93,7 @@ public sealed interface Command {
   }
 
   /**
-   * Deletes a stream and every group's offsets in it.
+   * Deletes a stream and every group's offsets in it. See {@link StreamSeal} for its shards.
    *
    * @param retiresLeaderEpochs whether later streams start above this one's leader epochs; false
    *     only in entries before format version 4
@@ -106,7 +106,19 @@ public sealed interface Command {
     }
   }
 
-  /**
+  /** Reports sealed shards that the sender leads. Repeating it changes nothing. */
+@TypeId(1150)
+record ReportSealedShards(List<SealedShard> shards) implements Command {}
+
+/**
+ * One shard's part of {@link ReportSealedShards}.
+ *
+ * @param endOffset above every record that the shard can ever have served
+ * @param holdsPacketIds false to have the shard removed
+ */
+record SealedShard(ShardId shardId, long endOffset, boolean holdsPacketIds) {}
+
+/**
    * Replaces a stream's settings. The template must stay the same.
    *
    * @param expectedConfig refused with {@code CONFLICT} unless it equals the current settings

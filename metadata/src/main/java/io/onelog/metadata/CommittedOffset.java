@@ -22,4 +22,9 @@ public record CommittedOffset(
   public CommittedOffset withOrigin(@Nullable CommitOrigin newOrigin) {
     return new CommittedOffset(offset, leaderEpoch, metadata, newOrigin);
   }
+
+/** A position below {@code baseOffset} is in a deleted stream. A negative one stands for none. */
+public CommittedOffset raiseToBase(long baseOffset) {
+return offset < 0 || offset >= baseOffset ? this : new CommittedOffset(baseOffset, -1, metadata, origin);
+}
 }

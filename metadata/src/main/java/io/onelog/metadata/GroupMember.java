@@ -1,5 +1,6 @@
 package io.onelog.metadata;
 
+import io.onelog.core.codec.FollowsRemoved;
 import io.onelog.core.codec.AddedIn;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,8 +10,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param instanceId the id of a static member
  * @param subscription the member's metadata for the group's protocol
- * @param streamIdLimit in the classic protocol, the member's positions refer only to streams with a
- *     lower id. If it is -1, {@link GroupMembership#streamIdLimit} applies.
  * @param protocolNames every classic protocol that the member supports, in its order of preference
  * @param userName null if the member did not authenticate
  */
@@ -23,7 +22,7 @@ public record GroupMember(
     int rebalanceTimeoutMs,
     byte[] subscription,
     byte[] assignment,
-    @AddedIn(formatVersion = 5, defaultValue = -1) int streamIdLimit,
+    @FollowsRemoved(type = int.class, firstVersion = 5, lastVersion = 5)
     @AddedIn(formatVersion = 5) List<String> protocolNames,
     @AddedIn(formatVersion = 5) @Nullable String userName) {
   public GroupMember(
@@ -44,7 +43,6 @@ public record GroupMember(
         rebalanceTimeoutMs,
         subscription,
         assignment,
-        -1,
         List.of(),
         null);
   }

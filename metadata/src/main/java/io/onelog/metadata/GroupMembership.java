@@ -1,5 +1,6 @@
 package io.onelog.metadata;
 
+import io.onelog.core.codec.FollowsRemoved;
 import io.onelog.core.codec.AddedIn;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -7,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * One generation of a consumer group.
  *
- * @param streamIdLimit in format version 4, the {@link GroupMember#streamIdLimit} of all members
  * @param isRebalancing whether the members of a classic group must join again
  * @param awaitsAssignment whether they have joined this generation, whose assignment the leader has
  *     yet to send
@@ -18,7 +18,7 @@ public record GroupMembership(
     @Nullable String protocolName,
     @Nullable String leaderMemberId,
     List<GroupMember> members,
-    @AddedIn(formatVersion = 4) int streamIdLimit,
+    @FollowsRemoved(type = int.class, firstVersion = 4, lastVersion = 5)
     @AddedIn(formatVersion = 5) boolean isRebalancing,
     @AddedIn(formatVersion = 6) boolean awaitsAssignment) {
 
@@ -35,6 +35,6 @@ public record GroupMembership(
       @Nullable String protocolName,
       @Nullable String leaderMemberId,
       List<GroupMember> members) {
-    this(generation, protocolType, protocolName, leaderMemberId, members, 0, false, false);
+    this(generation, protocolType, protocolName, leaderMemberId, members, false, false);
   }
 }

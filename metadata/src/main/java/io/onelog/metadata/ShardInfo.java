@@ -43,7 +43,10 @@ public record ShardInfo(
   /** The size below which the recorded ISR never drops. */
   public static final int MIN_ISR_SIZE = 2;
 
-  public ShardInfo {
+  /** Stands for a shard of a sealed stream that no longer exists. */
+public static final ShardInfo REMOVED = new ShardInfo(List.of(), NO_NODE, 0, List.of(), List.of(), 0);
+
+public ShardInfo {
     replicas = List.copyOf(replicas);
     isr = List.copyOf(isr);
     damaged = List.copyOf(damaged);
@@ -60,7 +63,9 @@ public record ShardInfo(
     this(replicas, leaderId, leaderEpoch, isr, damaged, isrVersion, NO_NODE, NO_NODE, null);
   }
 
-  public boolean hasLeader() {
+  public boolean isRemoved() { return replicas.isEmpty(); }
+
+public boolean hasLeader() {
     return leaderId != NO_NODE;
   }
 

@@ -1,5 +1,8 @@
 package io.onelog.metadata;
 
+import java.util.function.BiConsumer;
+import io.onelog.core.ShardId;
+import io.onelog.core.codec.FollowsRemoved;
 import io.onelog.core.codec.AddedIn;
 import java.util.List;
 import java.util.UUID;
@@ -14,9 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param shards by shard index; only a stream without MQTT topics can get more
  * @param inheritedProducerIdLimit producers with a lower id may have written to a deleted stream of
  *     this name
- * @param inheritedLeaderEpoch the greatest leader epoch of the streams that were deleted before
- *     this one was created, or 0 if none of them can have had this name. Every shard of this stream
- *     starts above it.
+ * @param baseOffsets by shard index. Shards beyond this list start at 0.
+ * @param seal null unless the stream is deleted
  */
 public record StreamInfo(
     int id,
@@ -25,7 +27,7 @@ public record StreamInfo(
     StreamConfig config,
     List<ShardInfo> shards,
     @AddedIn(formatVersion = 4) long inheritedProducerIdLimit,
-    @AddedIn(formatVersion = 4) int inheritedLeaderEpoch) {
+    @FollowsRemoved(type = int.class, firstVersion = 4, lastVersion = 5) @AddedIn(formatVersion = 6) List<BaseOffset> baseOffsets, @AddedIn(formatVersion = 6) @Nullable StreamSeal seal) {
 
   /** The id of the internal stream whose shards hold MQTT sessions. Clients never see it. */
   public static final int SESSION_STREAM_ID = 0;
@@ -33,11 +35,11 @@ public record StreamInfo(
   private static final Pattern VALID_NAME = Pattern.compile("(?!\\.\\.?$)[a-zA-Z0-9._-]{1,249}");
 
   public StreamInfo {
-    shards = List.copyOf(shards);
+    shards = List.copyOf(shards); baseOffsets = List.copyOf(baseOffsets);
   }
 
   public StreamInfo(int id, UUID uuid, String name, StreamConfig config, List<ShardInfo> shards) {
-    this(id, uuid, name, config, shards, 0, 0);
+    this(id, uuid, name, config, shards, 0, List.of(), null);
   }
 
   /** Applies Kafka's rule for topic names. Such a name is also a valid MQTT topic level. */
@@ -53,18 +55,40 @@ public record StreamInfo(
     return shards.size();
   }
 
-  /** Returns the shard at {@code index}, or null if that is out of range. */
-  public @Nullable ShardInfo getShard(int index) {
-    return index >= 0 && index < shards.size() ? shards.get(index) : null;
-  }
+/** Returns the shard at {@code index}, or null if that is out of range or has been removed. */
+public @Nullable ShardInfo getShard(int index) {
+return index >= 0 && index < shards.size() && !shards.get(index).isRemoved() ? shards.get(index) : null;
+}
+
+/** Visits the shards that have not been removed, by ascending index. */
+public void forEachShard(BiConsumer<ShardId, ShardInfo> visitor) {
+for (int index = 0; index < shards.size(); index++) {
+if (!shards.get(index).isRemoved()) { visitor.accept(new ShardId(id, index), shards.get(index)); }
+}
+}
+
+public BaseOffset getBaseOffset(int shardIndex) { return BaseOffset.findInList(baseOffsets, shardIndex); }
+
+public boolean isSealed() { return seal != null; }
+
+/** Returns whether the stream is sealed, and the controller lacks the end of that shard. */
+public boolean awaitsEndOffset(int shardIndex) { return seal != null && seal.unreportedShardIndexes().contains(shardIndex); }
+
+public StreamInfo withSeal(StreamSeal newSeal) {
+return new StreamInfo(id, uuid, name, config, shards, inheritedProducerIdLimit, baseOffsets, newSeal);
+}
+
+public StreamInfo withBaseOffsets(List<BaseOffset> newBaseOffsets) {
+return new StreamInfo(id, uuid, name, config, shards, inheritedProducerIdLimit, newBaseOffsets, seal);
+}
 
   public StreamInfo withConfig(StreamConfig newConfig) {
     return new StreamInfo(
-        id, uuid, name, newConfig, shards, inheritedProducerIdLimit, inheritedLeaderEpoch);
+        id, uuid, name, newConfig, shards, inheritedProducerIdLimit, baseOffsets, seal);
   }
 
   public StreamInfo withShards(List<ShardInfo> newShards) {
     return new StreamInfo(
-        id, uuid, name, config, newShards, inheritedProducerIdLimit, inheritedLeaderEpoch);
+        id, uuid, name, config, newShards, inheritedProducerIdLimit, baseOffsets, seal);
   }
 }

@@ -134,6 +134,9 @@ public interface ShardStateMachine {
     return log;
   }
 
-  /** The replica was removed. On a leader, {@link #onLeadershipLost} has run. */
+  /** Returns whether a sealed shard must remain, because a QoS 2 publisher may still resend. */
+default boolean holdsPacketIds() { return false; }
+
+/** The replica was removed. On a leader, {@link #onLeadershipLost} has run. */
   void close();
 }

@@ -101,8 +101,7 @@ final class GatewayLinkMonitor {
             .filter(nodeId -> !messenger.isConnected(nodeId))
             .toList();
     return !unreachableIds.isEmpty()
-        && metadata.getStreams().stream()
-            .flatMap(stream -> stream.shards().stream())
+        && metadata.streamShards()
             .anyMatch(shard -> unreachableIds.contains(shard.leaderId()));
   }
 

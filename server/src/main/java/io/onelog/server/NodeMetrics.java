@@ -59,8 +59,7 @@ final class NodeMetrics {
         name,
         () -> {
           ClusterMetadata cluster = client.getMetadata();
-          return cluster.getStreams().stream()
-              .flatMap(stream -> stream.shards().stream())
+          return cluster.streamShards()
               .filter(shard -> condition.test(cluster, shard))
               .count();
         });

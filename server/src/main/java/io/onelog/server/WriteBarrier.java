@@ -41,7 +41,8 @@ final class WriteBarrier {
     ClusterMetadata image = view.getMetadata();
     image.forEachShard(
         (shardId, _) -> {
-          if (!Objects.requireNonNull(image.getStream(shardId.streamId())).isInternal()) {
+          if (image.isStreamDeleted(shardId.streamId())) { return; }
+if (!Objects.requireNonNull(image.getStream(shardId.streamId())).isInternal()) {
             streamShardIds.add(shardId);
           } else if (!condition.equals(Condition.NONE)) {
             sessionShardIds.add(shardId);
@@ -110,7 +111,7 @@ final class WriteBarrier {
   }
 
   private NavigableSet<ShardId> getPendingShardIds() {
-    streamShardIds.removeIf(shardId -> view.getMetadata().getShard(shardId) == null);
+    streamShardIds.removeIf(shardId -> view.getMetadata().isStreamDeleted(shardId.streamId()));
     return sessionShardIds.isEmpty() ? streamShardIds : sessionShardIds;
   }
 }

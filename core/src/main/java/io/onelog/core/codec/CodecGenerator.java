@@ -1,5 +1,7 @@
 package io.onelog.core.codec;
 
+import static java.util.Objects.requireNonNull;
+import java.lang.classfile.TypeKind;
 import static java.lang.classfile.ClassFile.ACC_FINAL;
 import static java.lang.classfile.ClassFile.ACC_PRIVATE;
 import static java.lang.classfile.ClassFile.ACC_PUBLIC;
@@ -66,7 +68,7 @@ final class CodecGenerator {
       @Nullable Scalar scalar,
       int codecIndex,
       boolean isNullable,
-      @Nullable AddedIn addedIn,
+      @Nullable AddedIn addedIn, @Nullable FollowsRemoved removed,
       @Nullable Since since) {}
 
   /** The class whose nest the generated class joins, to reach a private record. */
@@ -130,7 +132,7 @@ final class CodecGenerator {
         scalar,
         nestedCodecs.size() - 1,
         isNullable,
-        component.getAnnotation(AddedIn.class),
+        component.getAnnotation(AddedIn.class), component.getAnnotation(FollowsRemoved.class),
         component.getAnnotation(Since.class));
   }
 
@@ -166,13 +168,22 @@ final class CodecGenerator {
     code.new_(record).dup();
     List<ClassDesc> parameterTypes = new ArrayList<>();
     for (Component component : components) {
-      emitComponentRead(code, component);
+      if (component.removed() != null) { emitRemovedRead(code, component.removed()); }
+emitComponentRead(code, component);
       parameterTypes.add(component.type());
     }
     code.invokespecial(record, INIT_NAME, MethodTypeDesc.of(CD_void, parameterTypes));
   }
 
-  private void emitComponentRead(CodeBuilder code, Component component) {
+  private static void emitRemovedRead(CodeBuilder code, FollowsRemoved removed) {
+code.aload(READER_SLOT).loadConstant(removed.firstVersion()).loadConstant(removed.lastVersion());
+code.invokestatic(CODEC, "selectRemovedInput", MethodTypeDesc.of(READER, READER, CD_int, CD_int));
+requireNonNull(Scalar.findScalar(removed.type())).emitRead(code);
+TypeKind kind = TypeKind.from(removed.type());
+code.storeLocal(kind, code.allocateLocal(kind));
+}
+
+private void emitComponentRead(CodeBuilder code, Component component) {
     Scalar scalar = component.scalar();
     if (scalar == null) {
       emitCodecLoad(code, component);

@@ -44,7 +44,7 @@ final class PartitionRead implements StreamedRecords {
     AVAILABLE
   }
 
-  /** A batch without records, which covers offsets that were skipped after an accepted loss. */
+  /** A batch without records, which covers offsets below the base or those of an accepted loss. */
   private record EmptyBatch(ByteBuffer bytes) implements StreamedRecords {
     @Override
     public int sizeInBytes() {
@@ -196,7 +196,7 @@ final class PartitionRead implements StreamedRecords {
         status = denied.isElectionPending() ? Status.WAITING : Status.FAILED;
       }
       case ShardAccess.Granted granted -> {
-        access = granted;
+        access = granted; skipToBaseOffset(reader, granted.replica());
         long inspectedOffset;
         do {
           inspectedOffset = startOffset;
@@ -207,7 +207,19 @@ final class PartitionRead implements StreamedRecords {
     }
   }
 
-  /** Settles {@link Status#BEYOND_END}. A deposed leader's log may merely be short. */
+  /**
+ * A position below the base is in a deleted stream of this name. {@code OFFSET_OUT_OF_RANGE} would
+ * reset the consumer to the end, so it gets the first records, or an empty batch up to the base.
+ */
+private void skipToBaseOffset(ShardReader reader, Replica replica) {
+long baseOffset = reader.shards().getCluster().getMetadata().getBaseOffset(shardId);
+if (startOffset >= 0 && startOffset < baseOffset) {
+startOffset = baseOffset;
+skippedBatch = new EmptyBatch(RecordBatch.encodeEmptyBatch(baseOffset - 1, 1, replica.getLeaderEpoch()));
+}
+}
+
+/** Settles {@link Status#BEYOND_END}. A deposed leader's log may merely be short. */
   void confirmLogEnd(Runnable onDone) {
     Replica replica = getReplica();
     replica.confirmLeadership(

@@ -10,7 +10,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
-import io.onelog.kafka.group.MemberPositions.Remedy;
+
 import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.GroupMember;
 import io.onelog.metadata.GroupMembership;
@@ -37,8 +37,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The state machine of one classic group. Eager and cooperative rebalancing are the same to it,
- * except for {@link MemberPositions}.
+ * The state machine of one classic group. Eager and cooperative rebalancing are the same to it.
  *
  * <pre>
  * any state            -- a member joins, changes, leaves or expires --> PREPARING_REBALANCE
@@ -61,7 +60,7 @@ final class ClassicGroup implements CoordinatedGroup {
   private final Environment environment;
   private final GroupConfig config;
   private final GroupWriter writer;
-  private final MetadataClient client;
+
   private final StreamAccess access;
   private final MemberTable members = new MemberTable();
   private GroupState state;
@@ -73,8 +72,7 @@ final class ClassicGroup implements CoordinatedGroup {
   private long initialDelayEndNanos;
   private boolean assignmentReceived;
 
-  /** The members that joined the current generation, until its assignment arrives. */
-  private List<Member> joinedMembers = List.of();
+
 
   private boolean hasUnsavedLeaves;
 
@@ -86,7 +84,7 @@ final class ClassicGroup implements CoordinatedGroup {
       GroupInfo saved) {
     this.environment = environment;
     this.config = config;
-    this.client = client;
+    
     this.access = access;
     this.writer =
         new GroupWriter(
@@ -125,9 +123,7 @@ final class ClassicGroup implements CoordinatedGroup {
         protocolType,
         protocolName,
         leaderId,
-        saved,
-        0,
-        state == PREPARING_REBALANCE,
+        saved, state == PREPARING_REBALANCE,
         state == COMPLETING_REBALANCE && !assignmentReceived);
   }
 
@@ -204,15 +200,7 @@ final class ClassicGroup implements CoordinatedGroup {
     if (error != Errors.NONE || state == COMPLETING_REBALANCE) {
       return error;
     }
-    Member member = requireNonNull(members.findMember(body.memberId()));
-    member.confirmId();
-    Remedy remedy = member.isAwaitingJoin() ? Remedy.NONE : findRemedy(member);
-    if (remedy != Remedy.NONE && state == STABLE) {
-      rebalance();
-    }
-    if (remedy == Remedy.LOSE_GENERATION) {
-      return Errors.ILLEGAL_GENERATION;
-    }
+    requireNonNull(members.findMember(body.memberId())).confirmId();
     return state == STABLE ? Errors.NONE : Errors.REBALANCE_IN_PROGRESS;
   }
 
@@ -251,38 +239,18 @@ final class ClassicGroup implements CoordinatedGroup {
     }
     Errors error =
         checkMember(body.memberId(), body.groupInstanceId(), body.generationIdOrMemberEpoch());
-    if (error != Errors.NONE || state == COMPLETING_REBALANCE) {
-      return error == Errors.NONE ? Errors.REBALANCE_IN_PROGRESS : error;
-    }
-    Member member = requireNonNull(members.findMember(body.memberId()));
-    if (findRemedy(member) == Remedy.NONE) {
-      member.getPositions().recordCommit(body);
-    }
-    return Errors.NONE;
-  }
+    return error == Errors.NONE && state == COMPLETING_REBALANCE ? Errors.REBALANCE_IN_PROGRESS : error; }
 
-  @Override
+@Override
   public int getCommitGeneration(OffsetCommitRequestData body) {
     return body.generationIdOrMemberEpoch();
   }
 
-  @Override
-  public boolean mayBeAssigned(String memberId, ShardId shardId, boolean hasEpochOfStream) {
-    Member member = members.findMember(memberId);
-    return member != null && member.getPositions().isTrusted(shardId.streamId(), hasEpochOfStream);
-  }
 
-  Member getMember(String memberId) {
-    return requireNonNull(members.findMember(memberId));
-  }
 
-  @Override
-  public Errors refuseStalePosition() {
-    if (state == STABLE) {
-      rebalance();
-    }
-    return Errors.REBALANCE_IN_PROGRESS;
-  }
+
+
+
 
   /** Expires silent members and ends a rebalance phase whose time is up. */
   @Override
@@ -395,9 +363,6 @@ final class ClassicGroup implements CoordinatedGroup {
             attempt.body().reason());
       }
       rebalance();
-    } else if (state == STABLE && renewPositions(member)) {
-      // The former coordinator may have failed between the two saves of saveGeneration.
-      saveAndSendGeneration(member, describeGeneration(member));
     } else {
       JoinGroupResponseData response = describeGeneration(member);
       writer.awaitSaves(
@@ -423,7 +388,7 @@ final class ClassicGroup implements CoordinatedGroup {
       rebalanceAfterRemoval();
       return;
     }
-    renewPositions(member);
+    
     JoinGroupResponseData response = describeGeneration(member);
     if (attempt.canSkipAssignment()) {
       response.setSkipAssignment(member.getId().equals(leaderId));
@@ -431,12 +396,10 @@ final class ClassicGroup implements CoordinatedGroup {
       // Naming the old id keeps an older client from computing an assignment that is ignored.
       response.setLeader(previousLeaderId).setMembers(List.of());
     }
-    saveAndSendGeneration(member, response);
-  }
-
-  private void saveAndSendGeneration(Member member, JoinGroupResponseData response) {
     saveMembership(() -> sendGeneration(member, response));
   }
+
+
 
   /** Starts the join phase unless it is running, and completes it if possible. */
   private void rebalance() {
@@ -507,8 +470,7 @@ final class ClassicGroup implements CoordinatedGroup {
     startSyncPhase();
     generation++;
     protocolName = members.selectProtocol();
-    joined.forEach(this::renewPositions);
-    joinedMembers = joined;
+    
     if (!joined.contains(members.findMember(leaderId))) {
       leaderId = joined.getFirst().getId();
     }
@@ -533,20 +495,9 @@ final class ClassicGroup implements CoordinatedGroup {
     return generation == savedGeneration && state != PREPARING_REBALANCE;
   }
 
-  private Remedy findRemedy(Member member) {
-    byte[] subscription = member.getSubscription(protocolName);
-    return protocolType.equals(ConsumerGroup.PROTOCOL_TYPE)
-        ? member
-            .getPositions()
-            .findRemedy(subscription, member.getAssignment(), client.getMetadata())
-        : Remedy.NONE;
-  }
 
-  private boolean renewPositions(Member member) {
-    return member
-        .getPositions()
-        .startGeneration(member.getSubscription(protocolName), client.getMetadata());
-  }
+
+
 
   private JoinGroupResponseData describeGeneration(Member recipient) {
     JoinGroupResponseData response =
@@ -585,23 +536,10 @@ final class ClassicGroup implements CoordinatedGroup {
         .getMembers()
         .forEach(member -> member.setAssignment(assignmentsById.get(member.getId())));
     assignmentReceived = true;
-    // The leader's assignor may have created topics, in which no member has a position yet.
-    List<Member> joined = joinedMembers;
-    joinedMembers = List.of();
-    joined.forEach(this::renewPositions);
-    saveGeneration(joined);
-  }
-
-  /** Saves again if the metadata that the save brings raises a limit of {@code unchecked}. */
-  private void saveGeneration(List<Member> unchecked) {
     int savedGeneration = generation;
     saveMembership(
         () -> {
-          if (state == COMPLETING_REBALANCE && generation == savedGeneration) {
-            if (!unchecked.stream().filter(this::renewPositions).toList().isEmpty()) {
-              saveGeneration(List.of());
-              return;
-            }
+          if (isGenerationCurrent(savedGeneration)) {
             state = STABLE;
             members.getMembers().stream()
                 .filter(Member::isAwaitingSync)

@@ -192,7 +192,7 @@ final class ConsumerGroup implements CoordinatedGroup {
         && member.pendingResponseCount == 0) {
       // This may be the one full heartbeat with which the member reports a lost response.
       member.isAssignmentSent = false;
-      member.recordAcknowledgments(heartbeat.owned());
+      
       heartbeat.callback().accept(new ConsumerHeartbeat.Reply(Errors.NONE, member.epoch, null));
     } else {
       heartbeat.refuse(Errors.COORDINATOR_NOT_AVAILABLE);
@@ -208,16 +208,9 @@ final class ConsumerGroup implements CoordinatedGroup {
     if (member == null) {
       return Errors.UNKNOWN_MEMBER_ID;
     }
-    if (!acceptsCommitEpoch(member, body)) {
-      return Errors.STALE_MEMBER_EPOCH;
-    }
-    if (!ownsDeletedStream(member)) {
-      member.positions.recordCommit(body);
-    }
-    return Errors.NONE;
-  }
+    return acceptsCommitEpoch(member, body) ? Errors.NONE : Errors.STALE_MEMBER_EPOCH; }
 
-  /** An older epoch is valid if {@code member} has owned every partition since then (KIP-1251). */
+/** An older epoch is valid if {@code member} has owned every partition since then (KIP-1251). */
   private boolean acceptsCommitEpoch(ConsumerMember member, OffsetCommitRequestData body) {
     int sentEpoch = body.generationIdOrMemberEpoch();
     if (sentEpoch >= member.epoch) {
@@ -243,46 +236,15 @@ final class ConsumerGroup implements CoordinatedGroup {
     return members.isEmpty() ? body.generationIdOrMemberEpoch() : epoch;
   }
 
-  @Override
-  public boolean mayBeAssigned(String memberId, ShardId shardId, boolean hasEpochOfStream) {
-    ConsumerMember member = members.get(memberId);
-    StreamInfo stream = client.getMetadata().getStream(shardId.streamId());
-    return member != null
-        && (hasEpochOfStream || stream == null || !member.mayHaveStalePosition(stream))
-        && (member.ownsPartition(shardId)
-            || member.positions.isTrusted(shardId.streamId(), hasEpochOfStream)
-            || (hasEpochOfStream && !ownsDeletedStream(member)));
-  }
 
-  @Nullable ConsumerMember findMember(String memberId) {
-    return members.get(memberId);
-  }
 
-  void recordOffsetFetch(String memberId, String topicName) {
-    ConsumerMember member = members.get(memberId);
-    StreamInfo stream = client.getMetadata().getStreamByName(topicName);
-    if (member != null
-        && stream != null
-        && (member.isAssignedStream(stream.id())
-            || member.offsetFetches.containsPredecessor(stream))) {
-      member.offsetFetches.recordFetch(stream, member.computePollDeadline(getNowNanos()));
-    }
-  }
 
-  private boolean ownsDeletedStream(ConsumerMember member) {
-    return Stream.concat(member.assigned.stream(), member.revoking.stream())
-        .anyMatch(shard -> client.getMetadata().getStream(shard.streamId()) == null);
-  }
 
-  /**
-   * Assignments have topic ids, so the deletion itself revokes the member's partitions. It gives
-   * them up in its next poll, which a retriable error would delay. The Java client reports this
-   * error as a failed commit, and remains a member.
-   */
-  @Override
-  public Errors refuseStalePosition() {
-    return Errors.UNKNOWN_MEMBER_ID;
-  }
+
+
+
+
+
 
   @Override
   public Errors leave(String memberId, @Nullable String instanceId) {
@@ -406,11 +368,6 @@ final class ConsumerGroup implements CoordinatedGroup {
 
   private void updateMember(ConsumerHeartbeat heartbeat, ConsumerMember member, boolean isNew) {
     renewSession(member);
-    long nowNanos = getNowNanos();
-    member.offsetFetches.renewEntries(
-        member.listOwnedStreamIds()::contains, nowNanos, member.computePollDeadline(nowNanos));
-    member.hasOwnedDeletedStream |= ownsDeletedStream(member);
-    member.recordAcknowledgments(heartbeat.owned());
     boolean isNewUser = !Objects.equals(member.userName, heartbeat.userName());
     member.userName = heartbeat.userName();
     boolean hasChanged =

@@ -3,7 +3,7 @@ package io.onelog.kafka.group;
 import io.onelog.core.ShardId;
 import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.protocol.ApiRegistry;
-import io.onelog.kafka.protocol.ConnectionMembership;
+
 import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.metadata.StreamInfo;
@@ -65,8 +65,6 @@ final class ConsumerGroupHandler {
 
   private void handleHeartbeat(KafkaRequest request, ConsumerGroupHeartbeatRequestData body) {
     Set<ShardId> owned = readOwnedShards(body);
-    ConnectionMembership membership = request.getClientState().getMembership();
-    recordMembership(membership, body, owned);
     String memberId =
         body.memberId().isEmpty()
             ? new UUID(random.nextLong(), random.nextLong()).toString()
@@ -96,7 +94,7 @@ final class ConsumerGroupHandler {
     } else if (!heartbeat.hasSubscription()
         || coordinator.tryReserveBytes(body.groupId(), heartbeat.measureBytes())) {
       group.handleHeartbeat(heartbeat);
-      recordAssignment(membership, body.groupId(), group.findMember(memberId));
+      
     } else {
       heartbeat.refuse(
           body.memberEpoch() == 0
@@ -105,42 +103,9 @@ final class ConsumerGroupHandler {
     }
   }
 
-  private void recordMembership(
-      ConnectionMembership membership,
-      ConsumerGroupHeartbeatRequestData body,
-      @Nullable Set<ShardId> owned) {
-    membership.recordMemberRequest(body.groupId());
-    ConsumerMember member =
-        coordinator.findLoadedGroup(body.groupId()) instanceof ConsumerGroup group
-            ? group.findMember(body.memberId())
-            : null;
-    recordAssignment(membership, body.groupId(), member);
-    if (body.memberEpoch() == 0) {
-      membership.recordSync(body.groupId(), cluster.getMetadata().getNextStreamId());
-      return;
-    }
-    // The application may not have received an assignment that its client has not acknowledged.
-    if (owned != null) {
-      owned.forEach(shard -> membership.recordAcknowledgment(body.groupId(), shard.streamId()));
-    }
-    if (member != null) {
-      membership.trustAcknowledgedStreams(
-          member.offsetFetches.findFirstSuccessorId(cluster.getMetadata()));
-    } else if (owned != null) {
-      owned.forEach(shard -> membership.recordSync(body.groupId(), shard.streamId() + 1));
-    }
-  }
 
-  private void recordAssignment(
-      ConnectionMembership membership, String groupId, @Nullable ConsumerMember member) {
-    if (member == null) {
-      return;
-    }
-    for (int streamId : member.listOwnedStreamIds()) {
-      StreamInfo stream = cluster.getMetadata().getStream(streamId);
-      membership.recordAssignedTopic(groupId, stream == null ? null : stream.name());
-    }
-  }
+
+
 
   private Errors checkHeartbeat(ConsumerHeartbeat heartbeat) {
     ConsumerGroupHeartbeatRequestData body = heartbeat.body();

@@ -61,17 +61,13 @@ final class ConsumerMember {
   /** The responses to this member that wait for a save. */
   int pendingResponseCount;
 
-  /** It trusts no stream id, because the assignment has topic ids. It is not saved. */
-  final MemberPositions positions = new MemberPositions(0);
 
-  /** It is not saved. */
-  final OffsetFetchHistory offsetFetches = new OffsetFetchHistory();
 
-  /** Whether it has owned a deleted stream at this coordinator. It is not saved. */
-  boolean hasOwnedDeletedStream;
 
-  /** One above the highest stream id that it has reported as owned. It is not saved. */
-  private int acknowledgedStreamIdLimit;
+
+
+
+
 
   /** False while the member may have missed {@link #assigned}. It is not saved. */
   boolean isAssignmentSent;
@@ -115,9 +111,6 @@ final class ConsumerMember {
     member.assigned.addAll(state.assigned());
     member.revoking.addAll(state.revoking());
     member.target.addAll(state.target());
-    // A client need not repeat its acknowledgment at a new coordinator.
-    member.recordAcknowledgments(member.assigned);
-    member.recordAcknowledgments(member.revoking);
     Iterator<Integer> epochs = state.assignmentEpochs().iterator();
     member
         .streamOwnedPartitions()
@@ -149,7 +142,6 @@ final class ConsumerMember {
         rebalanceTimeoutMs,
         CODEC.encode(state),
         new byte[0],
-        -1,
         List.of(),
         userName);
   }
@@ -189,7 +181,7 @@ final class ConsumerMember {
     return assigned.addAll(unownedShardIds);
   }
 
-  boolean ownsPartition(ShardId shardId) {
+  private boolean ownsPartition(ShardId shardId) {
     return assigned.contains(shardId) || revoking.contains(shardId);
   }
 
@@ -216,36 +208,16 @@ final class ConsumerMember {
   }
 
   void restartRevocationTimeout(long nowNanos) {
-    revocationDeadlineNanos = computePollDeadline(nowNanos);
+    revocationDeadlineNanos = nowNanos + Duration.ofMillis(rebalanceTimeoutMs).toNanos();
   }
 
-  /** The rebalance timeout is the client's {@code max.poll.interval.ms}. */
-  long computePollDeadline(long nowNanos) {
-    return nowNanos + Duration.ofMillis(rebalanceTimeoutMs).toNanos();
-  }
 
-  Set<Integer> listOwnedStreamIds() {
-    return Stream.concat(assigned.stream(), revoking.stream())
-        .map(ShardId::streamId)
-        .collect(Collectors.toSet());
-  }
 
-  void recordAcknowledgments(@Nullable Set<ShardId> owned) {
-    if (owned != null) {
-      for (ShardId shardId : owned) {
-        acknowledgedStreamIdLimit = Math.max(acknowledgedStreamIdLimit, shardId.streamId() + 1);
-      }
-    }
-  }
 
-  /** Returns whether its position under the name of {@code stream} may be in a deleted stream. */
-  boolean mayHaveStalePosition(StreamInfo stream) {
-    return offsetFetches.containsPredecessor(stream)
-        || (hasOwnedDeletedStream && stream.id() >= acknowledgedStreamIdLimit);
-  }
 
-  boolean isAssignedStream(int streamId) {
-    ShardId first = assigned.ceiling(new ShardId(streamId, 0));
-    return first != null && first.streamId() == streamId;
-  }
+
+
+
+
+
 }

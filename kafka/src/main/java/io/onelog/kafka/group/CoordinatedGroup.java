@@ -37,16 +37,9 @@ sealed interface CoordinatedGroup permits ClassicGroup, ConsumerGroup {
   /** Returns the generation with which the controller fences a commit that has been checked. */
   int getCommitGeneration(OffsetCommitRequestData body);
 
-  /**
-   * Returns false if the position of {@code memberId} may be from a predecessor of {@code shardId}.
-   */
-  boolean mayBeAssigned(String memberId, ShardId shardId, boolean hasEpochOfStream);
 
-  /**
-   * Ensures that a member with a position in a deleted topic gets a new assignment, and returns the
-   * error for its commit.
-   */
-  Errors refuseStalePosition();
+
+
 
   /** Removes a member. An administrator names a static member by {@code instanceId} alone. */
   Errors leave(String memberId, @Nullable String instanceId);

@@ -68,11 +68,11 @@ public final class GroupCoordinator {
   }
 
   /** Registers the handlers of all group APIs. */
-  public void registerApis(ApiRegistry registry, LogEndQueries logEnds, ErrorCounter errors) {
-    new MembershipHandler(this, config, cluster, errors).registerApis(registry);
+  public void registerApis(ApiRegistry registry,  ErrorCounter errors) {
+    new MembershipHandler(this, config, errors).registerApis(registry);
     new ConsumerGroupHandler(this, config, cluster, errors, environment.loop().getRandom())
         .registerApis(registry);
-    new OffsetCommitHandler(this, config, cluster, logEnds, errors, environment.loop())
+    new OffsetCommitHandler(this, config, cluster, errors, environment.loop())
         .registerApis(registry);
     new OffsetFetchHandler(this, cluster, errors).registerApis(registry);
     new GroupAdminHandler(this, cluster, errors).registerApis(registry);
@@ -242,11 +242,7 @@ public final class GroupCoordinator {
         loadGroup(groupId), cluster.getClient().getGroups().getGroup(groupId), addedBytes);
   }
 
-  /** Returns the group only if it is in this node's memory. */
-  @Nullable CoordinatedGroup findLoadedGroup(String groupId) {
-    CoordinatedGroup group = groupsById.get(groupId);
-    return group == null || group.isStale() ? null : group;
-  }
+
 
   /** Returns the group, which is empty if it does not exist. This node must be its coordinator. */
   CoordinatedGroup loadGroup(String groupId) {

@@ -45,7 +45,7 @@ final class Member {
   private int sessionTimeoutMs;
   private int rebalanceTimeoutMs;
   private byte[] assignment = NO_BYTES;
-  private MemberPositions positions = new MemberPositions(0);
+
   private long sessionDeadlineNanos;
 
   /** One session timeout after a takeover, until the member sends a heartbeat or joins. */
@@ -71,9 +71,6 @@ final class Member {
         names.isEmpty() || names.contains(selectedName) ? selectedName : names.getFirst(),
         saved.subscription());
     member.userName = saved.userName();
-    member.positions =
-        new MemberPositions(
-            saved.streamIdLimit() < 0 ? membership.streamIdLimit() : saved.streamIdLimit());
     member.sessionTimeoutMs = saved.sessionTimeoutMs();
     member.rebalanceTimeoutMs = saved.rebalanceTimeoutMs();
     member.assignment = saved.assignment();
@@ -90,7 +87,7 @@ final class Member {
         rebalanceTimeoutMs,
         getSubscription(protocolName),
         assignment,
-        positions.getStreamIdLimit(),
+        
         List.copyOf(subscriptions.keySet()),
         userName);
   }
@@ -135,9 +132,7 @@ final class Member {
         : subscriptions.values().stream().filter(Objects::nonNull).findFirst().orElse(NO_BYTES);
   }
 
-  MemberPositions getPositions() {
-    return positions;
-  }
+
 
   byte[] getAssignment() {
     return assignment;

@@ -3,7 +3,7 @@ package io.onelog.kafka.group;
 import io.onelog.kafka.cluster.Broker;
 import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.protocol.ApiRegistry;
-import io.onelog.kafka.protocol.ConnectionMembership;
+
 import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.kafka.protocol.KafkaRequest;
 import java.util.function.Consumer;
@@ -30,12 +30,12 @@ final class MembershipHandler {
 
   private final GroupCoordinator coordinator;
   private final GroupConfig config;
-  private final ClusterView cluster;
+
   private final ErrorCounter errors;
 
   MembershipHandler(
-      GroupCoordinator coordinator, GroupConfig config, ClusterView cluster, ErrorCounter errors) {
-    this.cluster = cluster;
+      GroupCoordinator coordinator, GroupConfig config,  ErrorCounter errors) {
+    
     this.coordinator = coordinator;
     this.config = config;
     this.errors = errors;
@@ -132,18 +132,7 @@ final class MembershipHandler {
 
   private void handleSync(KafkaRequest request, SyncGroupRequestData body) {
     Consumer<SyncGroupResponseData> callback =
-        response -> {
-          if (response.errorCode() == Errors.NONE.code()) {
-            recordAssignment(
-                request,
-                body.groupId(),
-                cluster.getMetadata().getNextStreamId(),
-                response.assignment());
-          }
-          request.respond(
-              response.setErrorCode(
-                  resolveErrorCode(body.groupId(), body.memberId(), response.errorCode())));
-        };
+        response -> request.respond( response.setErrorCode( resolveErrorCode(body.groupId(), body.memberId(), response.errorCode())));
     Errors error = coordinator.checkWritable(body.groupId());
     if (error == Errors.NONE
         && coordinator.loadGroup(body.groupId()) instanceof ClassicGroup group) {
@@ -154,13 +143,7 @@ final class MembershipHandler {
     }
   }
 
-  private static void recordAssignment(
-      KafkaRequest request, String groupId, int streamIdLimit, byte[] assignment) {
-    ConnectionMembership membership = request.getClientState().getMembership();
-    membership.recordSync(groupId, streamIdLimit);
-    ClassicSubscriptions.listAssignedTopics(assignment)
-        .forEach(name -> membership.recordAssignedTopic(groupId, name));
-  }
+
 
   /** Returns and counts the code that a member gets for the group's {@code errorCode}. */
   private short resolveErrorCode(String groupId, String memberId, short errorCode) {
@@ -169,7 +152,7 @@ final class MembershipHandler {
   }
 
   private void handleHeartbeat(KafkaRequest request, HeartbeatRequestData body) {
-    request.getClientState().getMembership().recordMemberRequest(body.groupId());
+    
     Errors error = coordinator.checkHeartbeat(body.groupId(), body.memberId());
     if (error == Errors.NONE) {
       error =
@@ -177,16 +160,6 @@ final class MembershipHandler {
               coordinator.loadGroup(body.groupId()) instanceof ClassicGroup group
                   ? group.heartbeat(body)
                   : Errors.UNKNOWN_MEMBER_ID);
-    }
-    if (error == Errors.NONE
-        && coordinator.findLoadedGroup(body.groupId()) instanceof ClassicGroup group) {
-      // The member's SyncGroup may have been on another connection.
-      Member member = group.getMember(body.memberId());
-      recordAssignment(
-          request,
-          body.groupId(),
-          member.getPositions().getStreamIdLimit(),
-          member.getAssignment());
     }
     if (error == Errors.REBALANCE_IN_PROGRESS && coordinator.isIsolated()) {
       // No rebalance can complete here, so the member goes on reading its saved assignment.

@@ -7,7 +7,7 @@ import io.onelog.core.loop.EventLoop;
 import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.protocol.AbandonedRequestCheck;
 import io.onelog.kafka.protocol.ApiRegistry;
-import io.onelog.kafka.protocol.ConnectionMembership;
+
 import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.kafka.protocol.KafkaCloseReason;
 import io.onelog.kafka.protocol.KafkaRequest;
@@ -37,7 +37,7 @@ final class OffsetCommitHandler {
   private final GroupCoordinator coordinator;
   private final GroupConfig config;
   private final ClusterView cluster;
-  private final LogEndQueries logEnds;
+
   private final ErrorCounter errors;
   private final EventLoop loop;
 
@@ -45,13 +45,13 @@ final class OffsetCommitHandler {
       GroupCoordinator coordinator,
       GroupConfig config,
       ClusterView cluster,
-      LogEndQueries logEnds,
+      
       ErrorCounter errors,
       EventLoop loop) {
     this.coordinator = coordinator;
     this.config = config;
     this.cluster = cluster;
-    this.logEnds = logEnds;
+    
     this.errors = errors;
     this.loop = loop;
   }
@@ -68,7 +68,7 @@ final class OffsetCommitHandler {
       KafkaRequest request, OffsetCommitRequestData body, CommitOrigin origin) {
     OffsetCommitResponseData response = new OffsetCommitResponseData();
     Map<ShardId, CommittedOffset> offsets = new TreeMap<>();
-    List<Map.Entry<ShardId, OffsetCommitResponsePartition>> validPartitions = new ArrayList<>();
+    List<OffsetCommitResponsePartition> validPartitions = new ArrayList<>();
     for (OffsetCommitRequestTopic topic : body.topics()) {
       OffsetCommitResponseTopic topicResult = new OffsetCommitResponseTopic().setName(topic.name());
       response.topics().add(topicResult);
@@ -87,7 +87,7 @@ final class OffsetCommitHandler {
         } else if (metadata.length() > config.maxOffsetMetadataLength()) {
           result.setErrorCode(errors.recordError(Errors.OFFSET_METADATA_TOO_LARGE));
         } else {
-          validPartitions.add(Map.entry(shardId, result));
+          validPartitions.add(result);
           offsets.put(
               shardId,
               new CommittedOffset(
@@ -95,20 +95,13 @@ final class OffsetCommitHandler {
         }
       }
     }
-    StalePositionCheck positions = new StalePositionCheck(cluster, body, offsets);
-    Consumer<Errors> responder =
-        error -> {
-          for (Map.Entry<ShardId, OffsetCommitResponsePartition> entry : validPartitions) {
-            Errors partitionError =
-                error == Errors.NONE ? positions.getError(entry.getKey()) : error;
-            entry.getValue().setErrorCode(errors.recordError(partitionError));
-          }
-          request.respond(response);
-        };
-    positions.checkLogs(logEnds, () -> commitOffsets(request, body, positions, responder));
-  }
+    commitOffsets(request, body, offsets, error -> {
+validPartitions.forEach(result -> result.setErrorCode(errors.recordError(error)));
+request.respond(response);
+});
+}
 
-  /**
+/**
    * From outside the group, a late commit and an administrator's rewind are the same request. Only
    * the former is followed by the close of its connection.
    */
@@ -144,12 +137,8 @@ final class OffsetCommitHandler {
   private void commitOffsets(
       KafkaRequest request,
       OffsetCommitRequestData body,
-      StalePositionCheck positions,
+      Map<ShardId, CommittedOffset> offsets,
       Consumer<Errors> callback) {
-    ConnectionMembership membership = request.getClientState().getMembership();
-    if (body.generationIdOrMemberEpoch() >= 0) {
-      membership.recordMemberRequest(body.groupId());
-    }
     Errors error = coordinator.checkCommit(body);
     if (error == Errors.NONE) {
       error =
@@ -161,7 +150,7 @@ final class OffsetCommitHandler {
     }
 
     CoordinatedGroup group = coordinator.loadGroup(body.groupId());
-    Map<ShardId, CommittedOffset> offsets = positions.selectOffsets(group, membership);
+    
     if (offsets.isEmpty()) {
       callback.accept(Errors.NONE);
       return;

@@ -55,7 +55,7 @@ final class OffsetFetchHandler {
   }
 
   private void handleFetch(KafkaRequest request, OffsetFetchRequestData body) {
-    request.getClientState().getMembership().recordOffsetFetch();
+    
     cluster.synchronizeMetadata(isCurrent -> respond(request, body, isCurrent));
   }
 
@@ -93,14 +93,9 @@ final class OffsetFetchHandler {
       result.topics().add(topicResult);
       for (int index : topic.getValue()) {
         ShardId shardId = cluster.findShardId(topic.getKey(), index);
-        CommittedOffset offset = shardId == null ? null : offsets.get(shardId);
-        topicResult.partitions().add(describeOffset(index, requireNonNullElse(offset, NO_OFFSET)));
+        CommittedOffset offset = shardId == null ? NO_OFFSET : offsets.getOrDefault(shardId, NO_OFFSET).raiseToBase(cluster.getMetadata().getBaseOffset(shardId));
+        topicResult.partitions().add(describeOffset(index, offset));
       }
-    }
-    if (isCurrent
-        && query.memberId() != null
-        && coordinator.findLoadedGroup(query.groupId()) instanceof ConsumerGroup loaded) {
-      result.topics().forEach(topic -> loaded.recordOffsetFetch(query.memberId(), topic.name()));
     }
     if (!isCurrent) {
       coordinator.recordRefusal(query.groupId());

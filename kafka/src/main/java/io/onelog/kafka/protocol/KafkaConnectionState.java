@@ -19,7 +19,7 @@ public final class KafkaConnectionState {
   private final long acceptedAtNanos;
   private final AbandonedRequestCheck abandonedRequestCheck;
   private final AtomicBoolean redirectRequested = new AtomicBoolean();
-  private final ConnectionMembership membership = new ConnectionMembership();
+
 
   /** The last controller version that the node had received. Confined to the main loop. */
   private long acceptedAtVersion;
@@ -48,9 +48,7 @@ public final class KafkaConnectionState {
     return abandonedRequestCheck;
   }
 
-  public ConnectionMembership getMembership() {
-    return membership;
-  }
+
 
   public long getAcceptedAtNanos() {
     return acceptedAtNanos;

@@ -48,8 +48,7 @@ class ConsumerProtocolTest {
   private final Client second = new Client("second", null);
   private int coordinatorId = GroupClient.findCoordinator(cluster, 0);
 
-  /** If null, each request uses a new connection. */
-  private WireClient sharedConnection;
+
 
   /** A member that adopts each assignment at once, and reports it in its next heartbeat. */
   private final class Client {
@@ -343,127 +342,34 @@ class ConsumerProtocolTest {
     assertThat(first.partitions).containsExactly(0, 1, 2);
   }
 
-  @Test
-  void shouldRefuseCommitUntilMemberIsAssignedTheRecreatedTopic() {
-    first.sendHeartbeat();
-    recreateTopic(() -> {});
-    Requests.appendValues(
-        cluster.connectToLeader(0), Collections.nCopies(100, "new").toArray(String[]::new));
+  /** Java 4.0 to 4.2 acknowledge the new topic in the background, and keep their position. */
+@ParameterizedTest
+@CsvSource({"false, false", "false, true", "true, false", "true, true"})
+void shouldSkipNothingIfMemberCommitsOldPositionInRecreatedTopic(boolean losesCoordinator, boolean fetchesOffsetAgain) {
+first.sendHeartbeat();
+first.fetchOffset();
+if (losesCoordinator) { replaceCoordinator(); first.sendHeartbeat(); }
+long firstNewOffset = acknowledgeRecreatedTopic(50);
+if (fetchesOffsetAgain) { first.fetchOffset(); }
 
-    // A retriable error would keep the member in commitSync, where it gives up no partition.
-    assertThat(first.commitOffset(first.request.memberEpoch())).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+assertThat(first.commitOffset(first.request.memberEpoch())).isEqualTo(Errors.NONE);
 
-    first.partitions = List.of();
-    topicId = ClusterView.getTopicId(cluster.getStream());
-    first.sendHeartbeat();
-    first.sendHeartbeat();
-    assertThat(first.commitOffset(first.request.memberEpoch())).isEqualTo(Errors.NONE);
-  }
+assertThat(first.fetchOffset()).isEqualTo(firstNewOffset);
+}
 
-  /** The client acknowledges the new topic without fetching an offset for it. */
-  @Test
-  void shouldNotStoreOldPositionAfterBackgroundAcknowledgmentOfRecreatedTopic() {
-    first.sendHeartbeat();
-    first.fetchOffset();
-    sendHeartbeatsBeyondRebalanceTimeout();
-    acknowledgeRecreatedTopic();
+@Test
+void shouldStorePositionOfMemberThatSeeksOnlyInRecreatedTopic() {
+first.sendHeartbeat();
+first.fetchOffset();
+acknowledgeRecreatedTopic(10);
 
-    int epoch = first.request.memberEpoch();
-    assertThat(List.of(first.commitOffset(epoch), first.commitOffset(epoch)))
-        .containsOnly(Errors.UNKNOWN_MEMBER_ID);
+assertThat(first.commitOffset(first.request.memberEpoch())).isEqualTo(Errors.NONE);
 
-    assertThat(first.fetchOffset()).isZero();
-    assertThat(first.commitOffset(epoch)).isEqualTo(Errors.NONE);
-  }
+assertThat(first.fetchOffset()).isEqualTo(42);
+assertThat(first.commitWithLeaderEpoch()).isEqualTo(Errors.NONE);
+}
 
-  @Test
-  void shouldNotStoreOldPositionIfOffsetWasFetchedFromPreviousCoordinator() {
-    first.sendHeartbeat();
-    first.fetchOffset();
-    replaceCoordinator();
-    first.sendHeartbeat();
-    acknowledgeRecreatedTopic();
-
-    first.commitOffset(first.request.memberEpoch());
-
-    long storedOffset = first.fetchOffset();
-    expectFailure("older-java-member-keeps-position", () -> assertThat(storedOffset).isZero());
-  }
-
-  @Test
-  void shouldNotStoreOldPositionAfterApplicationHasReadCommittedOffset() {
-    first.sendHeartbeat();
-    first.fetchOffset();
-    acknowledgeRecreatedTopic();
-    first.fetchOffset();
-
-    first.commitOffset(first.request.memberEpoch());
-
-    long storedOffset = first.fetchOffset();
-    expectFailure("older-java-member-keeps-position", () -> assertThat(storedOffset).isZero());
-  }
-
-  @Test
-  void shouldStorePositionOfMemberThatAlwaysSeeks() {
-    first.sendHeartbeat();
-    acknowledgeRecreatedTopic();
-
-    assertThat(first.commitOffset(first.request.memberEpoch())).isEqualTo(Errors.NONE);
-  }
-
-  @Test
-  void shouldStorePositionOfMemberThatSeeksOnlyInRecreatedTopic() {
-    first.sendHeartbeat();
-    first.fetchOffset();
-    acknowledgeRecreatedTopic();
-
-    Errors earlyError = first.commitOffset(first.request.memberEpoch());
-    assertThat(first.commitWithLeaderEpoch()).isEqualTo(Errors.NONE);
-    sendHeartbeatsBeyondRebalanceTimeout();
-
-    assertThat(first.commitOffset(first.request.memberEpoch())).isEqualTo(Errors.NONE);
-    expectFailure("commit-after-seek-refused", () -> assertThat(earlyError).isEqualTo(Errors.NONE));
-  }
-
-  @ParameterizedTest
-  @CsvSource({"false, UNKNOWN_MEMBER_ID, 0", "true, NONE, 42"})
-  void shouldStorePositionAfterLeaveOnlyIfMemberFetchedOffsetOfRecreatedTopic(
-      boolean hasFetched, Errors expectedError, long expectedOffset) {
-    sharedConnection = cluster.connect(coordinatorId);
-    first.sendHeartbeat();
-    first.fetchOffset();
-    acknowledgeRecreatedTopic();
-    if (hasFetched) {
-      first.fetchOffset();
-    }
-    first.request.setMemberEpoch(-1);
-    first.sendHeartbeat();
-
-    assertThat(first.commitOffset(-1)).isEqualTo(expectedError);
-    assertThat(first.fetchOffset()).isEqualTo(expectedOffset);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"true, NONE, 42", "false, UNKNOWN_MEMBER_ID, 0"})
-  void shouldAcceptEpochOfRecreatedTopicOnlyAfterCommitWithLeaderEpoch(
-      boolean hadLeaderEpoch, Errors expectedError, long expectedOffset) {
-    first.sendHeartbeat();
-    assertThat(
-            hadLeaderEpoch
-                ? first.commitWithLeaderEpoch()
-                : first.commitOffset(first.request.memberEpoch()))
-        .isEqualTo(Errors.NONE);
-    recreateTopic(() -> {});
-    Requests.appendValues(
-        cluster.connectToLeader(0), Collections.nCopies(100, "new").toArray(String[]::new));
-
-    assertThat(List.of(first.commitWithLeaderEpoch(), first.commitWithLeaderEpoch()))
-        .containsOnly(expectedError);
-    assertThat(new GroupClient(cluster, null).fetchOffset(0).committedOffset())
-        .isEqualTo(expectedOffset);
-  }
-
-  @Test
+@Test
   void shouldAssignRecreatedTopicOnlyAfterMemberHasGivenUpTheDeletedOne() {
     first.sendHeartbeat();
     first.sendHeartbeat();
@@ -548,21 +454,18 @@ class ConsumerProtocolTest {
     cluster.waitUntilWritable();
   }
 
-  private void acknowledgeRecreatedTopic() {
-    recreateTopic(() -> {});
-    Requests.appendValues(
-        cluster.connectToLeader(0), Collections.nCopies(100, "new").toArray(String[]::new));
-    topicId = ClusterView.getTopicId(cluster.getStream());
-    first.partitions = List.of();
-    assertThat(List.of(first.sendHeartbeat(), first.sendHeartbeat())).containsOnly(Errors.NONE);
-  }
+/** Returns the offset of the first of the new topic's 100 records. */
+private long acknowledgeRecreatedTopic(int oldRecordCount) {
+Requests.appendValues(cluster.connectToLeader(0), Collections.nCopies(oldRecordCount, "old").toArray(String[]::new));
+recreateTopic(() -> {});
+Requests.appendValues(cluster.connectToLeader(0), Collections.nCopies(100, "new").toArray(String[]::new));
+topicId = ClusterView.getTopicId(cluster.getStream());
+first.partitions = List.of();
+assertThat(List.of(first.sendHeartbeat(), first.sendHeartbeat())).containsOnly(Errors.NONE);
+return Requests.listOffset(cluster.connectToLeader(0), Requests.LATEST).offset() - 100;
+}
 
-  private void sendHeartbeatsBeyondRebalanceTimeout() {
-    for (int index = 0; index < 3; index++) {
-      cluster.runFor(Duration.ofMillis(REBALANCE_TIMEOUT_MS / 2));
-      assertThat(first.sendHeartbeat()).isEqualTo(Errors.NONE);
-    }
-  }
+
 
   private void replaceCoordinator() {
     cluster.crashNode(coordinatorId);
@@ -572,7 +475,7 @@ class ConsumerProtocolTest {
   }
 
   private <T extends ApiMessage> T callCoordinator(ApiMessage request, int version) {
-    return (sharedConnection == null ? cluster.connect(coordinatorId) : sharedConnection)
+    return cluster.connect(coordinatorId)
         .call(request, version);
   }
 }

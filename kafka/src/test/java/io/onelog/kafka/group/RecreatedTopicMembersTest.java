@@ -1,5 +1,9 @@
 package io.onelog.kafka.group;
 
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
+import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
+import org.junit.jupiter.api.BeforeEach;
 import static io.onelog.kafka.testing.KafkaCluster.TOPIC;
 import static io.onelog.kafka.testing.Requests.appendValues;
 import static io.onelog.kafka.testing.Requests.assertError;
@@ -29,7 +33,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A classic member outlives its topic. */
+/** A classic member outlives its topic, which had 50 records. So has the new topic. */
 class RecreatedTopicMembersTest {
   private static final List<TopicPartition> PARTITIONS = List.of(new TopicPartition(TOPIC, 0));
 
@@ -38,221 +42,137 @@ class RecreatedTopicMembersTest {
   private final GroupClient client = new GroupClient(cluster, null);
   private final StreamInfo oldStream = cluster.getStream();
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void shouldRefuseCooperativeMemberUntilItHasLostItsPartitions(boolean losesCoordinator) {
-    rebalance(List.of(), PARTITIONS);
-    deleteTopic();
-    createTopic();
-    rebalance(PARTITIONS, PARTITIONS);
-    if (losesCoordinator) {
-      cluster.crashNode(coordinatorId);
-      cluster.runFor(Duration.ofSeconds(3));
-      client.connectVia((coordinatorId + 1) % KafkaCluster.NODE_COUNT);
-    }
+  @BeforeEach
+void readOldTopic() {
+appendValues(cluster.connectToLeader(0), Collections.nCopies(50, "old").toArray(String[]::new));
+rebalance(List.of(), PARTITIONS);
+}
 
-    assertThat(client.commitOffset(42)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
-    assertThat(client.heartbeat()).isEqualTo(Errors.ILLEGAL_GENERATION);
+@ParameterizedTest
+@ValueSource(strings = {"eager", "cooperative", "failover", "leave", "expiry"})
+void shouldAcceptEveryCommitAndSkipNothing(String history) {
+int oldEpoch = cluster.getShard(0).leaderEpoch();
+deleteTopic();
+createTopic();
+switch (history) {
+case "cooperative" -> rebalance(PARTITIONS, PARTITIONS);
+case "failover" -> {
+cluster.crashNode(coordinatorId);
+cluster.runFor(Duration.ofSeconds(3));
+client.connectVia((coordinatorId + 1) % KafkaCluster.NODE_COUNT);
+}
+case "leave" -> { client.leave(); client.setGeneration(-1); }
+case "expiry" -> {
+cluster.runFor(GroupClient.SESSION_TIMEOUT.multipliedBy(2));
+client.connectTo(coordinatorId);
+assertThat(client.heartbeat()).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+client.setGeneration(-1);
+}
+default -> assertThat(client.heartbeat()).isEqualTo(Errors.NONE);
+}
 
-    rebalance(List.of(), PARTITIONS);
-    assertThat(client.fetchOffset(0).committedOffset()).isZero();
-    rebalance(PARTITIONS, PARTITIONS);
-    assertThat(client.heartbeat()).isEqualTo(Errors.NONE);
-    assertThat(client.commitOffset(42)).isEqualTo(Errors.NONE);
-  }
+for (int leaderEpoch : List.of(-1, oldEpoch)) {
+commitOffset(42, leaderEpoch);
+assertThat(fetchValues(client.fetchOffset(0).committedOffset())).hasSize(50).containsOnly("new");
+}
+for (int leaderEpoch : List.of(cluster.getShard(0).leaderEpoch(), -1)) {
+commitOffset(92, leaderEpoch);
+assertThat(client.fetchOffset(0).committedOffset()).isEqualTo(92);
+}
+}
 
+@Test
+void shouldContinueOffsetsForConsumerOutsideGroup() {
+client.leave();
+executeCommand(new Command.DeleteGroup(GroupClient.GROUP_ID));
+client.setGeneration(-1);
+commitOffset(42, -1);
+deleteTopic();
+createTopic();
+
+commitOffset(42, -1);
+
+assertThat(client.fetchOffset(0).committedOffset()).isEqualTo(50);
+assertThat(fetchValues(42)).hasSize(50).containsOnly("new");
+assertThat(listOffset(Requests.EARLIEST)).isEqualTo(50);
+assertThat(listOffset(Requests.LATEST)).isEqualTo(100);
+}
+
+@Test
+void shouldNotReleaseNewRecordsByOldPosition() {
+deleteTopic();
+createTopic();
+commitOffset(50, -1);
+
+cluster.setTopicSetting(TOPIC, "retention.ms", "1000");
+cluster.runFor(Duration.ofSeconds(20));
+
+assertThat(fetchValues(0)).hasSize(50);
+}
+
+@Test
+void shouldRefuseOldPositionOnceRetentionHasPassedTheBase() {
+deleteTopic();
+createTopic();
+commitOffset(100, -1);
+cluster.setTopicSetting(TOPIC, "retention.ms", "1000");
+cluster.runFor(Duration.ofSeconds(20));
+
+FetchResponseData response = cluster.connectToLeader(0).call(Requests.createFetch(42, 100), 12);
+
+assertError(Requests.getResult(response).errorCode(), Errors.OFFSET_OUT_OF_RANGE);
+}
+
+@Test
+void shouldEndEpochsOfDeletedTopicAtTheBase() {
+int oldEpoch = cluster.getShard(0).leaderEpoch();
+deleteTopic();
+createTopic();
+
+assertThat(Requests.findEpochEnd(cluster.connectToLeader(0), oldEpoch).endOffset()).isEqualTo(50);
+}
+
+@Test
+void shouldStartAtTheBaseAfterRebalanceWithoutTheTopic() {
+deleteTopic();
+rebalance(List.of(), List.of());
+createTopic();
+
+assertThat(client.fetchOffset(0).committedOffset()).isEqualTo(50);
+assertThat(client.fetchOffset(2).committedOffset()).isZero();
+}
+
+@Test
+void shouldStartAtZeroOnceTheGroupIsDeleted() {
+deleteTopic();
+client.leave();
+executeCommand(new Command.DeleteGroup(GroupClient.GROUP_ID));
+createTopic();
+
+assertThat(listOffset(Requests.EARLIEST)).isZero();
+}
+
+@Test
+void shouldAwaitEndOfPartitionThatHadNoLeaderAtTheDeletion() {
+cluster.crashAllExcept((cluster.getShard(0).leaderId() + 1) % KafkaCluster.NODE_COUNT);
+int survivorId = cluster.getNodes().getRunningNodes().getFirst().id();
+var nodes = cluster.getNodes().getMetadataCluster();
+nodes.executeCommand(survivorId, new Command.DeleteStream(oldStream.id()));
+nodes.executeCommand(survivorId, new Command.CreateStream(TOPIC, oldStream.getShardCount(), oldStream.config(), false));
+assertThat(cluster.getStream().getBaseOffset(0).isPending()).isTrue();
+
+cluster.restartNode((survivorId + 1) % KafkaCluster.NODE_COUNT);
+cluster.restartNode((survivorId + 2) % KafkaCluster.NODE_COUNT);
+cluster.waitUntilWritable();
+
+assertThat(listOffset(Requests.EARLIEST)).isEqualTo(50);
+assertThat(listOffset(Requests.LATEST)).isEqualTo(50);
+assertThat(cluster.getNodes().getMetadata().getSealedStreams()).isEmpty();
+}
+
+/** franz-go keeps the first topic id that it learns for a name, and gets this error as in Kafka. */
   @Test
-  void shouldRebalanceMemberThatCommitsNothing() {
-    rebalance(List.of(), PARTITIONS);
-    assertThat(client.heartbeat()).isEqualTo(Errors.NONE);
-    deleteTopic();
-    createTopic();
-
-    assertThat(client.heartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
-
-    rebalance(List.of(), PARTITIONS);
-    assertThat(client.heartbeat()).isEqualTo(Errors.NONE);
-  }
-
-  @Test
-  void shouldNotRebalanceMemberThatValidatesLeaderEpochs() {
-    rebalance(List.of(), PARTITIONS);
-    commitWithLeaderEpoch(1);
-    deleteTopic();
-    createTopic();
-
-    assertThat(client.heartbeat()).isEqualTo(Errors.NONE);
-  }
-
-  @Test
-  void shouldStoreNewEpochOfMemberThatCommittedEpochsAtPreviousCoordinator() {
-    rebalance(List.of(), PARTITIONS);
-    commitWithLeaderEpoch(1);
-    cluster.crashNode(coordinatorId);
-    cluster.runFor(Duration.ofSeconds(3));
-    cluster.restartNode(coordinatorId);
-    cluster.runFor(Duration.ofSeconds(3));
-    client.connectVia((coordinatorId + 1) % KafkaCluster.NODE_COUNT);
-    assertThat(client.heartbeat()).isEqualTo(Errors.NONE);
-    deleteTopic();
-    createTopic();
-
-    commitWithLeaderEpoch(cluster.getShard(0).leaderEpoch());
-
-    long storedOffset = client.fetchOffset(0).committedOffset();
-    expectFailure("refused-commit-stops-streams", () -> assertThat(storedOffset).isEqualTo(42));
-  }
-
-  /** A position from {@code auto.offset.reset} has no epoch, and the next record gives it one. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void shouldRefuseNewEpochFromMemberWhosePositionHadNone(boolean hasCommitted) {
-    rebalance(List.of(), PARTITIONS);
-    if (hasCommitted) {
-      client.commitOffset(40);
-    }
-    deleteTopic();
-    createTopic();
-
-    commitWithLeaderEpoch(cluster.getShard(0).leaderEpoch());
-
-    assertThat(client.fetchOffset(0).committedOffset()).isZero();
-  }
-
-  @Test
-  void shouldStartAtOffsetZeroAfterRebalanceWithoutTheTopic() {
-    rebalance(List.of(), PARTITIONS);
-    deleteTopic();
-    rebalance(List.of(), List.of());
-
-    createTopic();
-
-    assertThat(client.fetchOffset(0).committedOffset()).isZero();
-    assertThat(client.fetchOffset(2).committedOffset()).isZero();
-  }
-
-  /** Kafka Streams creates its internal topics in its assignor. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void shouldKeepGenerationIfUnownedTopicIsCreatedBeforeSync(boolean losesCoordinator) {
-    deleteTopic();
-    joinGroup(List.of(), PARTITIONS);
-    createTopic();
-    syncGroup(PARTITIONS);
-    if (losesCoordinator) {
-      cluster.crashNode(coordinatorId);
-      cluster.runFor(Duration.ofSeconds(3));
-      client.connectVia((coordinatorId + 1) % KafkaCluster.NODE_COUNT);
-    }
-
-    assertThat(client.heartbeat()).isEqualTo(Errors.NONE);
-    rebalance(PARTITIONS, PARTITIONS);
-    assertThat(client.heartbeat()).isEqualTo(Errors.NONE);
-    assertThat(client.commitOffset(42)).isEqualTo(Errors.NONE);
-  }
-
-  @Test
-  void shouldKeepGenerationAfterFailoverIfCoordinatorLackedCreatedTopicAtSync() {
-    int otherNodeId = (coordinatorId + 1) % KafkaCluster.NODE_COUNT;
-    deleteTopic();
-    joinGroup(List.of(), PARTITIONS);
-    createTopicUnknownToCoordinator();
-    var sync = client.getConnection().<SyncGroupResponseData>send(createSync(PARTITIONS), 5);
-    cluster.runFor(Duration.ofMillis(50));
-    assertThat(
-            cluster
-                .getNodes()
-                .getNode(coordinatorId)
-                .metadataClient()
-                .getMetadata()
-                .getStreamByName(TOPIC))
-        .isNull();
-    cluster.getSimulator().getNetwork().heal();
-    assertError(sync.awaitResponse().errorCode(), Errors.NONE);
-
-    cluster.crashNode(coordinatorId);
-    cluster.runFor(Duration.ofSeconds(3));
-    client.connectVia(otherNodeId);
-
-    assertThat(client.heartbeat()).isEqualTo(Errors.NONE);
-    rebalance(PARTITIONS, PARTITIONS);
-    assertThat(client.heartbeat()).isEqualTo(Errors.NONE);
-  }
-
-  @Test
-  void shouldRefuseMemberIfOwnedTopicIsCreatedAgainBeforeSync() {
-    rebalance(List.of(), PARTITIONS);
-    joinGroup(PARTITIONS, PARTITIONS);
-    deleteTopic();
-    createTopic();
-    syncGroup(PARTITIONS);
-
-    assertThat(client.commitOffset(42)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
-    assertThat(client.heartbeat()).isEqualTo(Errors.ILLEGAL_GENERATION);
-  }
-
-  @Test
-  void shouldKeepGenerationOfFollowerIfCoordinatorFailsBeforeItLearnsCreatedTopic() {
-    deleteTopic();
-    GroupClient follower = new GroupClient(cluster, null);
-    GroupClient.formGroup(client, follower);
-    client.getConnection().send(client.createJoin(), 9);
-    cluster.runFor(Duration.ofMillis(50));
-    int generation = follower.join().generationId();
-    createTopicUnknownToCoordinator();
-    SyncGroupRequestData sync = client.createSync(client, follower).setGenerationId(generation);
-    byte[] assignment = createSync(PARTITIONS).assignments().getFirst().assignment();
-    sync.assignments().forEach(entry -> entry.setAssignment(assignment));
-    client.getConnection().send(sync, 5);
-    cluster.runFor(Duration.ofMillis(100));
-    cluster.crashNode(coordinatorId);
-    cluster.runFor(Duration.ofSeconds(3));
-    follower.connectVia((coordinatorId + 1) % KafkaCluster.NODE_COUNT);
-
-    assertThat(follower.join().generationId()).isEqualTo(generation);
-    assertThat(follower.heartbeat()).isEqualTo(Errors.NONE);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"false, false, 42", "false, true, 42", "true, false, 0", "true, true, 0"})
-  void shouldRefuseFormerMemberOnlyInTopicOfItsAssignment(
-      boolean wasAssigned, boolean hasReconnected, long expectedOffset) {
-    rebalance(List.of(), wasAssigned ? PARTITIONS : List.of(new TopicPartition("other", 0)));
-    if (hasReconnected) {
-      client.connectTo(coordinatorId);
-    }
-    assertThat(client.heartbeat()).isEqualTo(Errors.NONE);
-    client.leave();
-    deleteTopic();
-    createTopic();
-
-    client
-        .getConnection()
-        .call(client.createCommit(42).setMemberId("").setGenerationIdOrMemberEpoch(-1), 8);
-
-    assertThat(client.fetchOffset(0).committedOffset()).isEqualTo(expectedOffset);
-  }
-
-  @Test
-  void shouldRefuseFormerMemberWhoseDeletedTopicWasRevokedBeforeItReconnected() {
-    rebalance(List.of(), PARTITIONS);
-    deleteTopic();
-    rebalance(List.of(), List.of(new TopicPartition("other", 0)));
-    client.connectTo(coordinatorId);
-    assertThat(client.heartbeat()).isEqualTo(Errors.NONE);
-    createTopic();
-    client.leave();
-
-    client
-        .getConnection()
-        .call(client.createCommit(42).setMemberId("").setGenerationIdOrMemberEpoch(-1), 8);
-
-    assertThat(client.fetchOffset(0).committedOffset()).isZero();
-  }
-
-  /** franz-go keeps the first topic id that it learns for a name. */
-  @Test
-  void shouldServeRecreatedTopicToConsumerThatKeepsDeletedTopicId() {
+  void shouldRefuseDeletedTopicId() {
     var request = Requests.createFetch(0, 100);
     request.topics().getFirst().setTopicId(ClusterView.getTopicId(oldStream));
     deleteTopic();
@@ -261,24 +181,10 @@ class RecreatedTopicMembersTest {
     FetchResponseData response = cluster.connectToLeader(0).call(request, 16);
 
     short errorCode = Requests.getResult(response).errorCode();
-    expectFailure("franz-go-keeps-deleted-topic-id", () -> assertError(errorCode, Errors.NONE));
+    assertError(errorCode, Errors.UNKNOWN_TOPIC_ID);
   }
 
-  /** Blocks the links from the voters to the coordinator. */
-  private void createTopicUnknownToCoordinator() {
-    for (String voter : List.of("node3", "node4", "node5")) {
-      cluster.getSimulator().getNetwork().blockLink(voter, "node" + coordinatorId);
-    }
-    cluster
-        .getNodes()
-        .getNode((coordinatorId + 1) % KafkaCluster.NODE_COUNT)
-        .metadataClient()
-        .submit(
-            new Command.CreateStream(TOPIC, oldStream.getShardCount(), oldStream.config(), false),
-            _ -> {});
-    cluster.runFor(Duration.ofMillis(100));
-    assertThat(cluster.getStream().id()).isGreaterThan(oldStream.id());
-  }
+
 
   private void rebalance(List<TopicPartition> owned, List<TopicPartition> assigned) {
     joinGroup(owned, assigned);
@@ -307,11 +213,17 @@ class RecreatedTopicMembersTest {
     return sync;
   }
 
-  private void commitWithLeaderEpoch(int leaderEpoch) {
-    var commit = client.createCommit(42);
-    commit.topics().getFirst().partitions().getFirst().setCommittedLeaderEpoch(leaderEpoch);
-    client.getConnection().call(commit, 8);
-  }
+private void commitOffset(long offset, int leaderEpoch) {
+var commit = client.createCommit(offset);
+commit.topics().getFirst().partitions().getFirst().setCommittedLeaderEpoch(leaderEpoch);
+OffsetCommitResponseData response = client.getConnection().call(commit, 8);
+assertError(response.topics().getFirst().partitions().getFirst().errorCode(), Errors.NONE);
+}
+
+private List<String> fetchValues(long offset) {
+return Requests.getValues(Requests.fetch(cluster.connectToLeader(0), offset));}
+
+private long listOffset(long timestamp) { return Requests.listOffset(cluster.connectToLeader(0), timestamp).offset(); }
 
   private void deleteTopic() {
     executeCommand(new Command.DeleteStream(oldStream.id()));

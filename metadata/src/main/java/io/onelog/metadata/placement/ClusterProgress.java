@@ -46,8 +46,7 @@ public final class ClusterProgress {
   }
 
   private static long countShards(ClusterMetadata metadata, Predicate<ShardInfo> filter) {
-    return metadata.getStreams().stream()
-        .flatMap(stream -> stream.shards().stream())
+    return metadata.streamShards()
         .filter(filter)
         .count();
   }

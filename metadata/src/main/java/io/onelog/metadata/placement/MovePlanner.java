@@ -112,8 +112,7 @@ public final class MovePlanner {
     loads.values().forEach(load -> load.totalCount = 0);
     metadata.forEachShard(
         (_, shard) -> holders.apply(shard).forEach(id -> getLoad(id).totalCount++));
-    for (StreamInfo stream : metadata.getStreams()) {
-      if (stream.config().isPinned() && !isDraining) {
+    for (StreamInfo stream : metadata.getStoredStreams()) { if ((stream.config().isPinned() || stream.isSealed()) && !isDraining) {
         continue;
       }
       loads.values().forEach(load -> load.streamCount = 0);
@@ -124,7 +123,7 @@ public final class MovePlanner {
           index < stream.getShardCount() && moves.size() < MAX_PLANNED_MOVES;
           index++) {
         ShardInfo shard = stream.shards().get(index);
-        List<Integer> target = chooser.chooseTarget(shard);
+        List<Integer> target = shard.isRemoved() ? null : chooser.chooseTarget(shard);
         if (target != null) {
           moves.add(
               new StartMove(new ShardId(stream.id(), index), shard.getTargetReplicas(), target));

@@ -55,8 +55,7 @@ public record NodeSummary(
     List<ShardInfo> shards =
         !node.hasRole(NodeRole.STORAGE)
             ? List.of()
-            : metadata.getStreams().stream()
-                .flatMap(stream -> stream.shards().stream())
+            : metadata.streamShards()
                 .filter(shard -> shard.replicas().contains(nodeId))
                 .toList();
     ClusterMembership membership = metadata.getMembership();

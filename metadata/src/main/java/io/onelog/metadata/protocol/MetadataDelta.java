@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param accessControl all users and rules, or null if they did not change
  * @param membership null if it did not change. It names the removed nodes.
  * @param nodes the new and changed nodes
- * @param streams the new streams, and those whose settings or shard count changed
+ * @param streams the new streams, and those in which more than shards changed
  * @param shards the changed shards of the other streams
  * @param recentDeletions null if they did not change
  * @param identifierSkips all those of the target
@@ -49,13 +49,13 @@ public record MetadataDelta(
   public static MetadataDelta between(ClusterMetadata base, ClusterMetadata target) {
     List<StreamInfo> streams = new ArrayList<>();
     Map<ShardId, ShardInfo> shards = new LinkedHashMap<>();
-    for (StreamInfo stream : target.getStreams()) {
-      StreamInfo previous = base.getStream(stream.id());
+    for (StreamInfo stream : target.getStoredStreams()) {
+      StreamInfo previous = base.getStoredStream(stream.id());
       if (Objects.equals(stream, previous)) {
         continue;
       }
       if (previous == null
-          || !previous.config().equals(stream.config())
+          || !previous.config().equals(stream.config()) || stream.isSealed() || !previous.baseOffsets().equals(stream.baseOffsets())
           || previous.getShardCount() != stream.getShardCount()) {
         streams.add(stream);
         continue;
@@ -78,7 +78,7 @@ public record MetadataDelta(
         target.getNodes().stream().filter(node -> !node.equals(base.getNode(node.id()))).toList(),
         streams,
         shards,
-        base.getStreams().stream().map(StreamInfo::id).filter(target::isStreamDeleted).toList(),
+        base.getStoredStreams().stream().map(StreamInfo::id).filter(id -> target.getStoredStream(id) == null).toList(),
         target.getRecentDeletions().equals(base.getRecentDeletions())
             ? null
             : target.getRecentDeletions(),
@@ -110,7 +110,7 @@ public record MetadataDelta(
     newMembership.removedIds().forEach(newNodes::remove);
 
     Map<Integer, StreamInfo> newStreams = new TreeMap<>();
-    base.getStreams().forEach(stream -> newStreams.put(stream.id(), stream));
+    base.getStoredStreams().forEach(stream -> newStreams.put(stream.id(), stream));
     streams.forEach(stream -> newStreams.put(stream.id(), stream));
     deletedStreamIds.forEach(newStreams::remove);
 
@@ -120,10 +120,10 @@ public record MetadataDelta(
             changedShardLists
                 .computeIfAbsent(
                     shardId.streamId(),
-                    id -> new ArrayList<>(requireNonNull(base.getStream(id)).shards()))
+                    id -> new ArrayList<>(requireNonNull(base.getStoredStream(id)).shards()))
                 .set(shardId.index(), shard));
     changedShardLists.forEach(
-        (id, list) -> newStreams.put(id, requireNonNull(base.getStream(id)).withShards(list)));
+        (id, list) -> newStreams.put(id, requireNonNull(base.getStoredStream(id)).withShards(list)));
     return new ClusterMetadata(
         version,
         clusterId,

@@ -1,5 +1,6 @@
 package io.onelog.metadata.state;
 
+import io.onelog.core.codec.FollowsRemoved;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.ShardId;
@@ -56,7 +57,7 @@ final class ControllerState {
   /** The greatest leader epoch of any deleted stream. */
   int retiredLeaderEpoch;
 
-  DeletedStreamNames deletedStreamNames = new DeletedStreamNames(new byte[0]);
+final DeletedTopics deletedTopics = new DeletedTopics();
 
   /** The value of {@link #nextProducerId} when a stream was last deleted. */
   long retiredProducerIdLimit;
@@ -101,7 +102,7 @@ final class ControllerState {
       @AddedIn(formatVersion = 4) int retiredLeaderEpoch,
       @AddedIn(formatVersion = 4) long retiredProducerIdLimit,
       @AddedIn(formatVersion = 4) long activityTimeMs,
-      @AddedIn(formatVersion = 4) byte[] deletedStreamNames,
+      @FollowsRemoved(type = byte[].class, firstVersion = 4, lastVersion = 5) @AddedIn(formatVersion = 6) List<DeletedTopics.Topic> deletedTopics,
       @AddedIn(formatVersion = 5) long retiredIncarnation,
       @AddedIn(formatVersion = 5) List<StreamDeletion> recentDeletions,
       @AddedIn(formatVersion = 5) List<IdentifierSkip> identifierSkips) {}
@@ -123,7 +124,7 @@ final class ControllerState {
     state.nextProducerId = snapshot.nextProducerId();
     state.nextStreamId = snapshot.nextStreamId();
     state.retiredLeaderEpoch = snapshot.retiredLeaderEpoch();
-    state.deletedStreamNames = new DeletedStreamNames(snapshot.deletedStreamNames());
+    snapshot.deletedTopics().forEach(state.deletedTopics::addTopic);
     state.retiredProducerIdLimit = snapshot.retiredProducerIdLimit();
     state.retiredIncarnation = snapshot.retiredIncarnation();
     state.recentDeletions = snapshot.recentDeletions();
@@ -154,7 +155,7 @@ final class ControllerState {
             retiredLeaderEpoch,
             retiredProducerIdLimit,
             activityTimeMs,
-            deletedStreamNames.toByteArray(),
+            deletedTopics.listTopics(),
             retiredIncarnation,
             recentDeletions,
             identifierSkips);
@@ -243,9 +244,13 @@ final class ControllerState {
     return streams.getTotals();
   }
 
-  @Nullable StreamInfo getStream(int streamId) {
-    return streams.getStream(streamId);
-  }
+/** Returns null for a sealed stream. */
+@Nullable StreamInfo getStream(int streamId) {
+StreamInfo stream = streams.getStream(streamId);
+return stream == null || stream.isSealed() ? null : stream;
+}
+
+@Nullable StreamInfo getStoredStream(int streamId) { return streams.getStream(streamId); }
 
   @Nullable StreamInfo getStreamByName(String name) {
     return streams.getStreamByName(name);
@@ -257,7 +262,7 @@ final class ControllerState {
 
   void putStream(StreamInfo stream) {
     StreamInfo previous = streams.putStream(stream);
-    if (previous == null || previous.getShardCount() != stream.getShardCount()) {
+    if (previous == null || previous.isSealed() != stream.isSealed() || previous.getShardCount() != stream.getShardCount()) {
       totalGroupSize = null;
     }
     nextStreamId = Math.max(nextStreamId, stream.id() + 1);
@@ -270,9 +275,9 @@ final class ControllerState {
     invalidateMetadata();
   }
 
-  /** Adds {@code stream}, which has just been removed, to the recent deletions. */
+  /** Adds {@code stream}, which has just been removed or sealed, to the recent deletions. */
   void recordDeletion(StreamInfo stream) {
-    int number = nextStreamId - streams.listStreams().size();
+    int number = nextStreamId - streams.countUnsealedStreams();
     recentDeletions =
         Stream.concat(
                 recentDeletions.stream().skip(recentDeletions.size() / MAX_RECENT_DELETIONS),
@@ -321,7 +326,7 @@ final class ControllerState {
   }
 
   void removeGroup(String groupId) {
-    onGroupReplaced(groups.remove(groupId), null);
+    onGroupReplaced(groups.remove(groupId), null); deletedTopics.removeGroup(groupId);
   }
 
   GroupSize measureGroup(@Nullable GroupInfo group) {

@@ -191,7 +191,8 @@ public final class ControllerStateMachine {
       case Command.ResignLeadership resign -> ShardRules.resignLeadership(state, nodeId, resign);
       case Command.CreateStream create -> StreamRules.createStream(state, create);
       case Command.DeleteStream delete -> StreamRules.deleteStream(state, delete);
-      case Command.AddShards add -> StreamRules.addShards(state, add);
+      case Command.ReportSealedShards report -> SealRules.applyReports(state, report.shards());
+case Command.AddShards add -> StreamRules.addShards(state, add);
       case Command.UpdateStreamConfig update -> StreamRules.updateConfig(state, update);
       case Command.AllocateProducerIds allocate -> allocateProducerIds(allocate.count());
       case Command.ChangeAccess access -> changeAccess(access.change());

@@ -72,19 +72,16 @@ public final class DataLossRules {
 
   /** Returns whether some shard records the replica of {@code nodeId} as damaged. */
   public static boolean hasDamagedReplica(ClusterMetadata metadata, int nodeId) {
-    return metadata.getStreams().stream()
-        .flatMap(stream -> stream.shards().stream())
+    return metadata.streamShards()
         .anyMatch(shard -> shard.damaged().contains(nodeId));
   }
 
   static CommandResult acceptDataLoss(ControllerState state, List<Integer> lostIds) {
     ClusterMetadata metadata = state.getMetadata();
     List<Integer> absentIds = lostIds.stream().filter(id -> !metadata.isAlive(id)).toList();
-    return restartElections(
-        state,
-        lostIds,
-        id -> hasDamagedReplica(metadata, id),
-        (shard, _) -> restartElection(shard, absentIds));
+    CommandResult result = restartElections( state, lostIds, id -> hasDamagedReplica(metadata, id), (shard, _) -> restartElection(shard, absentIds));
+if (result.isOk()) { SealRules.removeLostShards(state, absentIds); }
+return result;
   }
 
   /**
@@ -103,12 +100,11 @@ public final class DataLossRules {
             + count;
     state.skipStreamIds(count);
     List<Integer> storageIds = listStorageIds(metadata);
-    for (StreamInfo stream : metadata.getStreams()) {
+    for (StreamInfo stream : metadata.getStoredStreams()) {
       state.putStream(
           stream.withShards(
               stream.shards().stream()
-                  .map(shard -> shard.withSkippedEpochs(SKIPPED_EPOCH_COUNT))
-                  .map(shard -> extendIsr(shard, storageIds))
+                  .map(shard -> shard.isRemoved() ? shard : extendIsr(shard.withSkippedEpochs(SKIPPED_EPOCH_COUNT), storageIds))
                   .toList()));
     }
     // A lost entry may have added a shard, whose logs remain.

@@ -69,7 +69,7 @@ final class GroupRules {
             Status.SUPERSEDED,
             "another connection has since committed a greater offset in shardId=" + entry.getKey());
       }
-      if (state.getShard(entry.getKey()) != null) {
+      if (state.getStream(entry.getKey().streamId()) != null && state.getShard(entry.getKey()) != null) {
         offsets.put(
             entry.getKey(), CommitOrder.stampOffset(entry.getValue(), stored, state.version));
       }
@@ -138,7 +138,7 @@ final class GroupRules {
   }
 
   /**
-   * Gives offset 0 to the groups that were reading a deleted stream of this name. Without an
+   * Gives offset 0, which counts as the base, to the groups that were reading a deleted stream of this name. Without an
    * offset, {@code auto.offset.reset} would skip what is written before the members notice {@code
    * stream}.
    */

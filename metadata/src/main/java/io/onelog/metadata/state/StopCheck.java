@@ -42,7 +42,7 @@ public final class StopCheck {
           if (shard.isr().contains(nodeId)
               && !staysWritable(metadata, shard, isRemaining.and(canStore))) {
             endangeredShards.add(
-                requireNonNull(metadata.getStream(shardId.streamId())).name()
+                requireNonNull(metadata.getStoredStream(shardId.streamId())).name()
                     + "/"
                     + shardId.index());
           }

@@ -81,13 +81,13 @@ final class StreamRules {
           Status.INVALID_CONFIG,
           "stream '" + stream.name() + "' stores every unmatched MQTT topic and cannot be deleted");
     }
-    state.removeStream(stream.id());
+    if (state.rulesVersion >= 7) { SealRules.sealStream(state, stream); } else { state.removeStream(stream.id()); }
     if (state.rulesVersion >= 5 && !stream.config().template().equals(TopicTemplate.NONE)) {
       state.recordDeletion(stream);
     }
     GroupRules.removeStream(state, stream);
     if (command.retiresLeaderEpochs()) {
-      state.deletedStreamNames.addName(stream.name());
+      
       state.retiredProducerIdLimit = state.nextProducerId;
       for (ShardInfo shard : stream.shards()) {
         state.retiredLeaderEpoch = Math.max(state.retiredLeaderEpoch, shard.leaderEpoch());
@@ -152,7 +152,7 @@ final class StreamRules {
       addedShards.forEach(
           shard -> shards.add(DataLossRules.prepareAddedShard(metadata, stream.id(), shard)));
       state.putStream(
-          stream.withShards(shards).withConfig(pinIfAssigned(stream.config(), command.replicas())));
+          SealRules.extendBaseOffsets(state, stream, shards.size()).withShards(shards).withConfig(pinIfAssigned(stream.config(), command.replicas())));
     }
     return validation;
   }
@@ -309,7 +309,7 @@ final class StreamRules {
             config,
             shards,
             state.retiredProducerIdLimit,
-            state.deletedStreamNames.mayContainName(name) ? state.retiredLeaderEpoch : 0));
+            state.deletedTopics.listEndOffsets(name, shards.size()), null));
     GroupRules.addStream(state, requireNonNull(state.getStream(streamId)));
     return streamId;
   }

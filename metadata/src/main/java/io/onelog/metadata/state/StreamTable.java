@@ -34,7 +34,9 @@ final class StreamTable {
   private final NavigableMap<String, NavigableMap<String, Map<Integer, TopicTemplate>>>
       templatesByPrefix = new TreeMap<>();
 
-  private final StreamTotals totals = new StreamTotals();
+  private final StreamTotals totals = new StreamTotals(); private int sealedStreamCount;
+
+int countUnsealedStreams() { return streams.size() - sealedStreamCount; }
 
   StreamTotals getTotals() {
     return totals;
@@ -100,8 +102,7 @@ final class StreamTable {
   @Nullable StreamInfo putStream(StreamInfo stream) {
     StreamInfo previous = removeStream(stream.id());
     streams.put(stream.id(), stream);
-    totals.countStream(stream, 1);
-    if (!stream.isInternal()) {
+    totals.countStream(stream, 1); if (stream.isSealed()) { sealedStreamCount++; } else if (!stream.isInternal()) {
       TopicTemplate template = stream.config().template();
       clientStreamIdsByName.put(stream.name(), stream.id());
       templatesByPrefix
@@ -118,7 +119,7 @@ final class StreamTable {
     if (stream != null) {
       totals.countStream(stream, -1);
       clientStreamIdsByName.remove(stream.name(), streamId);
-      if (!stream.isInternal()) {
+      if (stream.isSealed()) { sealedStreamCount--; } else if (!stream.isInternal()) {
         removeTemplate(streamId, stream.config().template());
       }
     }
@@ -146,8 +147,7 @@ final class StreamTable {
     List<ShardInfo> shards =
         changedShardLists.computeIfAbsent(
             shardId.streamId(), id -> new ArrayList<>(requireNonNull(streams.get(id)).shards()));
-    totals.countShard(shards.set(shardId.index(), shard), -1);
-    totals.countShard(shard, 1);
+    totals.replaceShard(requireNonNull(streams.get(shardId.streamId())), shards.set(shardId.index(), shard), shard);
   }
 
   private void mergeChangedShards(int streamId) {

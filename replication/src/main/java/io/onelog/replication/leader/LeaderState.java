@@ -44,7 +44,7 @@ public final class LeaderState {
   private final List<FollowerLink> links = new ArrayList<>();
   private final InSyncSet inSyncSet;
   private final LeaderTransfer leaderTransfer;
-  private final LostOffsetSearch lostOffsetSearch;
+  private final LostOffsetSearch lostOffsetSearch; private final BaseOffsetInitializer baseOffsetInitializer;
   private final DamagedLogRecovery damagedLogRecovery;
   private final WaiterQueue confirmations = new WaiterQueue();
   private final WaiterQueue commitWaiters = new WaiterQueue();
@@ -90,7 +90,7 @@ public final class LeaderState {
     updateLinks(shard);
     this.inSyncSet = new InSyncSet(context, storedLog, links, shard);
     this.leaderTransfer = new LeaderTransfer(context, storedLog, links, inSyncSet);
-    this.lostOffsetSearch = new LostOffsetSearch(context, this, guard);
+    this.lostOffsetSearch = new LostOffsetSearch(context, this, guard); this.baseOffsetInitializer = new BaseOffsetInitializer(context, this);
     this.damagedLogRecovery = new DamagedLogRecovery(context, log, links, inSyncSet);
     links.forEach(FollowerLink::restartProbing);
   }
@@ -194,12 +194,11 @@ public final class LeaderState {
   /** Appends a log-start entry. A ready leader is required. */
   public void advanceLogStart(long offset, ResultCallback callback) {
     flushStateMachine();
-    ByteBuffer state = ByteBuffer.allocate(Long.BYTES);
+    
     long startOffset = log.getLogStartOffset();
     long endOffset = Math.min(offset, log.getCommitOffset());
     RemovedRecords compacted = log.getStateMachine().getRecordsAwaitingRemoval();
-    state.putLong(0, endOffset);
-    long index = appendControlEntry(EntryType.LOG_START, state);
+    long index = appendLogStart(endOffset);
     commitWaiters.addWaiter(
         index,
         context.getTickNanos(),
@@ -228,7 +227,11 @@ public final class LeaderState {
     appendControlEntry(EntryType.EPOCH_START, NO_BYTES);
   }
 
-  UnreadDeletionCounter getUnreadDeletions() {
+  long appendLogStart(long offset) {
+return appendControlEntry(EntryType.LOG_START, ByteBuffer.allocate(Long.BYTES).putLong(0, offset));
+}
+
+UnreadDeletionCounter getUnreadDeletions() {
     return unreadDeletions;
   }
 
@@ -359,8 +362,7 @@ public final class LeaderState {
     if (!ready
         && !lostOffsetSearch.isPending()
         && log.getCommitIndex() == log.getLastIndex()
-        && log.getDriver().isCurrent()) {
-      ready = true;
+        && log.getDriver().isCurrent() && baseOffsetInitializer.tryInitializeLog() && uncommittedBytes == 0) { ready = true;
       writeRefused = false;
       context.countEvent(ReplicationEvent.LEADERSHIPS_ACQUIRED);
       stateMachine.onLeadershipAcquired();

@@ -36,8 +36,8 @@ final class LostOffsetSearch {
     this.guard = guard;
     this.log = leaderState.getLog().getStoredLog();
     this.shardId = log.getShardId();
-    StreamInfo stream = context.getMetadata().getStream(shardId.streamId());
-    this.isPending = stream != null && !stream.isInternal() && hasOnlyEpochStartsSinceLoss(stream);
+    StreamInfo stream = context.getMetadata().getStoredStream(shardId.streamId());
+    this.isPending = stream != null && !stream.isInternal() && !stream.isSealed() && hasOnlyEpochStartsSinceLoss(stream);
   }
 
   /** Returns whether the leader must not append yet. */
@@ -92,7 +92,7 @@ final class LostOffsetSearch {
   }
 
   private void completeSearch(long sessionEndOffset) {
-    StreamInfo stream = context.getMetadata().getStream(shardId.streamId());
+    StreamInfo stream = context.getMetadata().getStoredStream(shardId.streamId());
     if (!isPending || stream == null) {
       return;
     }

@@ -58,8 +58,7 @@ final class ReplacementApprover {
   /** After an accepted loss, the unreadable store may hold commits that no leader has. */
   private static boolean hasAcceptedLoss(ClusterMetadata image) {
     return !image.getIdentifierSkips().isEmpty()
-        || image.getStreams().stream()
-            .flatMap(stream -> stream.shards().stream())
+        || image.streamShards()
             .anyMatch(shard -> shard.leaderEpoch() >= ShardInfo.LOSS_EPOCH_STEP);
   }
 }

@@ -56,7 +56,7 @@ public final class ReplicationService implements ReadableReplicas {
   private final LogScrubber scrubber;
   private final MissingSegmentRepairer missingSegmentRepairer;
   private final ReplicaOpener opener;
-  private final ReplicaRemover remover;
+  private final ReplicaRemover remover; private final SealedShardReporter sealedShards;
   private final ReadOnlyReplicas readOnlyReplicas;
   private long retentionCheckedAtNanos;
   private long sampledAtNanos;
@@ -78,7 +78,7 @@ public final class ReplicationService implements ReadableReplicas {
     missingSegmentRepairer = new MissingSegmentRepairer(context, replicas);
     opener = new ReplicaOpener(context, this::openIfAssigned);
     router = new MessageRouter(context, replicas, opener, groupCommit);
-    remover = new ReplicaRemover(context, replicas);
+    remover = new ReplicaRemover(context, replicas); sealedShards = new SealedShardReporter(context, replicas);
     readOnlyReplicas = new ReadOnlyReplicas(context);
     router.registerWith(messenger);
     messenger.register(EntryCheckResponse.class, (_, response) -> remover.onEntryChecked(response));
@@ -203,8 +203,8 @@ public final class ReplicationService implements ReadableReplicas {
     boolean areNodesUnchanged =
         metadata.getControllerId() == base.getControllerId()
             && metadata.getNodes().equals(base.getNodes());
-    for (StreamInfo stream : metadata.getStreams()) {
-      if (areNodesUnchanged && Objects.equals(stream, base.getStream(stream.id()))) {
+    for (StreamInfo stream : metadata.getStoredStreams()) {
+      if (areNodesUnchanged && Objects.equals(stream, base.getStoredStream(stream.id()))) {
         continue;
       }
       for (int index = 0; index < stream.getShardCount(); index++) {
@@ -215,7 +215,7 @@ public final class ReplicationService implements ReadableReplicas {
         }
       }
     }
-    opener.openPendingReplicas();
+    opener.openPendingReplicas(); sealedShards.reportShards();
   }
 
   private boolean isAssigned(ShardId shardId, ShardInfo shard) {
@@ -237,7 +237,7 @@ public final class ReplicationService implements ReadableReplicas {
   private void openIfAssigned(ShardId shardId) {
     ShardInfo shard = appliedImage.getShard(shardId);
     if (shard != null && isAssigned(shardId, shard)) {
-      StreamInfo stream = requireNonNull(appliedImage.getStream(shardId.streamId()));
+      StreamInfo stream = requireNonNull(appliedImage.getStoredStream(shardId.streamId()));
       ShardReplica replica = new ShardReplica(requireNonNull(services), stream, shardId);
       replicas.addReplica(replica);
       missingSegmentRepairer.onReplicaOpened(replica);
@@ -251,7 +251,7 @@ public final class ReplicationService implements ReadableReplicas {
       ShardInfo shard = metadata.getShard(shardId);
       if (metadata.isStreamIdSkipped(shardId.streamId())) {
         remover.reportOrphanedLog(shardId);
-      } else if (metadata.isStreamDeleted(shardId.streamId())) {
+      } else if (shard == null && metadata.isStreamDeleted(shardId.streamId())) {
         remover.deleteReplica(shardId);
       } else if (shard != null && !shard.replicas().contains(context.getNodeId())) {
         remover.suspendReplica(shardId, shard, appliedImage.getShard(shardId));
@@ -278,7 +278,7 @@ public final class ReplicationService implements ReadableReplicas {
       scrubber.onTick();
       missingSegmentRepairer.onTick();
     }
-    remover.sendEntryChecks();
+    sealedShards.reportShards(); remover.sendEntryChecks();
     remover.startBarrier(() -> applyMetadata(context.getMetadata(), ClusterMetadata.EMPTY));
     if (context.hasElapsed(retentionCheckedAtNanos, context.getTimeouts().retentionInterval())) {
       retentionCheckedAtNanos = context.getTickNanos();
@@ -292,9 +292,9 @@ public final class ReplicationService implements ReadableReplicas {
 
   private void enforceRetention() {
     for (ShardReplica replica : replicas.getReplicas()) {
-      StreamInfo stream = context.getMetadata().getStream(replica.getShardId().streamId());
+      StreamInfo stream = context.getMetadata().getStoredStream(replica.getShardId().streamId());
       if (stream != null) {
-        replica.getRole().enforceRetention(stream.config());
+        replica.getRole().enforceRetention(stream);
       }
     }
   }

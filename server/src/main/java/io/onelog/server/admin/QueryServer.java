@@ -1,5 +1,6 @@
 package io.onelog.server.admin;
 
+import io.onelog.metadata.ClusterMetadata;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.Environment;
@@ -219,14 +220,15 @@ public final class QueryServer {
 
   private QueryResult.GroupReport describeGroup(GroupInfo group) {
     Map<ShardId, Long> offsets = new TreeMap<>();
-    for (StreamInfo stream : group.listStreams(metadata.getClient().getMetadata())) {
+    ClusterMetadata image = metadata.getClient().getMetadata();
+for (StreamInfo stream : group.listStreams(image)) {
       for (int index = 0; index < stream.getShardCount(); index++) {
         offsets.put(new ShardId(stream.id(), index), -1L);
       }
     }
     group
         .offsets()
-        .forEach((shardId, committed) -> offsets.put(shardId, Math.max(-1, committed.offset())));
+        .forEach((shardId, committed) -> offsets.put(shardId, Math.max(-1, committed.raiseToBase(image.getBaseOffset(shardId)).offset())));
     return new QueryResult.GroupReport(
         group.groupId(),
         group.membership().generation(),

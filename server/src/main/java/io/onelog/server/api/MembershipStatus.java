@@ -76,7 +76,7 @@ public record MembershipStatus(
         (shardId, shard) -> {
           ReplicaMove move = shard.move();
           if (move != null) {
-            String stream = requireNonNull(metadata.getStream(shardId.streamId())).name();
+            String stream = requireNonNull(metadata.getStoredStream(shardId.streamId())).name();
             moves.add(new Move(stream, shardId.index(), move.source(), move.target(), shard.isr()));
           }
         });

@@ -31,7 +31,7 @@ public abstract class Checker {
         new Qos2ExpiryChecker(),
         new SubscriptionStartChecker(),
         new ResumptionChecker(history),
-        new SavedGroupChecker(),
+        new SavedGroupChecker(), new DeletionChecker(cluster, coverage),
         new QuorumChecker(history, coverage),
         new CredentialChecker(coverage),
         new NodeLossChecker(history),

@@ -1,5 +1,7 @@
 package io.onelog.simulation.history;
 
+import org.apache.kafka.common.utils.Utils;
+import io.onelog.core.ShardId;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.TopicPartition;
@@ -33,4 +35,13 @@ public final class Records {
     }
     return items;
   }
+
+/** Records an {@link Event.ResentMessageStored} for each such message in {@code records}. */
+public static void readResentMessages(History history, ShardId shardId, MemoryRecords records) {
+for (var record : records.records()) {
+if (record.hasKey() && Utils.utf8(record.key()).endsWith(Event.ResentMessageStored.KEY)) {
+history.recordEvent(new Event.ResentMessageStored(record.value().getInt(), shardId, record.offset()));
+}
+}
+}
 }

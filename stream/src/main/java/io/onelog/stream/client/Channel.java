@@ -183,11 +183,11 @@ final class Channel extends OperationQueue {
   private void applyMetadata(ClusterMetadata metadata) {
     isMetadataStale = false;
     ShardId shard = new ShardId(streamId, shardIndex);
-    StreamInfo stream = metadata.getStream(streamId);
+    StreamInfo stream = metadata.getStoredStream(streamId);
     streamShardCount = stream == null ? 1 : stream.getShardCount();
     ShardInfo info = metadata.getShard(shard);
-    if (metadata.isStreamDeleted(streamId)) {
-      writer.removeChannel(shard);
+    // A sealed shard still answers for its packet ids.
+if (info == null && metadata.isStreamDeleted(streamId)) { writer.removeChannel(shard);
       close();
       failAll();
     } else if (info == null || !info.hasLeader()) {

@@ -30,7 +30,9 @@ public enum OperationStatus {
   RETAINED_QUOTA_EXCEEDED(8),
 
   /** A probe has found what it asked for. */
-  PACKET_ID_HELD(9);
+  PACKET_ID_HELD(9),
+/** The shard is sealed, and appends no record. */
+STREAM_DELETED(10);
 
   private static final OperationStatus[] BY_CODE = values();
 

@@ -1,5 +1,8 @@
 package io.onelog.simulation.client.kafka;
 
+import static java.util.Objects.requireNonNull;
+import io.onelog.simulation.history.Event;
+import io.onelog.simulation.client.mqtt.ResendingPublisher;
 import io.onelog.simulation.client.Client;
 import io.onelog.simulation.client.ClientContext;
 import io.onelog.stream.record.RecordBatch;
@@ -31,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Repeats the life of a topic and of a group that reads it: create, commit one partition, produce,
  * stop, rewind, delete. The topic's retention keeps nothing, and the idempotent producer keeps its
- * sequences from one round to the next.
+ * sequences from one round to the next. A QoS 2 message is sent before the deletion, and again after it.
  */
 public final class GroupLifecycleClient implements Client {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
@@ -39,14 +42,16 @@ public final class GroupLifecycleClient implements Client {
   private static final int BATCH_COUNT = 3;
   private static final long REWOUND_OFFSET = 1;
 
-  /** A position in the previous round's topic, beyond the end of any new one. */
-  private static final long STALE_OFFSET = 1_000_000;
+
 
   private final ClientContext context;
   private final Brokers brokers;
   private final Deque<Runnable> steps = new ArrayDeque<>();
   private final Map<TopicPartition, Integer> nextSequences = new HashMap<>();
-  private GroupRequests group = new GroupRequests("");
+  private final Map<TopicPartition, Long> firstOffsets = new HashMap<>();
+private final Map<TopicPartition, Long> endOffsets = new HashMap<>();
+private final ResendingPublisher publisher;
+private GroupRequests group = new GroupRequests("");
   private Uuid topicId = Uuid.ZERO_UUID;
   private int roundCount;
   private int retiredEpoch;
@@ -61,10 +66,10 @@ public final class GroupLifecycleClient implements Client {
   private boolean hasUnansweredCommit;
 
   private boolean hasUnansweredProduce;
-  private boolean hasRefusedRewind;
+
 
   public GroupLifecycleClient(ClientContext context) {
-    this.context = context;
+    this.context = context; this.publisher = new ResendingPublisher(context, LedgerRequests.TOPIC + "/" + Event.ResentMessageStored.KEY);
     this.brokers = new Brokers(context, REQUEST_TIMEOUT);
   }
 
@@ -80,7 +85,8 @@ public final class GroupLifecycleClient implements Client {
     }
     group = new GroupRequests("ledger-" + roundCount++);
     hasUnansweredCommit = false;
-    hasRefusedRewind = false;
+    firstOffsets.clear();
+long staleOffset = endOffsets.getOrDefault(LedgerRequests.PARTITIONS.getFirst(), 0L);
     if (producerId == RecordBatch.NO_PRODUCER_ID || hasUnansweredProduce) {
       steps.add(this::initProducer);
     }
@@ -90,15 +96,13 @@ public final class GroupLifecycleClient implements Client {
     for (int count = 0; count < BATCH_COUNT; count++) {
       addStepPerPartition(this::produceBatch);
     }
-    if (roundCount > 1) {
-      steps.add(() -> commitOffset(LedgerRequests.PARTITIONS.getFirst(), STALE_OFFSET));
-    }
+    steps.add(() -> commitOffset(LedgerRequests.PARTITIONS.getFirst(), staleOffset));
     steps.add(this::stopGroup);
     addStepPerPartition(this::checkLogStart);
-    addStepPerPartition(partition -> commitOffset(partition, BATCH_COUNT));
-    addStepPerPartition(partition -> commitOffset(partition, REWOUND_OFFSET));
+    addStepPerPartition(partition -> commitOffset(partition, getFirstOffset(partition) + BATCH_COUNT));
+    addStepPerPartition(partition -> commitOffset(partition, getFirstOffset(partition) + REWOUND_OFFSET));
     addStepPerPartition(this::checkRewind);
-    steps.add(this::deleteTopic);
+    steps.add(() -> publisher.publishMessage(roundCount, this::completeStep)); steps.add(this::deleteTopic); steps.add(() -> publisher.publishMessage(roundCount, this::completeStep)); steps.add(() -> publisher.releaseMessage(this::completeStep));
     progressNanos = context.getNowNanos();
     steps.element().run();
   }
@@ -179,19 +183,11 @@ public final class GroupLifecycleClient implements Client {
                 11,
                 ProduceResponseData.class,
                 response -> {
-                  short errorCode =
-                      response
-                          .responses()
+                  var result = response.responses()
                           .iterator()
                           .next()
                           .partitionResponses()
-                          .getFirst()
-                          .errorCode();
-                  if (errorCode == Errors.NONE.code()) {
-                    nextSequences.merge(partition, 1, Integer::sum);
-                  }
-                  finishStep(
-                      errorCode,
+                          .getFirst(); if (result.errorCode() == Errors.NONE.code()) { recordWrite(partition, result.baseOffset()); } finishStep(result.errorCode(),
                       hasUnansweredProduce ? Errors.OUT_OF_ORDER_SEQUENCE_NUMBER : Errors.NONE);
                 },
                 () -> {
@@ -200,7 +196,17 @@ public final class GroupLifecycleClient implements Client {
                 }));
   }
 
-  private void stopGroup() {
+  private void recordWrite(TopicPartition partition, long offset) {
+nextSequences.merge(partition, 1, Integer::sum);
+firstOffsets.putIfAbsent(partition, offset);
+endOffsets.put(partition, offset + 1);
+context.recordEvent(new Event.RecreatedTopicWritten(roundCount, partition, offset));
+}
+
+/** Returns the first acknowledged offset of this round, or else the listed log start. */
+private long getFirstOffset(TopicPartition partition) { return requireNonNull(firstOffsets.get(partition)); }
+
+private void stopGroup() {
     isStopped = true;
     context.scheduleWithin(
         MAX_STOP_DURATION,
@@ -221,8 +227,7 @@ public final class GroupLifecycleClient implements Client {
                     OffsetQueries.EARLIEST,
                     offset -> {
                       require(
-                          offset == 0,
-                          "unread records of "
+                          offset <= firstOffsets.computeIfAbsent(partition, _ -> offset), "unread records of "
                               + partition
                               + " were deleted up to offset="
                               + offset);
@@ -249,8 +254,7 @@ public final class GroupLifecycleClient implements Client {
               9,
               OffsetCommitResponseData.class,
               response ->
-                  finishCommit(
-                      offset, response.topics().getFirst().partitions().getFirst().errorCode()),
+                  finishStep(response.topics().getFirst().partitions().getFirst().errorCode(), Errors.NONE),
               () -> {
                 hasUnansweredCommit = true;
                 context.coverage().increment("kafka.unanswered_rewinds");
@@ -259,18 +263,7 @@ public final class GroupLifecycleClient implements Client {
         });
   }
 
-  private void finishCommit(long offset, short errorCode) {
-    require(
-        offset != STALE_OFFSET || errorCode != Errors.NONE.code(),
-        "a new topic accepted offset=" + offset + ", which is beyond its end");
-    // After an unanswered Produce, later batches may have been refused, so the log may be short.
-    boolean mayExceedEnd = offset == STALE_OFFSET || hasUnansweredProduce;
-    if (errorCode == Errors.OFFSET_OUT_OF_RANGE.code()) {
-      context.coverage().increment("kafka.refused_stale_offsets");
-      hasRefusedRewind |= offset == REWOUND_OFFSET;
-    }
-    finishStep(errorCode, mayExceedEnd ? Errors.OFFSET_OUT_OF_RANGE : Errors.NONE);
-  }
+
 
   private void checkRewind(TopicPartition partition) {
     sendRequest(
@@ -281,10 +274,10 @@ public final class GroupLifecycleClient implements Client {
         response -> {
           if (response.errorCode() == Errors.NONE.code()
               && !hasUnansweredCommit
-              && !hasRefusedRewind) {
+              ) {
             long offset = response.topics().getFirst().partitions().getFirst().committedOffset();
             require(
-                offset == REWOUND_OFFSET, "a rewind of " + partition + " left offset=" + offset);
+                offset == getFirstOffset(partition) + REWOUND_OFFSET, "a rewind of " + partition + " left offset=" + offset);
             context.coverage().increment("kafka.rewinds");
           }
           finishStep(response.errorCode(), Errors.NONE);
