@@ -41,7 +41,7 @@ public final class ClusterMetadata {
           AccessControl.INITIAL,
           ClusterMembership.EMPTY,
           List.of(),
-          List.of(),
+          List.of(), ReaderState.EMPTY,
           List.of(),
           List.of());
 
@@ -53,7 +53,7 @@ public final class ClusterMetadata {
   private final int maxRecordBytes;
   private final AccessControl accessControl;
   private final ClusterMembership membership;
-  private final List<NodeInfo> nodes;
+  private final ReaderState readers; private final int catchAllStreamId; private final List<NodeInfo> nodes;
   private final List<StreamInfo> streams; private final List<StreamInfo> storedStreams; private final List<StreamInfo> sealedStreams;
   private final List<StreamDeletion> recentDeletions;
   private final List<IdentifierSkip> identifierSkips;
@@ -72,12 +72,12 @@ public final class ClusterMetadata {
       AccessControl accessControl,
       ClusterMembership membership,
       Collection<NodeInfo> nodes,
-      Collection<StreamInfo> streams,
+      Collection<StreamInfo> streams, ReaderState readers,
       List<StreamDeletion> recentDeletions,
       List<IdentifierSkip> identifierSkips) {
     this.identifierSkips = List.copyOf(identifierSkips);
     this.recentDeletions = List.copyOf(recentDeletions);
-    this.version = version;
+    this.version = version; this.readers = readers;
     this.clusterId = clusterId;
     this.controllerId = controllerId;
     this.commitQuorum = commitQuorum;
@@ -103,14 +103,14 @@ this.streams = sealedStreams.isEmpty() ? storedStreams : storedStreams.stream().
         clientStreamsByUuid.put(stream.uuid(), stream);
       }
     }
-    int catchAllId =
+    catchAllStreamId =
         this.streams.stream()
             .filter(stream -> stream.config().template().isCatchAll())
             .mapToInt(StreamInfo::id)
             .findFirst()
             .orElse(0);
     deletedBuiltInStreamIds =
-        IntStream.range(StreamInfo.SESSION_STREAM_ID + 1, catchAllId)
+        IntStream.range(StreamInfo.SESSION_STREAM_ID + 1, catchAllStreamId)
             .filter(id -> getStream(id) == null)
             .boxed()
             .toList();
@@ -225,7 +225,12 @@ StreamInfo stream = getStoredStream(shardId.streamId());
 return stream == null ? 0 : stream.getBaseOffset(shardId.index()).offset();
 }
 
-  /** Returns the users and access rules. */
+  public ReaderState getReaders() { return readers; }
+
+/** Returns 0 until the initial streams are created. */
+public int getCatchAllStreamId() { return catchAllStreamId; }
+
+/** Returns the users and access rules. */
   public AccessControl getAccessControl() {
     return accessControl;
   }

@@ -137,7 +137,40 @@ record SealedShard(ShardId shardId, long endOffset, boolean holdsPacketIds) {}
   record AddShards(String name, int shardCount, boolean validateOnly, List<List<Integer>> replicas)
       implements Command {}
 
-  /** Reserves {@code count} consecutive producer ids. The result's value is the first. */
+  /** Adds streams to the {@link ReadIntent} of each session shard index. */
+@TypeId(1151)
+record ExtendReadIntents(Map<Integer, Set<Integer>> streamIdsByShardIndex) implements Command {}
+
+/**
+ * Stores what a session shard's leader has confirmed that it reads.
+ *
+ * @param intent ignored unless its version is current. That version must have
+ *     been read before the leader was asked.
+ */
+@TypeId(1152)
+record ReplaceReadIntent(int sessionShardIndex, ReadIntent intent) implements Command {}
+
+/**
+ * Gives the offsets of shards in {@link ReaderState#uncountedShardIds}. The result's value is the
+ * number of records that the removed groups had not read in them.
+ *
+ * @param metadataVersion the sender's version before it read the offsets
+ */
+@TypeId(1153)
+record CountRemovedGroups(long metadataVersion, List<ShardRange> ranges) implements Command {}
+
+/** The committed records of a shard. {@code endOffset} is exclusive. */
+record ShardRange(ShardId shardId, long startOffset, long endOffset) {}
+
+/**
+ * Adds records that the sender has deleted unread to {@link ReaderState#unreadTotals}.
+ *
+ * @param reportId a random number, by which a repetition after a timeout is recognized
+ */
+@TypeId(1154)
+record ReportUnreadDeletions(long reportId, List<UnreadRecords> deletions) implements Command {}
+
+/** Reserves {@code count} consecutive producer ids. The result's value is the first. */
   @TypeId(8)
   record AllocateProducerIds(int count) implements Command {}
 

@@ -15,9 +15,7 @@ public record RetentionHold(
   /** The holder that stands for the readers that the {@link RetentionGuard} does not name. */
   public static final String SESSIONS = "MQTT sessions";
 
-  public static String formatGroupHolder(String groupId) {
-    return "group " + groupId;
-  }
+
 
   public static String formatClientHolder(String clientId) {
     return "client " + clientId;

@@ -1,5 +1,7 @@
 package io.onelog.replication;
 
+import io.onelog.metadata.UnreadRecords;
+import io.onelog.metadata.UnreadTotal;
 import static io.onelog.replication.TestCluster.SHARD;
 import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.util.Objects.requireNonNull;
@@ -204,7 +206,7 @@ class RetentionTest {
         .containsExactly("group billing", "client charger");
 
     configureStream(config -> config.withMaxUnreadMs(SHORT_RETENTION_MS));
-    assertThat(cluster.getNode(leaderId).replication().listUnreadDeletions())
+    assertThat(cluster.getNode(leaderId).metadataClient().getMetadata().getReaders().listUnreadRecords(UnreadTotal.Cause.RECORDS_DELETED))
         .containsExactly(
             new UnreadRecords("group billing", SHARD.streamId(), 877),
             new UnreadRecords("client charger", SHARD.streamId(), 500));

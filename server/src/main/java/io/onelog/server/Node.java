@@ -127,11 +127,7 @@ public final class Node {
     }
     if (storage != null) {
       storage.addLoopsTo(accessEnforcer);
-    } else if (config.hasRole(NodeRole.CONTROLLER)) {
-      UnreadRecordGuard.startOnVoter(
-          environment, config.modules().session().timeouts(), messenger, metadata.getClient());
-    }
-    if (hasDataDirectory()) {
+    } if (hasDataDirectory()) {
       metadata
           .getIdentityManager()
           .addDivergenceListener(() -> deviceRelease.releaseForStop(() -> {}));

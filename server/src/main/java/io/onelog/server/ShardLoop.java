@@ -50,7 +50,7 @@ record ShardLoop(
             environment,
             modules.session(),
             messenger,
-            metadata,
+            metadata, metadata::submit,
             replication,
             streams::createFenceClient,
             decompressor);

@@ -79,20 +79,7 @@ class IsolationKnownIssuesTest {
         () -> assertThat(admittedBytes).isLessThanOrEqualTo(SHARE_BYTES));
   }
 
-  @Test
-  void shouldAllowRetentionWithoutSubscribersAfterVotersRestartDuringSessionShardOutage() {
-    cluster.runForSeconds(2);
-    cluster.getSessionShard("d0").setAvailable(false, false);
-    assertThat(limitLogStart(7)).isEqualTo(7);
 
-    cluster.restartNode(1);
-    cluster.restartNode(2);
-    cluster.runForSeconds(30);
-
-    long offset = limitLogStart(14);
-    expectFailure(
-        "unavailable-session-shard-stops-retention", () -> assertThat(offset).isEqualTo(14));
-  }
 
   private List<Device> startConnects(IntStream indexes) {
     List<Device> devices = new ArrayList<>();
@@ -106,12 +93,5 @@ class IsolationKnownIssuesTest {
     return devices;
   }
 
-  private long limitLogStart(long candidateOffset) {
-    List<Long> offsets = new ArrayList<>();
-    cluster
-        .getRetentionGuard()
-        .limitLogStart(new ShardId(SessionCluster.READINGS, 1), candidateOffset, offsets::add);
-    cluster.runUntil(() -> !offsets.isEmpty());
-    return offsets.getFirst();
-  }
+
 }

@@ -135,6 +135,17 @@ class RetentionHoldTest {
   }
 
   @Test
+void shouldAllowRetentionWithoutSubscribersAfterVotersRestartDuringSessionShardOutage() {
+cluster.runForSeconds(2);
+cluster.getSessionShard("d0").setAvailable(false, false);
+
+IntStream.range(0, SessionCluster.STORAGE_NODE_COUNT).forEach(cluster::restartNode);
+cluster.runForSeconds(30);
+
+assertThat(limitLogStart(new ShardId(READINGS, 1), 14)).isEqualTo(14);
+}
+
+@Test
   void shouldHoldFirstSubscriptionMadeOnOtherSideOfPartition() {
     String clientId = cluster.findClientIdOnNode(1);
     cluster.runForSeconds(2);
@@ -167,7 +178,7 @@ class RetentionHoldTest {
     }
 
     assertThat(limitLogStart(SOURCE, 3)).isZero();
-    assertThat(limitLogStart(new ShardId(READINGS, 1), 7)).isEqualTo(restartsVoters ? 0 : 7);
+    assertThat(limitLogStart(new ShardId(READINGS, 1), 7)).isEqualTo(7);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.onelog.metadata.protocol;
 
+import io.onelog.metadata.ReaderState;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.ShardId;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param nodes the new and changed nodes
  * @param streams the new streams, and those in which more than shards changed
  * @param shards the changed shards of the other streams
+ * @param readers null if it did not change
  * @param recentDeletions null if they did not change
  * @param identifierSkips all those of the target
  */
@@ -41,7 +43,7 @@ public record MetadataDelta(
     List<NodeInfo> nodes,
     List<StreamInfo> streams,
     Map<ShardId, ShardInfo> shards,
-    List<Integer> deletedStreamIds,
+    List<Integer> deletedStreamIds, @AddedIn(formatVersion = 6) @Nullable ReaderState readers,
     @AddedIn(formatVersion = 5) @Nullable List<StreamDeletion> recentDeletions,
     @AddedIn(formatVersion = 5) List<IdentifierSkip> identifierSkips) {
 
@@ -79,7 +81,7 @@ public record MetadataDelta(
         streams,
         shards,
         base.getStoredStreams().stream().map(StreamInfo::id).filter(id -> target.getStoredStream(id) == null).toList(),
-        target.getRecentDeletions().equals(base.getRecentDeletions())
+        target.getReaders().equals(base.getReaders()) ? null : target.getReaders(), target.getRecentDeletions().equals(base.getRecentDeletions())
             ? null
             : target.getRecentDeletions(),
         target.getIdentifierSkips());
@@ -96,7 +98,7 @@ public record MetadataDelta(
         nodes,
         newStreams,
         shards,
-        deletedStreamIds,
+        deletedStreamIds, readers,
         recentDeletions,
         identifierSkips);
   }
@@ -133,7 +135,7 @@ public record MetadataDelta(
         accessControl == null ? base.getAccessControl() : accessControl,
         newMembership,
         newNodes.values(),
-        newStreams.values(),
+        newStreams.values(), readers == null ? base.getReaders() : readers,
         recentDeletions == null ? base.getRecentDeletions() : recentDeletions,
         identifierSkips);
   }

@@ -1,5 +1,7 @@
 package io.onelog.metadata.state;
 
+import java.util.stream.Collectors;
+import io.onelog.metadata.ReaderState;
 import io.onelog.core.codec.FollowsRemoved;
 import static java.util.Objects.requireNonNull;
 
@@ -57,7 +59,7 @@ final class ControllerState {
   /** The greatest leader epoch of any deleted stream. */
   int retiredLeaderEpoch;
 
-final DeletedTopics deletedTopics = new DeletedTopics();
+final DeletedTopics deletedTopics = new DeletedTopics(); final UnreadReports unreadReports = new UnreadReports();
 
   /** The value of {@link #nextProducerId} when a stream was last deleted. */
   long retiredProducerIdLimit;
@@ -76,7 +78,7 @@ final DeletedTopics deletedTopics = new DeletedTopics();
   private List<IdentifierSkip> identifierSkips = List.of();
   private AccessControl accessControl = AccessControl.INITIAL;
   private long metadataVersion;
-  private long brokersVersion;
+  private long brokersVersion; private ReaderState readers = ReaderState.EMPTY;
   private @Nullable ClusterMetadata metadataImage;
   private @Nullable ClusterMetadata imageWithoutStreams;
   private @Nullable GroupDirectory groupImage;
@@ -102,7 +104,7 @@ final DeletedTopics deletedTopics = new DeletedTopics();
       @AddedIn(formatVersion = 4) int retiredLeaderEpoch,
       @AddedIn(formatVersion = 4) long retiredProducerIdLimit,
       @AddedIn(formatVersion = 4) long activityTimeMs,
-      @FollowsRemoved(type = byte[].class, firstVersion = 4, lastVersion = 5) @AddedIn(formatVersion = 6) List<DeletedTopics.Topic> deletedTopics,
+      @FollowsRemoved(type = byte[].class, firstVersion = 4, lastVersion = 5) @AddedIn(formatVersion = 6) List<DeletedTopics.Topic> deletedTopics, ReaderState readers, UnreadReports.Image unreadReports,
       @AddedIn(formatVersion = 5) long retiredIncarnation,
       @AddedIn(formatVersion = 5) List<StreamDeletion> recentDeletions,
       @AddedIn(formatVersion = 5) List<IdentifierSkip> identifierSkips) {}
@@ -124,7 +126,7 @@ final DeletedTopics deletedTopics = new DeletedTopics();
     state.nextProducerId = snapshot.nextProducerId();
     state.nextStreamId = snapshot.nextStreamId();
     state.retiredLeaderEpoch = snapshot.retiredLeaderEpoch();
-    snapshot.deletedTopics().forEach(state.deletedTopics::addTopic);
+    snapshot.deletedTopics().forEach(state.deletedTopics::addTopic); state.readers = snapshot.readers(); state.unreadReports.restoreImage(snapshot.unreadReports());
     state.retiredProducerIdLimit = snapshot.retiredProducerIdLimit();
     state.retiredIncarnation = snapshot.retiredIncarnation();
     state.recentDeletions = snapshot.recentDeletions();
@@ -155,7 +157,7 @@ final DeletedTopics deletedTopics = new DeletedTopics();
             retiredLeaderEpoch,
             retiredProducerIdLimit,
             activityTimeMs,
-            deletedTopics.listTopics(),
+            deletedTopics.listTopics(), readers, unreadReports.captureImage(),
             retiredIncarnation,
             recentDeletions,
             identifierSkips);
@@ -325,9 +327,15 @@ return stream == null || stream.isSealed() ? null : stream;
     onGroupReplaced(groups.put(group.groupId(), group), group);
   }
 
-  void removeGroup(String groupId) {
-    onGroupReplaced(groups.remove(groupId), null); deletedTopics.removeGroup(groupId);
-  }
+void removeGroups(List<GroupInfo> removedGroups) {
+removedGroups.forEach(group -> onGroupReplaced(groups.remove(group.groupId()), null));
+deletedTopics.removeGroups(removedGroups.stream().map(GroupInfo::groupId).collect(Collectors.toSet()));
+unreadReports.recordRemovals(this, removedGroups);
+}
+
+ReaderState getReaders() { return readers; }
+
+void setReaders(ReaderState newReaders) { readers = newReaders; invalidateMetadata(); }
 
   GroupSize measureGroup(@Nullable GroupInfo group) {
     return group == null ? GroupSize.ZERO : ControllerSizes.measureGroup(group, getMetadata());
@@ -358,8 +366,7 @@ return stream == null || stream.isSealed() ? null : stream;
         accessControl,
         membership,
         nodes.values(),
-        includedStreams,
-        recentDeletions,
+        includedStreams, readers, recentDeletions,
         identifierSkips);
   }
 

@@ -1,5 +1,6 @@
 package io.onelog.metadata.state;
 
+import io.onelog.metadata.ReaderState;
 import static io.onelog.core.Invariants.checkInvariant;
 
 import io.onelog.core.codec.VersionGate;
@@ -192,6 +193,10 @@ public final class ControllerStateMachine {
       case Command.CreateStream create -> StreamRules.createStream(state, create);
       case Command.DeleteStream delete -> StreamRules.deleteStream(state, delete);
       case Command.ReportSealedShards report -> SealRules.applyReports(state, report.shards());
+case Command.ExtendReadIntents extend -> storeReaders(ReadIntentRules.extendIntents(state.getReaders(), extend));
+case Command.ReplaceReadIntent replace -> storeReaders(ReadIntentRules.replaceIntent(state.getReaders(), replace));
+case Command.CountRemovedGroups count -> state.unreadReports.countRemovedGroups(state, count);
+case Command.ReportUnreadDeletions report -> state.unreadReports.addDeletions(state, report);
 case Command.AddShards add -> StreamRules.addShards(state, add);
       case Command.UpdateStreamConfig update -> StreamRules.updateConfig(state, update);
       case Command.AllocateProducerIds allocate -> allocateProducerIds(allocate.count());
@@ -234,4 +239,6 @@ case Command.AddShards add -> StreamRules.addShards(state, add);
     state.nextProducerId += count;
     return CommandResult.createSuccess(firstId);
   }
+
+private CommandResult storeReaders(ReaderState readers) { state.setReaders(readers); return CommandResult.OK; }
 }

@@ -76,10 +76,10 @@ void updateEndOffsets(String name, UnaryOperator<List<BaseOffset>> update) {
 topicsByName.computeIfPresent(name, (_, topic) -> new Topic(name, update.apply(topic.endOffsets()), topic.groupIds()));
 }
 
-void removeGroup(String groupId) {
+void removeGroups(Set<String> groupIds) {
 List<String> unusedNames = new ArrayList<>();
 for (Topic topic : topicsByName.values()) {
-itemCount -= topic.groupIds().remove(groupId) ? 1 : 0;
+itemCount -= topic.countItems(); topic.groupIds().removeIf(groupIds::contains); itemCount += topic.countItems();
 if (topic.groupIds().isEmpty()) { unusedNames.add(topic.name()); }
 }
 unusedNames.forEach(this::removeName);

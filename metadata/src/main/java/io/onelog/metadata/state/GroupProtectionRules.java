@@ -1,5 +1,7 @@
 package io.onelog.metadata.state;
 
+import java.util.ArrayList;
+import java.util.List;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.GroupInfo;
@@ -97,7 +99,7 @@ final class GroupProtectionRules {
 
   /** An established group stays even if it has read everything, since more may be written. */
   static void expireGroups(ControllerState state, ControllerRecord.ExpireGroups record) {
-    expireDeletionTimes(state, state.runningTimeMs - record.retentionMs());
+    expireDeletionTimes(state, state.runningTimeMs - record.retentionMs()); UnreadReports.expireTotals(state); List<GroupInfo> expiredGroups = new ArrayList<>();
     for (GroupInfo group : state.getGroups().getGroups()) {
       if (group.hasMembers()) {
         if (isDue(state, group.protection())) {
@@ -105,9 +107,7 @@ final class GroupProtectionRules {
         }
       } else if (state.runningTimeMs - group.lastActiveMs() >= record.retentionMs()
           && !(record.keepsEstablished() && isProtected(state, group))) {
-        state.removeGroup(group.groupId());
-      }
-    }
+        expiredGroups.add(group); } } state.removeGroups(expiredGroups);
   }
 
   private static void expireDeletionTimes(ControllerState state, long maxTimeMs) {

@@ -1,5 +1,6 @@
 package io.onelog.metadata.state;
 
+import java.util.List;
 import io.onelog.core.ShardId;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
@@ -90,7 +91,7 @@ final class GroupRules {
       return CommandResult.createFailure(
           Status.GROUP_NOT_EMPTY, "group '" + group.groupId() + "' has members");
     }
-    state.removeGroup(group.groupId());
+    state.removeGroups(List.of(group));
     return CommandResult.OK;
   }
 
@@ -117,7 +118,7 @@ final class GroupRules {
   }
 
   /** Members stay subscribed, and so hold a stream that is created under the same name. */
-  static void removeStream(ControllerState state, StreamInfo stream) {
+  static void removeStream(ControllerState state, StreamInfo stream) { state.unreadReports.removeStream(state, stream);
     for (GroupInfo group : state.getGroups().getGroups()) {
       if (group.readsStream(stream)) {
         GroupInfo changed =

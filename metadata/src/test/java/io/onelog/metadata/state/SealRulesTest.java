@@ -95,9 +95,10 @@ void shouldRestoreEndOffsetsAndSealsFromSnapshot() {
 int streamId = createAndDeleteReadStream(2);
 reportShard(streamId, 0, 10, false);
 
-ControllerState restored = ControllerState.decodeSnapshot(stateMachine.captureSnapshot().get());
+ControllerStateMachine restored = new ControllerStateMachine();
+restored.restoreSnapshot(stateMachine.captureSnapshot().get());
 
-assertThat(restored.deletedTopics.listEndOffsets(NAME, 2)).containsExactly(createResolved(10), new BaseOffset(0, streamId));
+assertThat(restored.captureSnapshot().get()).isEqualTo(stateMachine.captureSnapshot().get());
 assertThat(restored.getMetadata().getSealedStreams()).isEqualTo(stateMachine.getMetadata().getSealedStreams()).hasSize(1);
 }
 

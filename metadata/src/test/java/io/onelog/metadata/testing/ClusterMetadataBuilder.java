@@ -1,5 +1,6 @@
 package io.onelog.metadata.testing;
 
+import io.onelog.metadata.ReaderState;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.HostPort;
@@ -44,7 +45,7 @@ public final class ClusterMetadataBuilder {
 
   private ClusterMembership membership = ClusterMembership.EMPTY;
   private long version;
-  private int nextStreamId;
+  private int nextStreamId; private ReaderState readers = ReaderState.EMPTY;
 
   /** Returns a descriptor with the host {@code node<ID>} and the standard ports. */
   public static NodeDescriptor createDescriptor(int nodeId, NodeRole... roles) {
@@ -165,7 +166,9 @@ public final class ClusterMetadataBuilder {
     return this;
   }
 
-  public ClusterMetadata build() {
+  public ClusterMetadataBuilder updateReaders(UnaryOperator<ReaderState> update) { readers = update.apply(readers); return this; }
+
+public ClusterMetadata build() {
     return new ClusterMetadata(
         ++version,
         "test-cluster",
@@ -175,8 +178,7 @@ public final class ClusterMetadataBuilder {
         accessControl,
         membership,
         nodes.values(),
-        streams.values(),
-        deletions,
+        streams.values(), readers, deletions,
         identifierSkips);
   }
 }

@@ -14,7 +14,6 @@ import io.onelog.metadata.MetadataClient;
 import io.onelog.replication.ReplicationConfig;
 import io.onelog.replication.ReplicationConfig.Limits;
 import io.onelog.replication.ReplicationConfig.Timeouts;
-import io.onelog.replication.UnreadRecordTotals;
 import io.onelog.replication.round.SyncScheduler;
 import io.onelog.storage.LogStore;
 import io.onelog.transport.Endpoint;
@@ -44,7 +43,7 @@ public final class ReplicationContext {
   private final ReachabilityMonitor reachability;
   private final Map<ReplicationEvent, Counter> counters = new EnumMap<>(ReplicationEvent.class);
   private final Set<ShardId> restoringShards = new HashSet<>();
-  private final UnreadRecordTotals unreadDeletions;
+  private final UnreadDeletionReporter unreadDeletions;
   private final LoopCounter appendedEntries;
   private final StageSampler syncStage;
   private long tickNanos;
@@ -66,7 +65,7 @@ public final class ReplicationContext {
         new SyncScheduler(loop, store, sharedState.getRoundClock(), sharedState.getSyncBarrier());
     this.slices =
         new SliceScheduler(loop, Math.ceilDiv(config.limits().chunkBytes(), SLICES_PER_CHUNK));
-    this.unreadDeletions = new UnreadRecordTotals(loop);
+    this.unreadDeletions = new UnreadDeletionReporter(loop, metadataClient);
     this.appendedEntries =
         LoopCounter.register(environment.metrics(), "onelog.replication.appended.entries");
     this.syncStage = new StageSampler(environment, Stage.LOG_SYNC);
@@ -201,7 +200,7 @@ public final class ReplicationContext {
     return restoringShards;
   }
 
-  public UnreadRecordTotals getUnreadDeletions() {
+  public UnreadDeletionReporter getUnreadDeletions() {
     return unreadDeletions;
   }
 

@@ -8,7 +8,7 @@ import io.onelog.metadata.BaseOffset;
 final class BaseOffsetInitializer {
 private final ReplicationContext context;
 private final LeaderState leaderState;
-private boolean isDone;
+private boolean isWaiting; private boolean isDone;
 
 BaseOffsetInitializer(ReplicationContext context, LeaderState leaderState) {
 this.context = context;
@@ -24,12 +24,15 @@ if (isDone) { return true; }
 ReplicaLog log = leaderState.getLog();
 StreamInfo stream = context.getMetadata().getStoredStream(log.getShardId().streamId());
 BaseOffset base = stream == null ? null : stream.getBaseOffset(log.getShardId().index());
-if (base == null || base.isPending()) { return false; }
+if (base == null || base.isPending()) { isWaiting = true; return false; }
 isDone = true;
-if (log.getLogStartOffset() < base.offset()) {
+// After a wait, only the commit of an entry makes the leader check its readiness again.
+if (isWaiting || log.getLogStartOffset() < base.offset()) {
 leaderState.skipOffsets(base.offset());
 leaderState.appendLogStart(base.offset());
 }
 return true;
 }
+
+void retryIfWaiting() { if (isWaiting) { tryInitializeLog(); } }
 }

@@ -303,7 +303,7 @@ UnreadDeletionCounter getUnreadDeletions() {
   public void onTick() {
     links.forEach(FollowerLink::onTick);
     inSyncSet.proposeChange();
-    lostOffsetSearch.onTick();
+    lostOffsetSearch.onTick(); baseOffsetInitializer.retryIfWaiting();
     damagedLogRecovery.onTick();
     leaderTransfer.onTick(hasDiskSpace(), !ready && !log.getDriver().isCurrent());
     advanceCommit();

@@ -1,5 +1,6 @@
 package io.onelog.replication.leader;
 
+import io.onelog.metadata.UnreadRecords;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.StreamConfig;
@@ -181,7 +182,7 @@ public final class RetentionEnforcer {
         .map(
             group ->
                 new Position(
-                    RetentionHold.formatGroupHolder(group.groupId()),
+                    UnreadRecords.formatGroupHolder(group.groupId()),
                     group.getFirstUnreadOffset(log.getShardId())));
   }
 

@@ -5,16 +5,16 @@ import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.RemovedRecords;
 import io.onelog.replication.RetentionHold;
-import io.onelog.replication.UnreadRecords;
+import io.onelog.metadata.UnreadRecords;
 import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.context.ReplicationEvent;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Counts and logs the records that a leader deletes before a known reader has read them. */
+/** Counts the records that a leader deletes before a known reader has read them. */
 final class UnreadDeletionCounter {
-  private static final Logger LOGGER = LoggerFactory.getLogger(UnreadDeletionCounter.class);
+
 
   private final ReplicationContext context;
   private final ShardId shardId;
@@ -39,19 +39,13 @@ final class UnreadDeletionCounter {
       long unreadOffset = group.getFirstUnreadOffset(shardId);
       long recordCount =
           endOffset - Math.max(firstOffset, unreadOffset) + compacted.countFrom(unreadOffset);
-      countForHolder(RetentionHold.formatGroupHolder(group.groupId()), recordCount);
+      countForHolder(UnreadRecords.formatGroupHolder(group.groupId()), recordCount);
       maxRecordCount = Math.max(maxRecordCount, recordCount);
     }
     context.countEvents(ReplicationEvent.UNREAD_RECORDS_DELETED, maxRecordCount);
   }
 
-  void countForHolder(String holder, long recordCount) {
-    if (recordCount > 0
-        && context
-            .getUnreadDeletions()
-            .addRecords(new UnreadRecords(holder, shardId.streamId(), recordCount))) {
-      LOGGER.warn(
-          "Deleted {} records of shardId={} that {} had not read", recordCount, shardId, holder);
-    }
-  }
+void countForHolder(String holder, long recordCount) {
+if (recordCount > 0) { context.getUnreadDeletions().addRecords(new UnreadRecords(holder, shardId.streamId(), recordCount)); }
+}
 }

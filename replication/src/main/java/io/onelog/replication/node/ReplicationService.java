@@ -16,7 +16,7 @@ import io.onelog.replication.ReplicationConfig;
 import io.onelog.replication.RetentionGuard;
 import io.onelog.replication.RetentionHold;
 import io.onelog.replication.ShardStateMachineFactory;
-import io.onelog.replication.UnreadRecords;
+import io.onelog.metadata.UnreadRecords;
 import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.follower.AckSender;
 import io.onelog.replication.leader.GroupCommit;
@@ -157,10 +157,7 @@ public final class ReplicationService implements ReadableReplicas {
         .toList();
   }
 
-  /** Returns the records that this loop has recently deleted before a reader had read them. */
-  public List<UnreadRecords> listUnreadDeletions() {
-    return context.getUnreadDeletions().listTotals();
-  }
+
 
   /**
    * Hands over every leadership before a planned stop, and declines them from now on.

@@ -10,8 +10,7 @@ import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.RetentionHold;
-import io.onelog.replication.UnreadRecordTotals;
-import io.onelog.replication.UnreadRecords;
+import io.onelog.metadata.UnreadRecords;
 import io.onelog.server.admin.QueryResult.ReplicaReport;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * is the whole lag. Confined to the main loop.
  */
 final class GroupLagMonitor {
-  private static final Logger LOG = LoggerFactory.getLogger(GroupLagMonitor.class);
+
 
   /**
    * A group is idle after this time without progress, or after a quarter of a shorter retention.
@@ -42,7 +41,7 @@ final class GroupLagMonitor {
 
   private record Key(String groupId, int streamId) {
     UnreadRecords toUnreadRecords(long recordCount) {
-      return new UnreadRecords(RetentionHold.formatGroupHolder(groupId), streamId, recordCount);
+      return new UnreadRecords(UnreadRecords.formatGroupHolder(groupId), streamId, recordCount);
     }
   }
 
@@ -50,42 +49,35 @@ final class GroupLagMonitor {
 
   private final EventLoop loop;
   private final MetadataClient metadata;
-  private final StorageAccess storage;
+
 
   private final SeriesGauge lagGauge;
   private final SeriesGauge idleGauge;
-  private final Counter removedRecords;
-  private final UnreadRecordTotals removedGroups;
+
+
   private Map<Key, Progress> progressByKey = Map.of();
   private List<UnreadRecords> idleGroups = List.of();
   private boolean isSampling;
-  private GroupDirectory lastDirectory;
 
-  /** The last images of the removed groups that await a sample of the shards' offsets. */
-  private final List<GroupInfo> unmeasuredGroups = new ArrayList<>();
 
-  private boolean isMeasuringRemovals;
 
-  GroupLagMonitor(Environment environment, MetadataClient metadata, StorageAccess storage) {
+
+
+
+  GroupLagMonitor(Environment environment, MetadataClient metadata) {
     this.loop = environment.loop();
     this.metadata = metadata;
-    this.storage = storage;
+    
 
     lagGauge = new SeriesGauge(environment, "onelog.group.lag.records", "group");
     idleGauge = new SeriesGauge(environment, "onelog.group.idle.lag.records", "group");
-    removedRecords = environment.metrics().counter("onelog.group.removed.unread.records");
-    removedGroups = new UnreadRecordTotals(loop);
-    lastDirectory = metadata.getGroups();
-    metadata.addGroupListener(this::onGroupsChanged);
-  }
+    }
 
   List<UnreadRecords> listIdleGroups() {
     return idleGroups;
   }
 
-  List<UnreadRecords> listRemovedGroups() {
-    return removedGroups.listTotals();
-  }
+
 
   /** Starts a sample, which may take several loop cycles, unless one is running. */
   void takeSample(List<ReplicaReport> replicas) {
@@ -95,45 +87,11 @@ final class GroupLagMonitor {
     }
   }
 
-  private void onGroupsChanged(GroupDirectory directory) {
-    unmeasuredGroups.addAll(lastDirectory.listGroupsAbsentFrom(directory));
-    lastDirectory = directory;
-    measureRemovedGroups();
-  }
 
-  /** Takes its own sample, because the periodic one can be seconds older than the removal. */
-  private void measureRemovedGroups() {
-    if (isMeasuringRemovals || unmeasuredGroups.isEmpty()) {
-      return;
-    }
-    isMeasuringRemovals = true;
-    Iterator<GroupInfo> groups = List.copyOf(unmeasuredGroups).iterator();
-    unmeasuredGroups.clear();
-    storage.takeSample(
-        sample -> {
-          var leadersByStream = groupLeadersByStream(sample.replicas());
-          new BudgetedJob(loop, () -> measureNextRemovedGroup(groups, leadersByStream)).runSteps();
-        });
-  }
 
-  private boolean measureNextRemovedGroup(
-      Iterator<GroupInfo> groups, Map<Integer, List<ReplicaReport>> leadersByStream) {
-    if (!groups.hasNext()) {
-      isMeasuringRemovals = false;
-      measureRemovedGroups();
-      return false;
-    }
-    GroupInfo group = groups.next();
-    for (StreamInfo stream : group.listStreams(metadata.getMetadata())) {
-      List<ReplicaReport> leaders = leadersByStream.getOrDefault(stream.id(), List.of());
-      loop.getWorkBudget().charge(Math.ceilDiv(leaders.size(), SHARDS_PER_WORK_UNIT));
-      long lag = measureProgress(group, leaders, null, loop.getMonotonicNanos()).lag();
-      if (lag > 0) {
-        reportRemovedGroup(new Key(group.groupId(), stream.id()).toUnreadRecords(lag));
-      }
-    }
-    return true;
-  }
+
+
+
 
   private static Map<Integer, List<ReplicaReport>> groupLeadersByStream(
       List<ReplicaReport> replicas) {
@@ -214,9 +172,5 @@ final class GroupLagMonitor {
         : Math.min(IDLE_TIMEOUT.toNanos(), TimeUnit.MILLISECONDS.toNanos(config.retentionMs() / 4));
   }
 
-  private void reportRemovedGroup(UnreadRecords unread) {
-    removedGroups.addRecords(unread);
-    removedRecords.increment((double) unread.recordCount());
-    LOG.warn("A group with unread records has expired or was deleted: {}", unread);
-  }
+
 }

@@ -9,7 +9,7 @@ import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.replication.RetentionHold;
-import io.onelog.replication.UnreadRecords;
+import io.onelog.metadata.UnreadRecords;
 import io.onelog.server.admin.QueryResult;
 import io.onelog.server.admin.RetentionReport;
 import java.util.ArrayList;
@@ -131,9 +131,9 @@ final class ClusterSnapshot {
         .toList();
   }
 
-  List<UnreadRecords> listUnreadRecords(Function<RetentionReport, List<UnreadRecords>> selector) {
+  List<UnreadRecords> listIdleGroups() {
     return reports.values().stream()
-        .flatMap(report -> selector.apply(report.retention()).stream())
+        .flatMap(report -> report.retention().idleGroups().stream())
         .toList();
   }
 

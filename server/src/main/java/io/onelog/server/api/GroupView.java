@@ -1,5 +1,6 @@
 package io.onelog.server.api;
 
+import io.onelog.metadata.UnreadRecords;
 import io.onelog.replication.RetentionHold;
 import io.onelog.server.admin.QueryResult;
 import java.util.ArrayList;
@@ -85,7 +86,7 @@ public record GroupView(
         group.protection().releasedStreamIds().stream().map(snapshot::getStreamName).toList(),
         Totals.sumIfKnown(positions, Position::lag),
         snapshot.listRetentionHolds().stream()
-            .filter(hold -> hold.holder().equals(RetentionHold.formatGroupHolder(group.groupId())))
+            .filter(hold -> hold.holder().equals(UnreadRecords.formatGroupHolder(group.groupId())))
             .mapToLong(RetentionHold::getHeldRecordCount)
             .sum(),
         includesOffsets ? positions : null);

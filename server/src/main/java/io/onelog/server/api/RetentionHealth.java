@@ -1,10 +1,11 @@
 package io.onelog.server.api;
 
+import io.onelog.metadata.UnreadTotal.Cause;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.metadata.ShardInfo;
 import io.onelog.replication.RetentionHold;
-import io.onelog.replication.UnreadRecords;
+import io.onelog.metadata.UnreadRecords;
 import io.onelog.server.admin.QueryResult;
 import io.onelog.server.admin.RetentionReport;
 import java.time.Duration;
@@ -73,17 +74,17 @@ final class RetentionHealth {
         findings,
         "group_idle",
         "idle groups with unread records" + formatForecast(),
-        RetentionReport::idleGroups);
+        snapshot.listIdleGroups());
     addWarning(
         findings,
         "unread_deleted",
         "records deleted unread in the last day",
-        RetentionReport::deletions);
+        snapshot.getMetadata().getReaders().listUnreadRecords(Cause.RECORDS_DELETED));
     addWarning(
         findings,
         "group_removed",
         "groups that expired or were deleted with unread records in the last day",
-        RetentionReport::removedGroups);
+        snapshot.getMetadata().getReaders().listUnreadRecords(Cause.GROUP_REMOVED));
     return findings;
   }
 
@@ -91,13 +92,13 @@ final class RetentionHealth {
       List<Health.Problem> findings,
       String code,
       String subject,
-      Function<RetentionReport, List<UnreadRecords>> selector) {
+      List<UnreadRecords> records) {
     Health.addProblem(
         findings,
         Health.Status.HEALTHY,
         code,
         subject,
-        formatReaders(snapshot.listUnreadRecords(selector)));
+        formatReaders(records));
   }
 
   private boolean endangersDisk(List<RetentionHold> holds) {

@@ -1,5 +1,6 @@
 package io.onelog.session.server;
 
+import io.onelog.metadata.CommandSubmitter;
 import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
 import io.onelog.metadata.MetadataView;
@@ -63,8 +64,7 @@ public final class SessionService {
       Environment environment,
       SessionConfig config,
       Messenger messenger,
-      MetadataView metadataView,
-      ReplicaManager replicas,
+      MetadataView metadataView, CommandSubmitter controller, ReplicaManager replicas,
       SessionShardContext.FenceClientFactory fenceClients,
       Decompressor decompressor) {
     this.messenger = messenger;
@@ -88,7 +88,7 @@ public final class SessionService {
             metadataView,
             new SessionAccess(metadataView),
             index,
-            new Router(environment, config, messenger, metadataView, index),
+            new Router(environment, config, messenger, metadataView, controller, index),
             new LogReader(environment, config, messenger, metadataView, index),
             new CommitOffsetConfirmer(environment.loop(), messenger, metadataView, replicas),
             fenceClients,

@@ -67,7 +67,8 @@ public final class SessionCluster {
   private final MutableMetadataView latestView = new MutableMetadataView();
   private final Map<ShardId, InMemoryShard> shards = new TreeMap<>();
   private final InMemoryStreams streams = new InMemoryStreams(shards, latestView);
-  private final List<StorageNode> nodes = new ArrayList<>();
+  private final InMemoryController controller;
+private final List<StorageNode> nodes = new ArrayList<>();
   private final List<Gateway> gateways = new ArrayList<>();
 
   public SessionCluster() {
@@ -82,9 +83,9 @@ public final class SessionCluster {
     this.shape = shape;
     metadata.addNodes(shape.storageNodeCount()).addInitialStreams(shape.shardCount());
     this.simulator = new Simulator(seed);
-    this.config = config;
+    this.config = config; this.controller = new InMemoryController(simulator.getNetwork(), metadata, latestView, this::publishMetadata);
     for (int nodeId = 0; nodeId < shape.storageNodeCount(); nodeId++) {
-      nodes.add(new StorageNode(simulator, nodeId, config, shape, streams));
+      nodes.add(new StorageNode(simulator, nodeId, config, shape, streams, controller));
     }
     Map<Integer, HostPort> voters = new TreeMap<>();
     metadata.build().getNodes().stream()
@@ -356,7 +357,7 @@ public final class SessionCluster {
         changeLeader(shard, simulator.getRandom().nextInt(shard.getUncommittedCount() + 1));
       }
     }
-    nodes.set(nodeId, new StorageNode(simulator, nodeId, config, shape, streams));
+    nodes.set(nodeId, new StorageNode(simulator, nodeId, config, shape, streams, controller));
     publishMetadata();
     shards.values().forEach(nodes.get(nodeId)::addReplica);
   }

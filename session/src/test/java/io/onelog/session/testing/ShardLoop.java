@@ -1,5 +1,6 @@
 package io.onelog.session.testing;
 
+import io.onelog.metadata.CommandSubmitter;
 import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
 import io.onelog.core.loop.EventLoop;
@@ -28,7 +29,7 @@ final class ShardLoop implements ReplicaManager {
       Environment environment,
       SessionConfig config,
       Messenger messenger,
-      MetadataView metadataView,
+      MetadataView metadataView, CommandSubmitter controller,
       InMemoryStreams streams) {
     loop = environment.loop();
     service =
@@ -36,8 +37,7 @@ final class ShardLoop implements ReplicaManager {
             environment,
             config,
             messenger,
-            metadataView,
-            this,
+            metadataView, controller, this,
             (shardIndex, leaderEpoch) -> streams.createFenceClient(loop),
             (compression, input) -> {
               throw new UnsupportedOperationException("test batches are not compressed");

@@ -24,11 +24,11 @@ final class StorageNode extends ClusterMember {
       int nodeId,
       SessionConfig config,
       SessionCluster.Shape shape,
-      InMemoryStreams streams) {
+      InMemoryStreams streams, InMemoryController controller) {
     super(simulator, Endpoint.ofNode(nodeId), shape);
     this.nodeId = nodeId;
     retentionGuard =
-        new UnreadRecordGuard(process.getEnvironment(), config.timeouts(), messenger, metadataView)
+        new UnreadRecordGuard(process.getEnvironment(), config.timeouts(), messenger, metadataView, controller.createSubmitter(this, process))
             .createLoopGuard(process);
     if (shape.shardLoopCount() == 0) {
       shardLoops.add(
@@ -36,8 +36,7 @@ final class StorageNode extends ClusterMember {
               process.getEnvironment(),
               config,
               createCountingMessenger(messenger),
-              metadataView,
-              streams));
+              metadataView, controller.createSubmitter(this, process), streams));
     }
     for (int index = 0; index < shape.shardLoopCount(); index++) {
       SimulatedLoop loop = process.createLoop("shard-" + index);
@@ -49,8 +48,7 @@ final class StorageNode extends ClusterMember {
               loop.getEnvironment(),
               config,
               createCountingMessenger(loopMessenger),
-              MutableMetadataView.follow(metadataView, loop),
-              streams));
+              MutableMetadataView.follow(metadataView, loop), controller.createSubmitter(this, loop), streams));
     }
   }
 

@@ -156,7 +156,7 @@ public final class SimulatedNode {
   }
 
   /** Returns the replicas of each shard loop of the running node. */
-  List<ReplicaManager> listReplicaManagers() {
+  public List<ReplicaManager> listReplicaManagers() {
     Node running = getNode();
     return running == null ? List.of() : running.listReplicaManagers();
   }

@@ -1,111 +1,77 @@
 package io.onelog.session.server.routing;
 
-import io.onelog.core.loop.BudgetedJob;
-import io.onelog.core.loop.EventLoop;
-import io.onelog.metadata.MetadataView;
-import io.onelog.metadata.NodeInfo;
-import io.onelog.metadata.NodeRole;
-import io.onelog.metadata.VoterSet;
-import io.onelog.session.server.protocol.ReadIntent;
-import io.onelog.transport.Endpoint;
-import io.onelog.transport.Messenger;
+import java.util.function.Predicate;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Queue;
 import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.Set;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Queue;
-import java.util.stream.Stream;
-
-/**
- * Repeats each {@link ReadIntent} of this loop's session shards until a majority of voters has it.
- */
+import io.onelog.core.loop.BudgetedJob;
+import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.ReadIntent;
+import io.onelog.metadata.CommandSubmitter;
+import io.onelog.metadata.Command;
+/** Extends the {@link ReadIntent}s of this loop's session shards, one command at a time. */
 final class ReadIntents {
-  private record Key(int sessionShardIndex, int streamId) {}
+private static final int MAX_INTENTS_PER_COMMAND = 1_024;
 
-  private record Pending(
-      ReadIntent intent, Map<Integer, Long> voterSetVersionsByNodeId, List<Runnable> callbacks) {}
+private record Key(int sessionShardIndex, int streamId) {}
 
-  private final EventLoop loop;
-  private final Messenger messenger;
-  private final MetadataView metadataView;
-  private final Map<Key, Pending> pendingIntents = new LinkedHashMap<>();
-  private final Queue<Runnable> dueCallbacks = new ArrayDeque<>();
-  private final BudgetedJob callbackJob;
+private final CommandSubmitter controller;
+private final SequencedMap<Key, List<Runnable>> unsentIntents = new LinkedHashMap<>();
+private final Map<Key, List<Runnable>> sentIntents = new LinkedHashMap<>();
+private final Queue<Runnable> dueCallbacks = new ArrayDeque<>();
+private final BudgetedJob callbackJob;
+private boolean isSubmitting;
 
-  ReadIntents(EventLoop loop, Messenger messenger, MetadataView metadataView) {
-    this.loop = loop;
-    this.messenger = messenger;
-    this.metadataView = metadataView;
-    callbackJob = new BudgetedJob(loop, this::runNextCallback);
-    messenger.register(ReadIntent.Reply.class, this::handleReply);
-  }
+ReadIntents(EventLoop loop, CommandSubmitter controller) {
+this.controller = controller;
+callbackJob = new BudgetedJob(loop, this::runNextCallback);
+}
 
-  /** See {@link Router#registerReadIntent}. */
-  void registerIntent(int sessionShardIndex, int streamId, Runnable callback) {
-    Key key = new Key(sessionShardIndex, streamId);
-    Pending pending = pendingIntents.get(key);
-    if (pending == null) {
-      ReadIntent intent = new ReadIntent(loop.getRandom().nextLong(), sessionShardIndex, streamId);
-      pending = new Pending(intent, new HashMap<>(), new ArrayList<>());
-      pendingIntents.put(key, pending);
-      sendIntent(pending);
-    }
-    pending.callbacks().add(callback);
-  }
+/** See {@link Router#registerReadIntent}. */
+void registerIntent(int sessionShardIndex, int streamId, Runnable callback) {
+Key key = new Key(sessionShardIndex, streamId);
+// The stream has been pinned since before a sent intent, so that one covers this call too.
+(sentIntents.containsKey(key) ? sentIntents : unsentIntents).computeIfAbsent(key, _ -> new ArrayList<>()).add(callback);
+submitIntents();
+}
 
-  /** Completes the intents of a session shard whose leadership has ended. */
-  void cancelIntents(int sessionShardIndex) {
-    List.copyOf(pendingIntents.keySet()).stream()
-        .filter(key -> key.sessionShardIndex() == sessionShardIndex)
-        .forEach(this::completeIntent);
-  }
+/** Completes the intents of a session shard whose leadership has ended. */
+void cancelIntents(int sessionShardIndex) {
+completeIntents(sentIntents, key -> key.sessionShardIndex() == sessionShardIndex);
+completeIntents(unsentIntents, key -> key.sessionShardIndex() == sessionShardIndex);
+}
 
-  void onTick() {
-    pendingIntents.values().forEach(this::sendIntent);
-  }
+/** Must also be called periodically, to repeat a failed command. */
+void submitIntents() {
+if (isSubmitting || (sentIntents.isEmpty() && unsentIntents.isEmpty())) { return; }
+while (!unsentIntents.isEmpty() && sentIntents.size() < MAX_INTENTS_PER_COMMAND) {
+Map.Entry<Key, List<Runnable>> intent = unsentIntents.pollFirstEntry();
+sentIntents.put(intent.getKey(), intent.getValue());
+}
+Map<Integer, Set<Integer>> streamIds = new TreeMap<>();
+for (Key key : sentIntents.keySet()) { streamIds.computeIfAbsent(key.sessionShardIndex(), _ -> new TreeSet<>()).add(key.streamId()); }
+isSubmitting = true;
+controller.submit(new Command.ExtendReadIntents(streamIds), result -> {
+isSubmitting = false;
+if (result.isOk()) { completeIntents(sentIntents, _ -> true); submitIntents(); }
+});
+}
 
-  private void sendIntent(Pending pending) {
-    // The other storage nodes need it to refuse expired commands.
-    Stream.concat(
-            getVoters().getNodeIds().stream(),
-            metadataView.getMetadata().getNodes().stream()
-                .filter(node -> node.hasRole(NodeRole.STORAGE))
-                .map(NodeInfo::id))
-        .distinct()
-        .forEach(id -> messenger.send(Endpoint.ofNode(id), pending.intent()));
-  }
+private void completeIntents(Map<Key, List<Runnable>> intents, Predicate<Key> isSelected) {
+intents.forEach((key, callbacks) -> { if (isSelected.test(key)) { dueCallbacks.addAll(callbacks); } });
+if (intents.keySet().removeIf(isSelected)) { callbackJob.scheduleSteps(); }
+}
 
-  private void handleReply(Endpoint sender, ReadIntent.Reply reply) {
-    Key key = new Key(reply.intent().sessionShardIndex(), reply.intent().streamId());
-    Pending pending = pendingIntents.get(key);
-    if (pending == null || !pending.intent().equals(reply.intent())) {
-      return;
-    }
-    Map<Integer, Long> versions = pending.voterSetVersionsByNodeId();
-    versions.put(sender.nodeId(), reply.voterSetVersion());
-    VoterSet voters = getVoters();
-    if (voters.isQuorum(id -> versions.getOrDefault(id, -1L) == voters.version())) {
-      completeIntent(key);
-    }
-  }
-
-  private void completeIntent(Key key) {
-    dueCallbacks.addAll(Objects.requireNonNull(pendingIntents.remove(key)).callbacks());
-    callbackJob.scheduleSteps();
-  }
-
-  private boolean runNextCallback() {
-    Runnable callback = dueCallbacks.poll();
-    if (callback != null) {
-      callback.run();
-    }
-    return callback != null;
-  }
-
-  private VoterSet getVoters() {
-    return metadataView.getMetadata().getMembership().voters();
-  }
+private boolean runNextCallback() {
+Runnable callback = dueCallbacks.poll();
+if (callback != null) { callback.run(); }
+return callback != null;
+}
 }

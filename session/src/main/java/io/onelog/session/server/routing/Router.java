@@ -1,5 +1,6 @@
 package io.onelog.session.server.routing;
 
+import io.onelog.metadata.CommandSubmitter;
 import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
 import io.onelog.core.loop.EventLoop;
@@ -38,8 +39,7 @@ public final class Router {
       Environment environment,
       SessionConfig config,
       Messenger messenger,
-      MetadataView metadataView,
-      SubscriptionIndex index) {
+      MetadataView metadataView, CommandSubmitter controller, SubscriptionIndex index) {
     this.metadataView = metadataView;
     EventLoop loop = environment.loop();
     interests = new StreamInterests(loop, index, config.routing().keyBucketCount());
@@ -47,7 +47,7 @@ public final class Router {
         environment.getShared(
             AnnouncedOffsets.class,
             () -> new AnnouncedOffsets(config.timeouts().heartbeatInterval()));
-    readIntents = new ReadIntents(loop, messenger, metadataView);
+    readIntents = new ReadIntents(loop, controller);
     context =
         new StreamPoller.Context(
             loop,
@@ -103,7 +103,7 @@ public final class Router {
   }
 
   /**
-   * Runs {@code callback} once a majority of voters knows that session shard {@code shardIndex} may
+   * Runs {@code callback} once the controller has saved that session shard {@code shardIndex} may
    * read the stream, or the target is removed. The shard must keep the stream pinned meanwhile.
    */
   public void registerReadIntent(int shardIndex, int streamId, Runnable callback) {
@@ -186,7 +186,7 @@ public final class Router {
 
   /** Repeats the polls that have timed out, and the read intents. */
   public void onTick() {
-    readIntents.onTick();
+    readIntents.submitIntents();
     pollers.values().forEach(StreamPoller::onTick);
   }
 

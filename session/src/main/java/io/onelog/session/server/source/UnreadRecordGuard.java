@@ -1,5 +1,11 @@
 package io.onelog.session.server.source;
 
+import java.util.stream.IntStream;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.Command;
+import io.onelog.metadata.CommandSubmitter;
+import io.onelog.metadata.ReaderState;
+import io.onelog.metadata.ReadIntent;
 import io.micrometer.core.instrument.Counter;
 import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
@@ -11,7 +17,7 @@ import io.onelog.metadata.VoterSet;
 import io.onelog.replication.RetentionGuard;
 import io.onelog.session.SessionConfig;
 import io.onelog.session.protocol.ClientIdPartitioner;
-import io.onelog.session.server.protocol.ReadIntent;
+
 import io.onelog.session.server.protocol.UnreadOffsetsQuery;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
@@ -34,9 +40,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps retention behind the session shards. One query to all of them serves every request made
- * before it was sent. If a shard's leader does not answer, its other replicas and the voters are
- * asked, and the shard holds only what {@link LastKnownOffsets} cannot rule out. Every voter
- * therefore runs a guard, with or without storage. A node has one guard, on its main loop.
+ * before it was sent. If a shard's leader does not answer, its other replicas are asked. Unread offsets only rise, so any earlier state bounds them. A stream that no such state mentions is held unless the shard's {@link ReadIntent} rules it out. A node has one guard, on its main loop.
  */
 public final class UnreadRecordGuard implements RetentionGuard {
   /** How often the last known offsets are renewed while retention has nothing to delete. */
@@ -46,16 +50,10 @@ public final class UnreadRecordGuard implements RetentionGuard {
 
   private record Candidate(long offset, Consumer<Round> callback) {}
 
-  private record Round(
-      long queryId,
-      VoterSet voters,
-      BitSet unansweredShards,
-      Map<ShardId, Candidate> candidates,
-      List<UnreadOffsetsQuery.Reply> replies,
-      Set<UnusedStream> unusedStreams) {}
+/** {@code readers} is the state before the query was sent. */
+private record Round(long queryId, ReaderState readers, BitSet unansweredShards, Map<ShardId, Candidate> candidates, List<UnreadOffsetsQuery.Reply> replies) {}
 
-  /** One stream in a voter's {@link ReadIntent.UnusedStreams}. */
-  private record UnusedStream(int voterId, int sessionShardIndex, int streamId) {}
+
 
   private final EventLoop loop;
   private final long timeoutTickCount;
@@ -63,11 +61,14 @@ public final class UnreadRecordGuard implements RetentionGuard {
   private final MetadataView metadataView;
   private final Counter limitedDeletions;
   private final Counter queryTimeouts;
-  private final Map<Integer, LastKnownOffsets> lastKnownBySessionShard = new HashMap<>();
+private final CommandSubmitter controller;
+private final Map<Integer, UnreadOffsetsQuery.Reply> confirmedRepliesByShard = new HashMap<>();
   private final Map<ShardId, List<RetentionGuard.Reader>> readersBySource = new HashMap<>();
   private Map<ShardId, Candidate> waitingCandidates = new TreeMap<>();
   private @Nullable Round round;
-  private long roundNumber;
+
+/** Whether the image includes every read intent that was saved before the round began. */
+private boolean hasPassedBarrier;
 
   /** The age of the round. Ticks, unlike time, do not pass while this node is paused. */
   private int tickCount;
@@ -79,7 +80,7 @@ public final class UnreadRecordGuard implements RetentionGuard {
       Environment environment,
       SessionConfig.Timeouts timeouts,
       Messenger messenger,
-      MetadataView metadataView) {
+      MetadataView metadataView, CommandSubmitter controller) { this.controller = controller;
     this.loop = environment.loop();
     this.messenger = messenger;
     this.metadataView = metadataView;
@@ -87,20 +88,10 @@ public final class UnreadRecordGuard implements RetentionGuard {
     limitedDeletions = environment.metrics().counter("onelog.session.retention.limited");
     queryTimeouts = environment.metrics().counter("onelog.session.retention.timeouts");
     messenger.register(UnreadOffsetsQuery.Reply.class, (_, reply) -> handleReply(reply));
-    messenger.register(ReadIntent.class, this::handleIntent);
-    messenger.register(ReadIntent.Query.class, this::handleIntentQuery);
-    messenger.register(ReadIntent.UnusedStreams.class, this::handleUnusedStreams);
     loop.schedulePeriodic(timeouts.tickInterval(), this::onTick);
   }
 
-  /** Starts the guard of a voter without storage, which only answers the guards of other nodes. */
-  public static void startOnVoter(
-      Environment environment,
-      SessionConfig.Timeouts timeouts,
-      Messenger messenger,
-      MetadataView metadataView) {
-    var _ = new UnreadRecordGuard(environment, timeouts, messenger, metadataView);
-  }
+
 
   /** Returns a guard that is confined to {@code shardLoop}. */
   public RetentionGuard createLoopGuard(EventLoop shardLoop) {
@@ -139,30 +130,11 @@ public final class UnreadRecordGuard implements RetentionGuard {
     return readersBySource.getOrDefault(shardId, List.of());
   }
 
-  private void handleIntent(Endpoint sender, ReadIntent intent) {
-    getLastKnownOffsets(intent.sessionShardIndex()).recordIntent(intent.streamId(), roundNumber);
-    messenger.send(sender, new ReadIntent.Reply(intent, getVoters().version()));
-  }
 
-  private void handleIntentQuery(Endpoint sender, ReadIntent.Query query) {
-    for (int shardIndex : query.sessionShardIndexes()) {
-      List<Integer> streamIds =
-          getLastKnownOffsets(shardIndex)
-              .listUnusedStreamIds(metadataView.getMetadata(), query.voterSetVersion());
-      messenger.send(sender, new ReadIntent.UnusedStreams(query.queryId(), shardIndex, streamIds));
-    }
-  }
 
-  private void handleUnusedStreams(Endpoint sender, ReadIntent.UnusedStreams answer) {
-    Round current = round;
-    if (current != null && current.queryId() == answer.queryId()) {
-      for (int streamId : answer.streamIds()) {
-        current
-            .unusedStreams()
-            .add(new UnusedStream(sender.nodeId(), answer.sessionShardIndex(), streamId));
-      }
-    }
-  }
+
+
+
 
   /** Starts a query if one is due, and runs the timeouts of the current one. */
   private void onTick() {
@@ -171,44 +143,47 @@ public final class UnreadRecordGuard implements RetentionGuard {
       return;
     }
     if (round == null) {
-      if (isQueryDue()) {
+      if (isQueryDue(sessionStream)) {
         startRound(sessionStream);
       }
     } else if (++tickCount >= timeoutTickCount) {
       queryTimeouts.increment();
       finishRound(round);
     } else if (tickCount == timeoutTickCount / 2 && !round.candidates().isEmpty()) {
-      queryReplicasAndVoters(round, sessionStream);
+      queryReplicasAndController(round, sessionStream);
     } else if (tickCount % TICKS_PER_RETRY == 0) {
       // A shard that fails before its first answer holds every stream, so that answer is urgent.
       queryLeaders(
           round,
           sessionStream,
-          index -> !getLastKnownOffsets(index).isCurrent(metadataView.getMetadata()));
+          this::isReplyOutdated);
     }
   }
 
-  private boolean isQueryDue() {
+  private boolean isQueryDue(StreamInfo sessionStream) {
     return !waitingCandidates.isEmpty()
         || loop.getMonotonicNanos() >= nextRefreshNanos
-        || !lastKnownBySessionShard.values().stream()
-            .allMatch(known -> known.isCurrent(metadataView.getMetadata()));
-  }
+        || IntStream.range(0, sessionStream.getShardCount()).anyMatch(this::isReplyOutdated); }
 
-  private void startRound(StreamInfo sessionStream) {
+/** Returns whether the shard's leader has yet to answer since the latest stream was created. */
+private boolean isReplyOutdated(int sessionShardIndex) {
+UnreadOffsetsQuery.Reply reply = confirmedRepliesByShard.get(sessionShardIndex);
+return reply == null || reply.nextStreamId() < metadataView.getMetadata().getNextStreamId();
+}
+
+private void startRound(StreamInfo sessionStream) {
     BitSet unansweredShards = new BitSet();
     unansweredShards.set(0, sessionStream.getShardCount());
-    unansweredShards.stream().forEach(this::getLastKnownOffsets);
+    
     round =
         new Round(
             loop.getRandom().nextLong(),
-            getVoters(),
+            metadataView.getMetadata().getReaders(),
             unansweredShards,
             waitingCandidates,
-            new ArrayList<>(),
-            new HashSet<>());
+            new ArrayList<>());
     waitingCandidates = new TreeMap<>();
-    roundNumber++;
+    hasPassedBarrier = false;
     tickCount = 0;
     nextRefreshNanos = loop.getMonotonicNanos() + REFRESH_INTERVAL.toNanos();
     queryLeaders(round, sessionStream, _ -> true);
@@ -232,15 +207,12 @@ public final class UnreadRecordGuard implements RetentionGuard {
     return new UnreadOffsetsQuery(current.queryId(), offsets, shardIndexes, needsConfirmation);
   }
 
-  private void queryReplicasAndVoters(Round current, StreamInfo sessionStream) {
+  private void queryReplicasAndController(Round current, StreamInfo sessionStream) {
     List<Integer> shardIndexes = current.unansweredShards().stream().boxed().toList();
     sendQuery(
         createQuery(current, shardIndexes, false),
         index -> sessionStream.shards().get(index).replicas().stream());
-    ReadIntent.Query query =
-        new ReadIntent.Query(current.queryId(), current.voters().version(), shardIndexes);
-    current.voters().getNodeIds().forEach(id -> messenger.send(Endpoint.ofNode(id), query));
-  }
+    controller.submit(new Command.Barrier(), result -> hasPassedBarrier |= result.isOk() && round != null && round.queryId() == current.queryId());}
 
   private void sendQuery(UnreadOffsetsQuery query, IntFunction<Stream<Integer>> nodeIdsOfShard) {
     query.sessionShardIndexes().stream()
@@ -263,16 +235,28 @@ public final class UnreadRecordGuard implements RetentionGuard {
     }
     current.replies().add(reply);
     if (reply.isConfirmed()) {
-      getLastKnownOffsets(shardIndex)
-          .recordConfirmedReply(reply, roundNumber, current.voters().version());
-      current.unansweredShards().clear(shardIndex);
+      confirmedRepliesByShard.put(shardIndex, reply); saveReadIntent(current.readers().getReadIntent(shardIndex), reply);current.unansweredShards().clear(shardIndex);
     }
     if (current.unansweredShards().isEmpty()) {
       finishRound(current);
     }
   }
 
-  private void finishRound(Round finished) {
+  /** The leader's own node saves what {@code reply} confirms, unless that equals {@code saved}. */
+private void saveReadIntent(ReadIntent saved, UnreadOffsetsQuery.Reply reply) {
+int shardIndex = reply.sessionShardIndex();
+if (metadataView.getMetadata().getLeaderId(new ShardId(StreamInfo.SESSION_STREAM_ID, shardIndex)) != messenger.getLocalEndpoint().nodeId()) { return; }
+Set<Integer> streamIds = new HashSet<>(reply.pendingStreamIds());
+reply.offsets().keySet().forEach(source -> streamIds.add(source.streamId()));
+ReadIntent intent = new ReadIntent(saved.version(), reply.nextStreamId(), streamIds);
+if (!intent.equals(saved)) {
+controller.submit(new Command.ReplaceReadIntent(shardIndex, intent), _ -> {
+if (metadataView.getMetadata().getReaders().getReadIntent(shardIndex).nextStreamId() < intent.nextStreamId()) { nextRefreshNanos = loop.getMonotonicNanos(); }
+});
+}
+}
+
+private void finishRound(Round finished) {
     round = null;
     readersBySource.clear();
     finished.candidates().values().forEach(candidate -> candidate.callback().accept(finished));
@@ -307,29 +291,20 @@ public final class UnreadRecordGuard implements RetentionGuard {
       }
     }
     for (int shardIndex : finished.unansweredShards().stream().toArray()) {
-      boolean isUnused =
-          finished
-              .voters()
-              .isQuorum(
-                  id ->
-                      finished
-                          .unusedStreams()
-                          .contains(new UnusedStream(id, shardIndex, source.streamId())));
-      offset =
-          Math.min(
-              offset,
-              getLastKnownOffsets(shardIndex)
-                  .findLowerBound(source, replicaReplies.getOrDefault(shardIndex, List.of()))
-                  .orElse(isUnused ? Long.MAX_VALUE : 0));
-    }
-    return offset;
+      offset = Math.min(offset, findLowerBound(shardIndex, source, replicaReplies.getOrDefault(shardIndex, List.of()))); }
+return offset;
   }
 
-  private VoterSet getVoters() {
-    return metadataView.getMetadata().getMembership().voters();
-  }
 
-  private LastKnownOffsets getLastKnownOffsets(int sessionShardIndex) {
-    return lastKnownBySessionShard.computeIfAbsent(sessionShardIndex, _ -> new LastKnownOffsets());
-  }
+
+
+
+/** Returns an offset of {@code source} below which a session shard without a leader needs nothing. */
+private long findLowerBound(int sessionShardIndex, ShardId source, List<UnreadOffsetsQuery.Reply> replicaReplies) {
+ClusterMetadata metadata = metadataView.getMetadata();
+boolean isUnused = hasPassedBarrier && !metadata.getReaders().getReadIntent(sessionShardIndex).mayReadStream(source.streamId(), metadata);
+return Stream.concat(Stream.ofNullable(confirmedRepliesByShard.get(sessionShardIndex)), replicaReplies.stream())
+.filter(reply -> source.streamId() < reply.nextStreamId())
+.mapToLong(reply -> reply.getUnreadOffset(source)).filter(offset -> offset != Long.MAX_VALUE).max().orElse(isUnused ? Long.MAX_VALUE : 0);
+}
 }

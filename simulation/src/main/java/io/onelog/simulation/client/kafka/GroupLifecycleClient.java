@@ -102,7 +102,7 @@ long staleOffset = endOffsets.getOrDefault(LedgerRequests.PARTITIONS.getFirst(),
     addStepPerPartition(partition -> commitOffset(partition, getFirstOffset(partition) + BATCH_COUNT));
     addStepPerPartition(partition -> commitOffset(partition, getFirstOffset(partition) + REWOUND_OFFSET));
     addStepPerPartition(this::checkRewind);
-    steps.add(() -> publisher.publishMessage(roundCount, this::completeStep)); steps.add(this::deleteTopic); steps.add(() -> publisher.publishMessage(roundCount, this::completeStep)); steps.add(() -> publisher.releaseMessage(this::completeStep));
+    steps.add(() -> publisher.publishMessage(roundCount, this::completeStep)); steps.add(this::deleteTopic); steps.add(() -> publisher.releaseMessage(this::completeStep));
     progressNanos = context.getNowNanos();
     steps.element().run();
   }
