@@ -223,12 +223,15 @@ final class ClassicGroup implements CoordinatedGroup {
   }
 
   @Override
-  public void completeLeaves(Consumer<Errors> callback) {
+  public void completeLeaves() {
     if (hasUnsavedLeaves) {
       hasUnsavedLeaves = false;
       rebalanceAfterRemoval();
     }
-    writer.awaitSaves(callback);
+    }
+
+@Override
+public void awaitSaves(Consumer<Errors> callback) { writer.awaitSaves(callback);
   }
 
   /** A commit needs the current generation, or no generation while the group has no members. */

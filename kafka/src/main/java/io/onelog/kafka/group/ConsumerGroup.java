@@ -265,13 +265,16 @@ final class ConsumerGroup implements CoordinatedGroup {
   }
 
   @Override
-  public void completeLeaves(Consumer<Errors> callback) {
+  public void completeLeaves() {
     if (hasUnsavedLeaves) {
       hasUnsavedLeaves = false;
       updateTargets(true);
       writer.saveMembership(this::getMembership, () -> {});
     }
-    writer.awaitSaves(callback);
+    }
+
+@Override
+public void awaitSaves(Consumer<Errors> callback) { writer.awaitSaves(callback);
   }
 
   @Override

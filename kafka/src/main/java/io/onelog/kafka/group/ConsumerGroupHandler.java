@@ -77,7 +77,7 @@ final class ConsumerGroupHandler {
             request.getClientHost(),
             StreamAccess.getUserName(request),
             owned,
-            reply -> respond(request, body.groupId(), memberId, reply));
+            reply -> coordinator.confirmError(body.groupId(), reply.error(), error -> respond(request, body.groupId(), memberId, reply, error)));
     Errors error = checkHeartbeat(heartbeat);
     if (error != Errors.NONE) {
       heartbeat.refuse(error);
@@ -147,8 +147,7 @@ final class ConsumerGroupHandler {
   }
 
   private void respond(
-      KafkaRequest request, String groupId, String memberId, ConsumerHeartbeat.Reply reply) {
-    Errors error = coordinator.maskUnprovenError(reply.error());
+      KafkaRequest request, String groupId, String memberId, ConsumerHeartbeat.Reply reply, Errors error) {
     ConsumerGroupHeartbeatResponseData response =
         new ConsumerGroupHeartbeatResponseData().setErrorCode(errors.recordError(error));
     if (error == Errors.NONE) {

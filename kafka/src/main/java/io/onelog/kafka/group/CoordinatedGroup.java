@@ -44,11 +44,11 @@ sealed interface CoordinatedGroup permits ClassicGroup, ConsumerGroup {
   /** Removes a member. An administrator names a static member by {@code instanceId} alone. */
   Errors leave(String memberId, @Nullable String instanceId);
 
-  /**
-   * Must follow the calls of {@link #leave} for one request, in the same task. {@code callback}
-   * gets the outcome of their save.
-   */
-  void completeLeaves(Consumer<Errors> callback);
+/** Must follow the calls of {@link #leave} for one request, in the same task. */
+void completeLeaves();
+
+/** Gives {@code callback} the outcome of the saves that have been requested, possibly at once. */
+void awaitSaves(Consumer<Errors> callback);
 
   void checkTimeouts();
 

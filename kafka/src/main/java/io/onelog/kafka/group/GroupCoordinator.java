@@ -1,5 +1,7 @@
 package io.onelog.kafka.group;
 
+import java.util.EnumSet;
+import java.util.function.Consumer;
 import io.onelog.core.Environment;
 import io.onelog.kafka.cluster.Broker;
 import io.onelog.kafka.cluster.ClusterView;
@@ -38,6 +40,8 @@ public final class GroupCoordinator {
   private static final Duration REDIRECT_DURATION = Duration.ofMillis(500);
 
   private static final int MAX_GROUP_ID_LENGTH = 1_024;
+
+private static final Set<Errors> EXPELLING_ERRORS = EnumSet.of(Errors.UNKNOWN_MEMBER_ID, Errors.ILLEGAL_GENERATION, Errors.FENCED_MEMBER_EPOCH, Errors.STALE_MEMBER_EPOCH, Errors.FENCED_INSTANCE_ID);
 
   private final Environment environment;
   private final GroupConfig config;
@@ -198,30 +202,25 @@ public final class GroupCoordinator {
     return checkReadable(groupId);
   }
 
-  /**
-   * Replaces an error that would expel a member with a retriable one while the local copy of the
-   * group may be stale.
-   */
-  Errors maskUnprovenError(Errors error) {
-    boolean expelsMember =
-        error == Errors.UNKNOWN_MEMBER_ID
-            || error == Errors.ILLEGAL_GENERATION
-            || error == Errors.FENCED_MEMBER_EPOCH
-            || error == Errors.STALE_MEMBER_EPOCH
-            || error == Errors.FENCED_INSTANCE_ID;
-    return expelsMember && !cluster.getClient().isControllerReachable()
-        ? Errors.COORDINATOR_NOT_AVAILABLE
-        : error;
-  }
+/**
+ * Passes {@code error} to {@code callback}. One that expels a member first waits until the group that
+ * gave it proves to be the saved one, and is otherwise replaced by a retriable error.
+ */
+void confirmError(String groupId, Errors error, Consumer<Errors> callback) {
+if (!EXPELLING_ERRORS.contains(error)) { callback.accept(error); return; }
+CoordinatedGroup group = groupsById.get(groupId);
+if (group == null || !cluster.getClient().isControllerReachable()) { callback.accept(Errors.COORDINATOR_NOT_AVAILABLE); return; }
+cluster.synchronizeMetadata(isCurrent -> group.awaitSaves(_ -> callback.accept(isCurrent && !group.isStale() ? error : Errors.COORDINATOR_NOT_AVAILABLE)));
+}
 
   /**
-   * As {@link #maskUnprovenError}, for a JoinGroup or SyncGroup. A saved member also retries at a
+   * Makes a saved member retry its JoinGroup or SyncGroup at a
    * memory bound, which the group's new members or other groups may have reached.
    */
   Errors maskMembershipError(String groupId, String memberId, Errors error) {
     return error == Errors.GROUP_MAX_SIZE_REACHED && isSavedMember(groupId, memberId)
         ? Errors.COORDINATOR_NOT_AVAILABLE
-        : maskUnprovenError(error);
+        : error;
   }
 
   private boolean isSavedMember(String groupId, String memberId) {

@@ -91,9 +91,7 @@ final class MembershipHandler {
             request.getClientHost(),
             StreamAccess.getUserName(request),
             response ->
-                request.respond(
-                    response.setErrorCode(
-                        resolveErrorCode(body.groupId(), body.memberId(), response.errorCode()))));
+                resolveErrorCode(body.groupId(), body.memberId(), response.errorCode(), errorCode -> request.respond(response.setErrorCode(errorCode))));
     Errors error = checkJoin(body);
     ClassicGroup group =
         error == Errors.NONE ? coordinator.loadGroup(body.groupId(), ClassicGroup.class) : null;
@@ -132,7 +130,7 @@ final class MembershipHandler {
 
   private void handleSync(KafkaRequest request, SyncGroupRequestData body) {
     Consumer<SyncGroupResponseData> callback =
-        response -> request.respond( response.setErrorCode( resolveErrorCode(body.groupId(), body.memberId(), response.errorCode())));
+        response -> resolveErrorCode(body.groupId(), body.memberId(), response.errorCode(), errorCode -> request.respond(response.setErrorCode(errorCode)));
     Errors error = coordinator.checkWritable(body.groupId());
     if (error == Errors.NONE
         && coordinator.loadGroup(body.groupId()) instanceof ClassicGroup group) {
@@ -145,22 +143,25 @@ final class MembershipHandler {
 
 
 
-  /** Returns and counts the code that a member gets for the group's {@code errorCode}. */
-  private short resolveErrorCode(String groupId, String memberId, short errorCode) {
-    return errors.recordError(
-        coordinator.maskMembershipError(groupId, memberId, Errors.forCode(errorCode)));
-  }
+/** Finds and counts the code that a member gets for the group's {@code errorCode}. */
+private void resolveErrorCode(String groupId, String memberId, short errorCode, Consumer<Short> callback) {
+coordinator.confirmError(groupId, coordinator.maskMembershipError(groupId, memberId, Errors.forCode(errorCode)), error -> callback.accept(errors.recordError(error)));
+}
 
   private void handleHeartbeat(KafkaRequest request, HeartbeatRequestData body) {
     
     Errors error = coordinator.checkHeartbeat(body.groupId(), body.memberId());
     if (error == Errors.NONE) {
       error =
-          coordinator.maskUnprovenError(
+          
               coordinator.loadGroup(body.groupId()) instanceof ClassicGroup group
                   ? group.heartbeat(body)
-                  : Errors.UNKNOWN_MEMBER_ID);
-    }
+                  : Errors.UNKNOWN_MEMBER_ID; }
+coordinator.confirmError(body.groupId(), error, confirmed -> answerHeartbeat(request, body, confirmed));
+}
+
+private void answerHeartbeat(KafkaRequest request, HeartbeatRequestData body, Errors groupError) {
+Errors error = groupError;
     if (error == Errors.REBALANCE_IN_PROGRESS && coordinator.isIsolated()) {
       // No rebalance can complete here, so the member goes on reading its saved assignment.
       error = Errors.NONE;
@@ -189,7 +190,7 @@ final class MembershipHandler {
                     .setErrorCode(errors.recordError(memberError)));
       }
       Errors leaveError = error;
-      group.completeLeaves(
+      group.completeLeaves(); group.awaitSaves(
           saveError ->
               request.respond(
                   response.setErrorCode(

@@ -142,10 +142,10 @@ request.respond(response);
     Errors error = coordinator.checkCommit(body);
     if (error == Errors.NONE) {
       error =
-          coordinator.maskUnprovenError(coordinator.loadGroup(body.groupId()).checkCommit(body));
+          coordinator.loadGroup(body.groupId()).checkCommit(body);
     }
     if (error != Errors.NONE) {
-      callback.accept(error);
+      coordinator.confirmError(body.groupId(), error, callback);
       return;
     }
 
