@@ -1,5 +1,6 @@
 package io.onelog.kafka.admin;
 
+import io.onelog.kafka.protocol.KafkaCloseReason;
 import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.ErrorCounter;
@@ -37,7 +38,17 @@ public final class ConfigHandler {
         DescribeConfigsRequestData.class, 4, ApiKeys.DESCRIBE_CONFIGS, this::handleDescribeConfigs);
   }
 
-  private void handleDescribeConfigs(KafkaRequest request, DescribeConfigsRequestData body) {
+  /** The Java admin client retries no error of this API, but asks another node after a close. */
+private void handleDescribeConfigs(KafkaRequest request, DescribeConfigsRequestData body) {
+if (!cluster.mayLackStream() || body.resources().stream().noneMatch(resource -> resource.resourceType() == TOPIC_RESOURCE)) {
+sendSettings(request, body); return; }
+cluster.synchronizeMetadata(isCurrent -> {
+if (isCurrent) { sendSettings(request, body); }
+else { request.closeConnection(KafkaCloseReason.STALE_METADATA, "api=" + ApiKeys.DESCRIBE_CONFIGS); }
+});
+}
+
+private void sendSettings(KafkaRequest request, DescribeConfigsRequestData body) {
     request.respond(
         new DescribeConfigsResponseData()
             .setResults(body.resources().stream().distinct().map(this::describeResource).toList()));
@@ -53,10 +64,7 @@ public final class ConfigHandler {
       StreamInfo stream = cluster.findStream(resource.resourceName());
       if (stream == null) {
         outcome =
-            cluster.mayLackStream()
-                ? new AdminResult(
-                    Errors.LEADER_NOT_AVAILABLE, "the metadata of this node may be stale")
-                : AdminResult.createUnknownTopic();
+            AdminResult.createUnknownTopic();
       } else {
         result.setConfigs(describeSettings(stream, resource.configurationKeys()));
       }

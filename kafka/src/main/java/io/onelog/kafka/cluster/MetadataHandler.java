@@ -155,9 +155,10 @@ public final class MetadataHandler {
     if (!isById && !StreamInfo.isValidName(topic.name())) {
       unknown = Errors.INVALID_TOPIC_EXCEPTION;
     }
-    boolean needsName = topic.name() == null && version < FIRST_VERSION_WITH_NULL_NAMES;
+    // The Java consumer asks by id with an empty name, and would adopt that name if it came back.
+String absentName = version < FIRST_VERSION_WITH_NULL_NAMES ? "" : null;
     return new MetadataResponseTopic()
-        .setName(needsName ? "" : topic.name())
+        .setName(isById ? absentName : topic.name())
         .setTopicId(topic.topicId())
         .setErrorCode((cluster.mayLackStream() ? Errors.LEADER_NOT_AVAILABLE : unknown).code());
   }

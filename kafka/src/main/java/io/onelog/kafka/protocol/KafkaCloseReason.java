@@ -20,6 +20,9 @@ public enum KafkaCloseReason {
   UNAUTHORIZED_REQUEST,
   /** Rules that may be outdated have denied a request. */
   STALE_RULES,
+
+/** The metadata may be outdated, and the API has no error that clients retry. */
+STALE_METADATA,
   CONNECTION_LIMIT,
   MEMORY_LIMIT,
   IDLE_TIMEOUT

@@ -1,5 +1,12 @@
 package io.onelog.kafka.group;
 
+import org.apache.kafka.common.utils.internals.LogContext;
+import java.util.Set;
+import org.apache.kafka.common.internals.ClusterResourceListeners;
+import org.apache.kafka.common.requests.MetadataResponse;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
@@ -168,6 +175,20 @@ cluster.waitUntilWritable();
 assertThat(listOffset(Requests.EARLIEST)).isEqualTo(50);
 assertThat(listOffset(Requests.LATEST)).isEqualTo(50);
 assertThat(cluster.getNodes().getMetadata().getSealedStreams()).isEmpty();
+}
+
+/** A pattern consumer would fetch the offsets of that name, which throws in the client. */
+@Test
+void shouldNotGiveJavaClientEmptyNameForDeletedTopicId() {
+var topicId = ClusterView.getTopicId(oldStream);
+deleteTopic();
+
+MetadataResponseData response = client.getConnection().call(MetadataRequest.Builder.forTopicIds(Set.of(topicId)).build().data(), 12);
+
+try (Metadata metadata = new Metadata(0, 0, 0, new LogContext(), new ClusterResourceListeners())) {
+metadata.updateWithCurrentRequestVersion(new MetadataResponse(response, (short) 12), false, 0);
+assertThat(metadata.topicNames().get(topicId)).isNull();
+}
 }
 
 /** franz-go keeps the first topic id that it learns for a name, and gets this error as in Kafka. */

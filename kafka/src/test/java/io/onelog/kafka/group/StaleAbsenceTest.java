@@ -1,5 +1,6 @@
 package io.onelog.kafka.group;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.kafka.testing.GroupClient;
@@ -89,18 +90,19 @@ class StaleAbsenceTest {
     assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {3, 8})
-  void shouldRefuseDescribeConfigsOfUnknownTopic(int partitionSeconds) {
-    partitionNode(partitionSeconds);
-    var topic = new DescribeConfigsResource().setResourceType((byte) 2).setResourceName("orders");
+/** The majority may have created {@code orders}, or changed a setting of {@code readings}. */
+@ParameterizedTest
+@CsvSource({"3, orders", "8, orders", "3, readings", "8, readings"})
+void shouldCloseConnectionAtDescribeConfigs(int partitionSeconds, String topicName) {
+partitionNode(partitionSeconds);
+var topic = new DescribeConfigsResource().setResourceType((byte) 2).setResourceName(topicName);
 
-    DescribeConfigsResponseData response =
-        admin.call(new DescribeConfigsRequestData().setResources(List.of(topic)), 4);
+var call = admin.send(new DescribeConfigsRequestData().setResources(List.of(topic)), 4);
+cluster.runFor(Duration.ofSeconds(15));
 
-    assertThat(Errors.forCode(response.results().getFirst().errorCode()))
-        .isEqualTo(Errors.LEADER_NOT_AVAILABLE);
-  }
+assertThat(call.isDone()).isFalse();
+assertThat(admin.isClosed()).isTrue();
+}
 
   private void partitionNode(int partitionSeconds) {
     List<String> otherHosts =
