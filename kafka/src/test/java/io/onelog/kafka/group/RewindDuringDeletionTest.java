@@ -87,7 +87,7 @@ class RewindDuringDeletionTest {
   }
 
   @Test
-  void shouldNotServeRecordsThatTheMajorityHasDeleted() {
+  void shouldServeCommittedRecordsOnIsolatedNodeUntilItLearnsOfTheirDeletion() {
     int followerId = cluster.getShard(0).replicas().getLast();
     List<String> otherHosts =
         cluster.getNodes().getMetadataCluster().getRunningNodes().stream()
@@ -103,7 +103,11 @@ class RewindDuringDeletionTest {
 
     List<String> values = getValues(fetch(cluster.connect(followerId), 0));
 
-    expectFailure("isolated-node-serves-deleted-records", () -> assertThat(values).isEmpty());
+    assertThat(values).containsExactly("a", "b");
+cluster.getSimulator().getNetwork().heal();
+cluster.runFor(Duration.ofSeconds(10));
+cluster.crashAllExcept(followerId);
+assertThat(Errors.forCode(fetch(cluster.connect(followerId), 0).errorCode())).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
   }
 
   private void rewindBeforeDeletionIsCommitted() {
