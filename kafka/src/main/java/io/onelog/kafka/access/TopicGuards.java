@@ -123,10 +123,10 @@ final class TopicGuards {
   }
 
   private MetadataResponseTopic denyMetadata(KafkaRequest request, MetadataRequestTopic topic) {
-    boolean isById = topic.name() == null || !topic.topicId().equals(Uuid.ZERO_UUID);
-String absentName = request.getVersion() < FIRST_METADATA_VERSION_WITH_NULL_NAMES ? "" : null;
+    boolean needsName =
+        topic.name() == null && request.getVersion() < FIRST_METADATA_VERSION_WITH_NULL_NAMES;
     return new MetadataResponseTopic()
-        .setName(isById ? absentName : topic.name())
+        .setName(needsName ? "" : topic.name())
         .setTopicId(topic.topicId())
         .setErrorCode(guards.denyTopic(request));
   }

@@ -135,14 +135,12 @@ public final class MetadataHandler {
         boolean isById = topic.name() == null || !topic.topicId().equals(Uuid.ZERO_UUID);
         StreamInfo stream =
             isById ? cluster.findStream(topic.topicId()) : cluster.findStream(topic.name());
-        if (stream == null) {
-          response.topics().add(describeUnknownTopic(topic, isById, request.getVersion()));
-        } else {
-          streamsById.put(stream.id(), stream);
-        }
-      }
-    }
-    ShardTasks<ShardResolver> tasks = new ShardTasks<>(shards);
+        if (stream != null) { streamsById.put(stream.id(), stream); }
+else if (!isById || !"".equals(topic.name())) {
+// Java clients ask by id with an empty name, and take an omitted id for unknown. The consumer
+// would adopt an empty name in the response as the topic's, and fails on a null one.
+response.topics().add(describeUnknownTopic(topic, isById, request.getVersion())); } } }
+ShardTasks<ShardResolver> tasks = new ShardTasks<>(shards);
     streamsById
         .values()
         .forEach(stream -> response.topics().add(describeTopic(stream, aliasId, tasks)));
@@ -155,10 +153,9 @@ public final class MetadataHandler {
     if (!isById && !StreamInfo.isValidName(topic.name())) {
       unknown = Errors.INVALID_TOPIC_EXCEPTION;
     }
-    // The Java consumer asks by id with an empty name, and would adopt that name if it came back.
-String absentName = version < FIRST_VERSION_WITH_NULL_NAMES ? "" : null;
+    boolean needsName = topic.name() == null && version < FIRST_VERSION_WITH_NULL_NAMES;
     return new MetadataResponseTopic()
-        .setName(isById ? absentName : topic.name())
+        .setName(needsName ? "" : topic.name())
         .setTopicId(topic.topicId())
         .setErrorCode((cluster.mayLackStream() ? Errors.LEADER_NOT_AVAILABLE : unknown).code());
   }
