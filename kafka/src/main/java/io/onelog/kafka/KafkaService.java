@@ -22,7 +22,6 @@ import io.onelog.kafka.fetch.FetchHandler;
 import io.onelog.kafka.fetch.LeaderEpochHandler;
 import io.onelog.kafka.fetch.ListOffsetsHandler;
 import io.onelog.kafka.group.GroupCoordinator;
-
 import io.onelog.kafka.produce.ProduceService;
 import io.onelog.kafka.produce.ProducerIdHandler;
 import io.onelog.kafka.protocol.ApiRegistry;
@@ -125,8 +124,7 @@ public final class KafkaService {
     new ConfigHandler(cluster, errors).registerApis(registry);
     new AlterConfigsHandler(cluster, errors).registerApis(registry);
     new DeleteRecordsHandler(loop, cluster, shards, deletionTimes, errors).registerApis(registry);
-    coordinator.registerApis(
-        registry,  errors);
+    coordinator.registerApis(registry, errors);
     new AclRefusalHandler(errors).registerApis(registry);
     guards.registerGuards(registry, quotas, cluster, config.topics());
     mainLoopApis = new MainLoopApis(loop, registry, metadata, new Authorizer(view));

@@ -1,6 +1,5 @@
 package io.onelog.metadata;
 
-import java.util.stream.Stream;
 import io.onelog.core.ShardId;
 import io.onelog.metadata.access.AccessControl;
 import java.time.Duration;
@@ -14,6 +13,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +41,8 @@ public final class ClusterMetadata {
           AccessControl.INITIAL,
           ClusterMembership.EMPTY,
           List.of(),
-          List.of(), ReaderState.EMPTY,
+          List.of(),
+          ReaderState.EMPTY,
           List.of(),
           List.of());
 
@@ -53,8 +54,12 @@ public final class ClusterMetadata {
   private final int maxRecordBytes;
   private final AccessControl accessControl;
   private final ClusterMembership membership;
-  private final ReaderState readers; private final int catchAllStreamId; private final List<NodeInfo> nodes;
-  private final List<StreamInfo> streams; private final List<StreamInfo> storedStreams; private final List<StreamInfo> sealedStreams;
+  private final ReaderState readers;
+  private final int catchAllStreamId;
+  private final List<NodeInfo> nodes;
+  private final List<StreamInfo> streams;
+  private final List<StreamInfo> storedStreams;
+  private final List<StreamInfo> sealedStreams;
   private final List<StreamDeletion> recentDeletions;
   private final List<IdentifierSkip> identifierSkips;
   private final List<Integer> deletedBuiltInStreamIds;
@@ -72,12 +77,14 @@ public final class ClusterMetadata {
       AccessControl accessControl,
       ClusterMembership membership,
       Collection<NodeInfo> nodes,
-      Collection<StreamInfo> streams, ReaderState readers,
+      Collection<StreamInfo> streams,
+      ReaderState readers,
       List<StreamDeletion> recentDeletions,
       List<IdentifierSkip> identifierSkips) {
     this.identifierSkips = List.copyOf(identifierSkips);
     this.recentDeletions = List.copyOf(recentDeletions);
-    this.version = version; this.readers = readers;
+    this.version = version;
+    this.readers = readers;
     this.clusterId = clusterId;
     this.controllerId = controllerId;
     this.commitQuorum = commitQuorum;
@@ -86,8 +93,11 @@ public final class ClusterMetadata {
     this.membership = membership;
     this.nodes = nodes.stream().sorted(Comparator.comparingInt(NodeInfo::id)).toList();
     this.storedStreams = streams.stream().sorted(Comparator.comparingInt(StreamInfo::id)).toList();
-this.sealedStreams = storedStreams.stream().filter(StreamInfo::isSealed).toList();
-this.streams = sealedStreams.isEmpty() ? storedStreams : storedStreams.stream().filter(stream -> !stream.isSealed()).toList();
+    this.sealedStreams = storedStreams.stream().filter(StreamInfo::isSealed).toList();
+    this.streams =
+        sealedStreams.isEmpty()
+            ? storedStreams
+            : storedStreams.stream().filter(stream -> !stream.isSealed()).toList();
     this.maxRecordBytes =
         nodes.stream()
             .mapToInt(node -> node.descriptor().maxRecordBytes())
@@ -99,7 +109,8 @@ this.streams = sealedStreams.isEmpty() ? storedStreams : storedStreams.stream().
     }
     for (StreamInfo stream : streams) {
       streamsById.put(stream.id(), stream);
-      if (!stream.isInternal() && !stream.isSealed()) { clientStreamsByName.put(stream.name(), stream);
+      if (!stream.isInternal() && !stream.isSealed()) {
+        clientStreamsByName.put(stream.name(), stream);
         clientStreamsByUuid.put(stream.uuid(), stream);
       }
     }
@@ -206,31 +217,41 @@ this.streams = sealedStreams.isEmpty() ? storedStreams : storedStreams.stream().
     return streams;
   }
 
-public @Nullable StreamInfo getStream(int streamId) {
-StreamInfo stream = streamsById.get(streamId);
-return stream == null || stream.isSealed() ? null : stream;
-}
+  public @Nullable StreamInfo getStream(int streamId) {
+    StreamInfo stream = streamsById.get(streamId);
+    return stream == null || stream.isSealed() ? null : stream;
+  }
 
-/** Returns the streams that have shards, sealed or not, by ascending id. */
-public List<StreamInfo> getStoredStreams() { return storedStreams; }
+  /** Returns the streams that have shards, sealed or not, by ascending id. */
+  public List<StreamInfo> getStoredStreams() {
+    return storedStreams;
+  }
 
-/** Returns the stream with {@code streamId}, sealed or not. */
-public @Nullable StreamInfo getStoredStream(int streamId) { return streamsById.get(streamId); }
+  /** Returns the stream with {@code streamId}, sealed or not. */
+  public @Nullable StreamInfo getStoredStream(int streamId) {
+    return streamsById.get(streamId);
+  }
 
-public List<StreamInfo> getSealedStreams() { return sealedStreams; }
+  public List<StreamInfo> getSealedStreams() {
+    return sealedStreams;
+  }
 
-/** Returns the offset that stands for every lower position in {@code shardId}. */
-public long getBaseOffset(ShardId shardId) {
-StreamInfo stream = getStoredStream(shardId.streamId());
-return stream == null ? 0 : stream.getBaseOffset(shardId.index()).offset();
-}
+  /** Returns the offset that stands for every lower position in {@code shardId}. */
+  public long getBaseOffset(ShardId shardId) {
+    StreamInfo stream = getStoredStream(shardId.streamId());
+    return stream == null ? 0 : stream.getBaseOffset(shardId.index()).offset();
+  }
 
-  public ReaderState getReaders() { return readers; }
+  public ReaderState getReaders() {
+    return readers;
+  }
 
-/** Returns 0 until the initial streams are created. */
-public int getCatchAllStreamId() { return catchAllStreamId; }
+  /** Returns 0 until the initial streams are created. */
+  public int getCatchAllStreamId() {
+    return catchAllStreamId;
+  }
 
-/** Returns the users and access rules. */
+  /** Returns the users and access rules. */
   public AccessControl getAccessControl() {
     return accessControl;
   }
@@ -321,9 +342,7 @@ public int getCatchAllStreamId() { return catchAllStreamId; }
    * Returns the number of shards with a replica on {@code nodeId}, in time linear in all shards.
    */
   public long countReplicasOn(int nodeId) {
-    return streamShards()
-        .filter(shard -> shard.replicas().contains(nodeId))
-        .count();
+    return streamShards().filter(shard -> shard.replicas().contains(nodeId)).count();
   }
 
   /**
@@ -351,12 +370,14 @@ public int getCatchAllStreamId() { return catchAllStreamId; }
     return streamIds;
   }
 
-public Stream<ShardInfo> streamShards() {
-return storedStreams.stream().flatMap(stream -> stream.shards().stream()).filter(shard -> !shard.isRemoved());
-}
+  public Stream<ShardInfo> streamShards() {
+    return storedStreams.stream()
+        .flatMap(stream -> stream.shards().stream())
+        .filter(shard -> !shard.isRemoved());
+  }
 
-/** Visits every shard by ascending stream id and index. */
-public void forEachShard(BiConsumer<ShardId, ShardInfo> visitor) {
-storedStreams.forEach(stream -> stream.forEachShard(visitor));
-}
+  /** Visits every shard by ascending stream id and index. */
+  public void forEachShard(BiConsumer<ShardId, ShardInfo> visitor) {
+    storedStreams.forEach(stream -> stream.forEachShard(visitor));
+  }
 }

@@ -107,18 +107,18 @@ public sealed interface Command {
   }
 
   /** Reports sealed shards that the sender leads. Repeating it changes nothing. */
-@TypeId(1150)
-record ReportSealedShards(List<SealedShard> shards) implements Command {}
+  @TypeId(1150)
+  record ReportSealedShards(List<SealedShard> shards) implements Command {}
 
-/**
- * One shard's part of {@link ReportSealedShards}.
- *
- * @param endOffset above every record that the shard can ever have served
- * @param holdsPacketIds false to have the shard removed
- */
-record SealedShard(ShardId shardId, long endOffset, boolean holdsPacketIds) {}
+  /**
+   * One shard's part of {@link ReportSealedShards}.
+   *
+   * @param endOffset above every record that the shard can ever have served
+   * @param holdsPacketIds false to have the shard removed
+   */
+  record SealedShard(ShardId shardId, long endOffset, boolean holdsPacketIds) {}
 
-/**
+  /**
    * Replaces a stream's settings. The template must stay the same.
    *
    * @param expectedConfig refused with {@code CONFLICT} unless it equals the current settings
@@ -138,39 +138,39 @@ record SealedShard(ShardId shardId, long endOffset, boolean holdsPacketIds) {}
       implements Command {}
 
   /** Adds streams to the {@link ReadIntent} of each session shard index. */
-@TypeId(1151)
-record ExtendReadIntents(Map<Integer, Set<Integer>> streamIdsByShardIndex) implements Command {}
+  @TypeId(1151)
+  record ExtendReadIntents(Map<Integer, Set<Integer>> streamIdsByShardIndex) implements Command {}
 
-/**
- * Stores what a session shard's leader has confirmed that it reads.
- *
- * @param intent ignored unless its version is current. That version must have
- *     been read before the leader was asked.
- */
-@TypeId(1152)
-record ReplaceReadIntent(int sessionShardIndex, ReadIntent intent) implements Command {}
+  /**
+   * Stores what a session shard's leader has confirmed that it reads.
+   *
+   * @param intent ignored unless its version is current. That version must have been read before
+   *     the leader was asked.
+   */
+  @TypeId(1152)
+  record ReplaceReadIntent(int sessionShardIndex, ReadIntent intent) implements Command {}
 
-/**
- * Gives the offsets of shards in {@link ReaderState#uncountedShardIds}. The result's value is the
- * number of records that the removed groups had not read in them.
- *
- * @param metadataVersion the sender's version before it read the offsets
- */
-@TypeId(1153)
-record CountRemovedGroups(long metadataVersion, List<ShardRange> ranges) implements Command {}
+  /**
+   * Gives the offsets of shards in {@link ReaderState#uncountedShardIds}. The result's value is the
+   * number of records that the removed groups had not read in them.
+   *
+   * @param metadataVersion the sender's version before it read the offsets
+   */
+  @TypeId(1153)
+  record CountRemovedGroups(long metadataVersion, List<ShardRange> ranges) implements Command {}
 
-/** The committed records of a shard. {@code endOffset} is exclusive. */
-record ShardRange(ShardId shardId, long startOffset, long endOffset) {}
+  /** The committed records of a shard. {@code endOffset} is exclusive. */
+  record ShardRange(ShardId shardId, long startOffset, long endOffset) {}
 
-/**
- * Adds records that the sender has deleted unread to {@link ReaderState#unreadTotals}.
- *
- * @param reportId a random number, by which a repetition after a timeout is recognized
- */
-@TypeId(1154)
-record ReportUnreadDeletions(long reportId, List<UnreadRecords> deletions) implements Command {}
+  /**
+   * Adds records that the sender has deleted unread to {@link ReaderState#unreadTotals}.
+   *
+   * @param reportId a random number, by which a repetition after a timeout is recognized
+   */
+  @TypeId(1154)
+  record ReportUnreadDeletions(long reportId, List<UnreadRecords> deletions) implements Command {}
 
-/** Reserves {@code count} consecutive producer ids. The result's value is the first. */
+  /** Reserves {@code count} consecutive producer ids. The result's value is the first. */
   @TypeId(8)
   record AllocateProducerIds(int count) implements Command {}
 

@@ -23,8 +23,10 @@ public record CommittedOffset(
     return new CommittedOffset(offset, leaderEpoch, metadata, newOrigin);
   }
 
-/** A position below {@code baseOffset} is in a deleted stream. A negative one stands for none. */
-public CommittedOffset raiseToBase(long baseOffset) {
-return offset < 0 || offset >= baseOffset ? this : new CommittedOffset(baseOffset, -1, metadata, origin);
-}
+  /** A position below {@code baseOffset} is in a deleted stream. A negative one stands for none. */
+  public CommittedOffset raiseToBase(long baseOffset) {
+    return offset < 0 || offset >= baseOffset
+        ? this
+        : new CommittedOffset(baseOffset, -1, metadata, origin);
+  }
 }

@@ -1,7 +1,7 @@
 package io.onelog.metadata;
 
-import io.onelog.core.codec.FollowsRemoved;
 import io.onelog.core.codec.AddedIn;
+import io.onelog.core.codec.FollowsRemoved;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +22,8 @@ public record GroupMember(
     int rebalanceTimeoutMs,
     byte[] subscription,
     byte[] assignment,
-    @FollowsRemoved(type = int.class, firstVersion = 5, lastVersion = 5)
-    @AddedIn(formatVersion = 5) List<String> protocolNames,
+    @FollowsRemoved(type = int.class, firstVersion = 5, lastVersion = 5) @AddedIn(formatVersion = 5)
+        List<String> protocolNames,
     @AddedIn(formatVersion = 5) @Nullable String userName) {
   public GroupMember(
       String memberId,

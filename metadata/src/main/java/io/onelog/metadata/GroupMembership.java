@@ -1,7 +1,7 @@
 package io.onelog.metadata;
 
-import io.onelog.core.codec.FollowsRemoved;
 import io.onelog.core.codec.AddedIn;
+import io.onelog.core.codec.FollowsRemoved;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +18,8 @@ public record GroupMembership(
     @Nullable String protocolName,
     @Nullable String leaderMemberId,
     List<GroupMember> members,
-    @FollowsRemoved(type = int.class, firstVersion = 4, lastVersion = 5)
-    @AddedIn(formatVersion = 5) boolean isRebalancing,
+    @FollowsRemoved(type = int.class, firstVersion = 4, lastVersion = 5) @AddedIn(formatVersion = 5)
+        boolean isRebalancing,
     @AddedIn(formatVersion = 6) boolean awaitsAssignment) {
 
   /** The membership of a group that only stores offsets. */

@@ -1,13 +1,14 @@
 package io.onelog.metadata;
 
+import io.onelog.core.ShardId;
 import io.onelog.core.codec.AddedIn;
 import java.util.Collections;
-import java.util.TreeSet;
-import java.util.TreeMap;
 import java.util.List;
-import java.util.Set;
 import java.util.Map;
-import io.onelog.core.ShardId;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
 /**
  * What the controller knows about readers, apart from the groups themselves.
  *
@@ -16,24 +17,38 @@ import io.onelog.core.ShardId;
  *     read them has been removed
  * @param unreadTotals ordered by their last increase
  */
-public record ReaderState(@AddedIn(formatVersion = 6) Map<Integer, ReadIntent> readIntents, @AddedIn(formatVersion = 6) Set<ShardId> uncountedShardIds, @AddedIn(formatVersion = 6) List<UnreadTotal> unreadTotals) {
-public static final ReaderState EMPTY = new ReaderState(Map.of(), Set.of(), List.of());
+public record ReaderState(
+    @AddedIn(formatVersion = 6) Map<Integer, ReadIntent> readIntents,
+    @AddedIn(formatVersion = 6) Set<ShardId> uncountedShardIds,
+    @AddedIn(formatVersion = 6) List<UnreadTotal> unreadTotals) {
+  public static final ReaderState EMPTY = new ReaderState(Map.of(), Set.of(), List.of());
 
-public ReaderState {
-readIntents = Collections.unmodifiableMap(new TreeMap<>(readIntents));
-uncountedShardIds = Collections.unmodifiableSortedSet(new TreeSet<>(uncountedShardIds));
-unreadTotals = List.copyOf(unreadTotals);
-}
+  public ReaderState {
+    readIntents = Collections.unmodifiableMap(new TreeMap<>(readIntents));
+    uncountedShardIds = Collections.unmodifiableSortedSet(new TreeSet<>(uncountedShardIds));
+    unreadTotals = List.copyOf(unreadTotals);
+  }
 
-public ReadIntent getReadIntent(int sessionShardIndex) { return readIntents.getOrDefault(sessionShardIndex, ReadIntent.UNKNOWN); }
+  public ReadIntent getReadIntent(int sessionShardIndex) {
+    return readIntents.getOrDefault(sessionShardIndex, ReadIntent.UNKNOWN);
+  }
 
-public ReaderState withReadIntents(Map<Integer, ReadIntent> intents) { return new ReaderState(intents, uncountedShardIds, unreadTotals); }
+  public ReaderState withReadIntents(Map<Integer, ReadIntent> intents) {
+    return new ReaderState(intents, uncountedShardIds, unreadTotals);
+  }
 
-public ReaderState withUncountedShardIds(Set<ShardId> shardIds) { return new ReaderState(readIntents, shardIds, unreadTotals); }
+  public ReaderState withUncountedShardIds(Set<ShardId> shardIds) {
+    return new ReaderState(readIntents, shardIds, unreadTotals);
+  }
 
-public ReaderState withUnreadTotals(List<UnreadTotal> totals) { return new ReaderState(readIntents, uncountedShardIds, totals); }
+  public ReaderState withUnreadTotals(List<UnreadTotal> totals) {
+    return new ReaderState(readIntents, uncountedShardIds, totals);
+  }
 
-public List<UnreadRecords> listUnreadRecords(UnreadTotal.Cause cause) {
-return unreadTotals.stream().filter(total -> total.cause() == cause).map(UnreadTotal::records).toList();
-}
+  public List<UnreadRecords> listUnreadRecords(UnreadTotal.Cause cause) {
+    return unreadTotals.stream()
+        .filter(total -> total.cause() == cause)
+        .map(UnreadTotal::records)
+        .toList();
+  }
 }

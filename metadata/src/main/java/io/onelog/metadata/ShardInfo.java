@@ -44,9 +44,10 @@ public record ShardInfo(
   public static final int MIN_ISR_SIZE = 2;
 
   /** Stands for a shard of a sealed stream that no longer exists. */
-public static final ShardInfo REMOVED = new ShardInfo(List.of(), NO_NODE, 0, List.of(), List.of(), 0);
+  public static final ShardInfo REMOVED =
+      new ShardInfo(List.of(), NO_NODE, 0, List.of(), List.of(), 0);
 
-public ShardInfo {
+  public ShardInfo {
     replicas = List.copyOf(replicas);
     isr = List.copyOf(isr);
     damaged = List.copyOf(damaged);
@@ -63,9 +64,11 @@ public ShardInfo {
     this(replicas, leaderId, leaderEpoch, isr, damaged, isrVersion, NO_NODE, NO_NODE, null);
   }
 
-  public boolean isRemoved() { return replicas.isEmpty(); }
+  public boolean isRemoved() {
+    return replicas.isEmpty();
+  }
 
-public boolean hasLeader() {
+  public boolean hasLeader() {
     return leaderId != NO_NODE;
   }
 

@@ -1,11 +1,11 @@
 package io.onelog.metadata;
 
-import java.util.function.BiConsumer;
 import io.onelog.core.ShardId;
-import io.onelog.core.codec.FollowsRemoved;
 import io.onelog.core.codec.AddedIn;
+import io.onelog.core.codec.FollowsRemoved;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +27,9 @@ public record StreamInfo(
     StreamConfig config,
     List<ShardInfo> shards,
     @AddedIn(formatVersion = 4) long inheritedProducerIdLimit,
-    @FollowsRemoved(type = int.class, firstVersion = 4, lastVersion = 5) @AddedIn(formatVersion = 6) List<BaseOffset> baseOffsets, @AddedIn(formatVersion = 6) @Nullable StreamSeal seal) {
+    @FollowsRemoved(type = int.class, firstVersion = 4, lastVersion = 5) @AddedIn(formatVersion = 6)
+        List<BaseOffset> baseOffsets,
+    @AddedIn(formatVersion = 6) @Nullable StreamSeal seal) {
 
   /** The id of the internal stream whose shards hold MQTT sessions. Clients never see it. */
   public static final int SESSION_STREAM_ID = 0;
@@ -35,7 +37,8 @@ public record StreamInfo(
   private static final Pattern VALID_NAME = Pattern.compile("(?!\\.\\.?$)[a-zA-Z0-9._-]{1,249}");
 
   public StreamInfo {
-    shards = List.copyOf(shards); baseOffsets = List.copyOf(baseOffsets);
+    shards = List.copyOf(shards);
+    baseOffsets = List.copyOf(baseOffsets);
   }
 
   public StreamInfo(int id, UUID uuid, String name, StreamConfig config, List<ShardInfo> shards) {
@@ -55,32 +58,44 @@ public record StreamInfo(
     return shards.size();
   }
 
-/** Returns the shard at {@code index}, or null if that is out of range or has been removed. */
-public @Nullable ShardInfo getShard(int index) {
-return index >= 0 && index < shards.size() && !shards.get(index).isRemoved() ? shards.get(index) : null;
-}
+  /** Returns the shard at {@code index}, or null if that is out of range or has been removed. */
+  public @Nullable ShardInfo getShard(int index) {
+    return index >= 0 && index < shards.size() && !shards.get(index).isRemoved()
+        ? shards.get(index)
+        : null;
+  }
 
-/** Visits the shards that have not been removed, by ascending index. */
-public void forEachShard(BiConsumer<ShardId, ShardInfo> visitor) {
-for (int index = 0; index < shards.size(); index++) {
-if (!shards.get(index).isRemoved()) { visitor.accept(new ShardId(id, index), shards.get(index)); }
-}
-}
+  /** Visits the shards that have not been removed, by ascending index. */
+  public void forEachShard(BiConsumer<ShardId, ShardInfo> visitor) {
+    for (int index = 0; index < shards.size(); index++) {
+      if (!shards.get(index).isRemoved()) {
+        visitor.accept(new ShardId(id, index), shards.get(index));
+      }
+    }
+  }
 
-public BaseOffset getBaseOffset(int shardIndex) { return BaseOffset.findInList(baseOffsets, shardIndex); }
+  public BaseOffset getBaseOffset(int shardIndex) {
+    return BaseOffset.findInList(baseOffsets, shardIndex);
+  }
 
-public boolean isSealed() { return seal != null; }
+  public boolean isSealed() {
+    return seal != null;
+  }
 
-/** Returns whether the stream is sealed, and the controller lacks the end of that shard. */
-public boolean awaitsEndOffset(int shardIndex) { return seal != null && seal.unreportedShardIndexes().contains(shardIndex); }
+  /** Returns whether the stream is sealed, and the controller lacks the end of that shard. */
+  public boolean awaitsEndOffset(int shardIndex) {
+    return seal != null && seal.unreportedShardIndexes().contains(shardIndex);
+  }
 
-public StreamInfo withSeal(StreamSeal newSeal) {
-return new StreamInfo(id, uuid, name, config, shards, inheritedProducerIdLimit, baseOffsets, newSeal);
-}
+  public StreamInfo withSeal(StreamSeal newSeal) {
+    return new StreamInfo(
+        id, uuid, name, config, shards, inheritedProducerIdLimit, baseOffsets, newSeal);
+  }
 
-public StreamInfo withBaseOffsets(List<BaseOffset> newBaseOffsets) {
-return new StreamInfo(id, uuid, name, config, shards, inheritedProducerIdLimit, newBaseOffsets, seal);
-}
+  public StreamInfo withBaseOffsets(List<BaseOffset> newBaseOffsets) {
+    return new StreamInfo(
+        id, uuid, name, config, shards, inheritedProducerIdLimit, newBaseOffsets, seal);
+  }
 
   public StreamInfo withConfig(StreamConfig newConfig) {
     return new StreamInfo(

@@ -15,8 +15,6 @@ public record RetentionHold(
   /** The holder that stands for the readers that the {@link RetentionGuard} does not name. */
   public static final String SESSIONS = "MQTT sessions";
 
-
-
   public static String formatClientHolder(String clientId) {
     return "client " + clientId;
   }

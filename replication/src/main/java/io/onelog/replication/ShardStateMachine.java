@@ -135,8 +135,10 @@ public interface ShardStateMachine {
   }
 
   /** Returns whether a sealed shard must remain, because a QoS 2 publisher may still resend. */
-default boolean holdsPacketIds() { return false; }
+  default boolean holdsPacketIds() {
+    return false;
+  }
 
-/** The replica was removed. On a leader, {@link #onLeadershipLost} has run. */
+  /** The replica was removed. On a leader, {@link #onLeadershipLost} has run. */
   void close();
 }

@@ -1,7 +1,5 @@
 package io.onelog.replication;
 
-import io.onelog.metadata.UnreadRecords;
-import io.onelog.metadata.UnreadTotal;
 import static io.onelog.replication.TestCluster.SHARD;
 import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.util.Objects.requireNonNull;
@@ -11,6 +9,8 @@ import io.onelog.core.ShardId;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommittedOffset;
 import io.onelog.metadata.StreamConfig;
+import io.onelog.metadata.UnreadRecords;
+import io.onelog.metadata.UnreadTotal;
 import io.onelog.replication.context.ReplicationEvent;
 import io.onelog.replication.testing.SimulatedReplicationCluster.Options;
 import io.onelog.storage.SegmentSummary;
@@ -206,7 +206,13 @@ class RetentionTest {
         .containsExactly("group billing", "client charger");
 
     configureStream(config -> config.withMaxUnreadMs(SHORT_RETENTION_MS));
-    assertThat(cluster.getNode(leaderId).metadataClient().getMetadata().getReaders().listUnreadRecords(UnreadTotal.Cause.RECORDS_DELETED))
+    assertThat(
+            cluster
+                .getNode(leaderId)
+                .metadataClient()
+                .getMetadata()
+                .getReaders()
+                .listUnreadRecords(UnreadTotal.Cause.RECORDS_DELETED))
         .containsExactly(
             new UnreadRecords("group billing", SHARD.streamId(), 877),
             new UnreadRecords("client charger", SHARD.streamId(), 500));

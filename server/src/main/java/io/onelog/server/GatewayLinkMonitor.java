@@ -101,8 +101,7 @@ final class GatewayLinkMonitor {
             .filter(nodeId -> !messenger.isConnected(nodeId))
             .toList();
     return !unreachableIds.isEmpty()
-        && metadata.streamShards()
-            .anyMatch(shard -> unreachableIds.contains(shard.leaderId()));
+        && metadata.streamShards().anyMatch(shard -> unreachableIds.contains(shard.leaderId()));
   }
 
   private List<Integer> listOtherNodeIds(NodeRole role, int excludedId) {

@@ -24,7 +24,6 @@ import io.onelog.server.admin.RetentionMonitor;
 import io.onelog.server.admin.StorageAccess;
 import io.onelog.server.config.NodeConfig;
 import io.onelog.session.client.CredentialClient;
-import io.onelog.session.server.source.UnreadRecordGuard;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import io.onelog.transport.NetworkMessenger;
@@ -127,7 +126,8 @@ public final class Node {
     }
     if (storage != null) {
       storage.addLoopsTo(accessEnforcer);
-    } if (hasDataDirectory()) {
+    }
+    if (hasDataDirectory()) {
       metadata
           .getIdentityManager()
           .addDivergenceListener(() -> deviceRelease.releaseForStop(() -> {}));

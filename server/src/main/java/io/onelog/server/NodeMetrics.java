@@ -59,9 +59,7 @@ final class NodeMetrics {
         name,
         () -> {
           ClusterMetadata cluster = client.getMetadata();
-          return cluster.streamShards()
-              .filter(shard -> condition.test(cluster, shard))
-              .count();
+          return cluster.streamShards().filter(shard -> condition.test(cluster, shard)).count();
         });
   }
 

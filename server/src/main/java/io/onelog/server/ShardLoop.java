@@ -50,7 +50,8 @@ record ShardLoop(
             environment,
             modules.session(),
             messenger,
-            metadata, metadata::submit,
+            metadata,
+            metadata::submit,
             replication,
             streams::createFenceClient,
             decompressor);

@@ -79,7 +79,11 @@ final class StorageRole {
     store.runWhenPermanent(() -> identity.setWal(store.getWalId(), store::getDurablePosition));
     UnreadRecordGuard guard =
         new UnreadRecordGuard(
-            environment, modules.session().timeouts(), messenger, metadata.getClient(), metadata.getClient()::submit);
+            environment,
+            modules.session().timeouts(),
+            messenger,
+            metadata.getClient(),
+            metadata.getClient()::submit);
     List<Endpoint> endpoints = messenger.listShardEndpoints(config.nodeId());
     for (int index = 0; index < endpoints.size(); index++) {
       Endpoint endpoint = endpoints.get(index);

@@ -41,8 +41,10 @@ final class WriteBarrier {
     ClusterMetadata image = view.getMetadata();
     image.forEachShard(
         (shardId, _) -> {
-          if (image.isStreamDeleted(shardId.streamId())) { return; }
-if (!Objects.requireNonNull(image.getStream(shardId.streamId())).isInternal()) {
+          if (image.isStreamDeleted(shardId.streamId())) {
+            return;
+          }
+          if (!Objects.requireNonNull(image.getStream(shardId.streamId())).isInternal()) {
             streamShardIds.add(shardId);
           } else if (!condition.equals(Condition.NONE)) {
             sessionShardIds.add(shardId);

@@ -79,8 +79,6 @@ class IsolationKnownIssuesTest {
         () -> assertThat(admittedBytes).isLessThanOrEqualTo(SHARE_BYTES));
   }
 
-
-
   private List<Device> startConnects(IntStream indexes) {
     List<Device> devices = new ArrayList<>();
     for (int index : indexes.toArray()) {
@@ -92,6 +90,4 @@ class IsolationKnownIssuesTest {
     cluster.runForSeconds(1);
     return devices;
   }
-
-
 }

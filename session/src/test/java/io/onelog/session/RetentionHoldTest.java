@@ -135,17 +135,17 @@ class RetentionHoldTest {
   }
 
   @Test
-void shouldAllowRetentionWithoutSubscribersAfterVotersRestartDuringSessionShardOutage() {
-cluster.runForSeconds(2);
-cluster.getSessionShard("d0").setAvailable(false, false);
+  void shouldAllowRetentionWithoutSubscribersAfterVotersRestartDuringSessionShardOutage() {
+    cluster.runForSeconds(2);
+    cluster.getSessionShard("d0").setAvailable(false, false);
 
-IntStream.range(0, SessionCluster.STORAGE_NODE_COUNT).forEach(cluster::restartNode);
-cluster.runForSeconds(30);
+    IntStream.range(0, SessionCluster.STORAGE_NODE_COUNT).forEach(cluster::restartNode);
+    cluster.runForSeconds(30);
 
-assertThat(limitLogStart(new ShardId(READINGS, 1), 14)).isEqualTo(14);
-}
+    assertThat(limitLogStart(new ShardId(READINGS, 1), 14)).isEqualTo(14);
+  }
 
-@Test
+  @Test
   void shouldHoldFirstSubscriptionMadeOnOtherSideOfPartition() {
     String clientId = cluster.findClientIdOnNode(1);
     cluster.runForSeconds(2);

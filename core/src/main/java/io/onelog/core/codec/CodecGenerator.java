@@ -1,7 +1,5 @@
 package io.onelog.core.codec;
 
-import static java.util.Objects.requireNonNull;
-import java.lang.classfile.TypeKind;
 import static java.lang.classfile.ClassFile.ACC_FINAL;
 import static java.lang.classfile.ClassFile.ACC_PRIVATE;
 import static java.lang.classfile.ClassFile.ACC_PUBLIC;
@@ -12,10 +10,12 @@ import static java.lang.constant.ConstantDescs.CD_long;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
 import static java.lang.constant.ConstantDescs.MTD_void;
+import static java.util.Objects.requireNonNull;
 
 import java.lang.classfile.ClassBuilder;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.TypeKind;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodHandles;
@@ -68,7 +68,8 @@ final class CodecGenerator {
       @Nullable Scalar scalar,
       int codecIndex,
       boolean isNullable,
-      @Nullable AddedIn addedIn, @Nullable FollowsRemoved removed,
+      @Nullable AddedIn addedIn,
+      @Nullable FollowsRemoved removed,
       @Nullable Since since) {}
 
   /** The class whose nest the generated class joins, to reach a private record. */
@@ -132,7 +133,8 @@ final class CodecGenerator {
         scalar,
         nestedCodecs.size() - 1,
         isNullable,
-        component.getAnnotation(AddedIn.class), component.getAnnotation(FollowsRemoved.class),
+        component.getAnnotation(AddedIn.class),
+        component.getAnnotation(FollowsRemoved.class),
         component.getAnnotation(Since.class));
   }
 
@@ -168,22 +170,27 @@ final class CodecGenerator {
     code.new_(record).dup();
     List<ClassDesc> parameterTypes = new ArrayList<>();
     for (Component component : components) {
-      if (component.removed() != null) { emitRemovedRead(code, component.removed()); }
-emitComponentRead(code, component);
+      if (component.removed() != null) {
+        emitRemovedRead(code, component.removed());
+      }
+      emitComponentRead(code, component);
       parameterTypes.add(component.type());
     }
     code.invokespecial(record, INIT_NAME, MethodTypeDesc.of(CD_void, parameterTypes));
   }
 
   private static void emitRemovedRead(CodeBuilder code, FollowsRemoved removed) {
-code.aload(READER_SLOT).loadConstant(removed.firstVersion()).loadConstant(removed.lastVersion());
-code.invokestatic(CODEC, "selectRemovedInput", MethodTypeDesc.of(READER, READER, CD_int, CD_int));
-requireNonNull(Scalar.findScalar(removed.type())).emitRead(code);
-TypeKind kind = TypeKind.from(removed.type());
-code.storeLocal(kind, code.allocateLocal(kind));
-}
+    code.aload(READER_SLOT)
+        .loadConstant(removed.firstVersion())
+        .loadConstant(removed.lastVersion());
+    code.invokestatic(
+        CODEC, "selectRemovedInput", MethodTypeDesc.of(READER, READER, CD_int, CD_int));
+    requireNonNull(Scalar.findScalar(removed.type())).emitRead(code);
+    TypeKind kind = TypeKind.from(removed.type());
+    code.storeLocal(kind, code.allocateLocal(kind));
+  }
 
-private void emitComponentRead(CodeBuilder code, Component component) {
+  private void emitComponentRead(CodeBuilder code, Component component) {
     Scalar scalar = component.scalar();
     if (scalar == null) {
       emitCodecLoad(code, component);

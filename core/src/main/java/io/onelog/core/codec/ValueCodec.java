@@ -36,12 +36,13 @@ public abstract class ValueCodec {
   }
 
   /** Returns the input of the value that {@link FollowsRemoved} skips, or zeros if it is absent. */
-protected static WireReader selectRemovedInput(WireReader reader, int firstVersion, int lastVersion) {
-int version = reader.getFormatVersion();
-return version >= firstVersion && version <= lastVersion ? reader : new WireReader(ZEROS);
-}
+  protected static WireReader selectRemovedInput(
+      WireReader reader, int firstVersion, int lastVersion) {
+    int version = reader.getFormatVersion();
+    return version >= firstVersion && version <= lastVersion ? reader : new WireReader(ZEROS);
+  }
 
-/** Returns the input of a {@link Since} component: {@code reader}, or the encoded default. */
+  /** Returns the input of a {@link Since} component: {@code reader}, or the encoded default. */
   protected static WireReader selectInput(WireReader reader, ClusterVersion since) {
     return reader.getClusterVersion().isAtLeast(since) ? reader : new WireReader(ZEROS);
   }

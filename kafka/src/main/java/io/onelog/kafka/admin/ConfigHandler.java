@@ -1,9 +1,9 @@
 package io.onelog.kafka.admin;
 
-import io.onelog.kafka.protocol.KafkaCloseReason;
 import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.ErrorCounter;
+import io.onelog.kafka.protocol.KafkaCloseReason;
 import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.metadata.StreamInfo;
 import java.util.Arrays;
@@ -39,16 +39,25 @@ public final class ConfigHandler {
   }
 
   /** The Java admin client retries no error of this API, but asks another node after a close. */
-private void handleDescribeConfigs(KafkaRequest request, DescribeConfigsRequestData body) {
-if (!cluster.mayLackStream() || body.resources().stream().noneMatch(resource -> resource.resourceType() == TOPIC_RESOURCE)) {
-sendSettings(request, body); return; }
-cluster.synchronizeMetadata(isCurrent -> {
-if (isCurrent) { sendSettings(request, body); }
-else { request.closeConnection(KafkaCloseReason.STALE_METADATA, "api=" + ApiKeys.DESCRIBE_CONFIGS); }
-});
-}
+  private void handleDescribeConfigs(KafkaRequest request, DescribeConfigsRequestData body) {
+    if (!cluster.mayLackStream()
+        || body.resources().stream()
+            .noneMatch(resource -> resource.resourceType() == TOPIC_RESOURCE)) {
+      sendSettings(request, body);
+      return;
+    }
+    cluster.synchronizeMetadata(
+        isCurrent -> {
+          if (isCurrent) {
+            sendSettings(request, body);
+          } else {
+            request.closeConnection(
+                KafkaCloseReason.STALE_METADATA, "api=" + ApiKeys.DESCRIBE_CONFIGS);
+          }
+        });
+  }
 
-private void sendSettings(KafkaRequest request, DescribeConfigsRequestData body) {
+  private void sendSettings(KafkaRequest request, DescribeConfigsRequestData body) {
     request.respond(
         new DescribeConfigsResponseData()
             .setResults(body.resources().stream().distinct().map(this::describeResource).toList()));
@@ -63,8 +72,7 @@ private void sendSettings(KafkaRequest request, DescribeConfigsRequestData body)
     if (resource.resourceType() == TOPIC_RESOURCE) {
       StreamInfo stream = cluster.findStream(resource.resourceName());
       if (stream == null) {
-        outcome =
-            AdminResult.createUnknownTopic();
+        outcome = AdminResult.createUnknownTopic();
       } else {
         result.setConfigs(describeSettings(stream, resource.configurationKeys()));
       }

@@ -135,12 +135,17 @@ public final class MetadataHandler {
         boolean isById = topic.name() == null || !topic.topicId().equals(Uuid.ZERO_UUID);
         StreamInfo stream =
             isById ? cluster.findStream(topic.topicId()) : cluster.findStream(topic.name());
-        if (stream != null) { streamsById.put(stream.id(), stream); }
-else if (!isById || !"".equals(topic.name())) {
-// Java clients ask by id with an empty name, and take an omitted id for unknown. The consumer
-// would adopt an empty name in the response as the topic's, and fails on a null one.
-response.topics().add(describeUnknownTopic(topic, isById, request.getVersion())); } } }
-ShardTasks<ShardResolver> tasks = new ShardTasks<>(shards);
+        if (stream != null) {
+          streamsById.put(stream.id(), stream);
+        } else if (!isById || !"".equals(topic.name())) {
+          // Java clients ask by id with an empty name, and take an omitted id for unknown. The
+          // consumer
+          // would adopt an empty name in the response as the topic's, and fails on a null one.
+          response.topics().add(describeUnknownTopic(topic, isById, request.getVersion()));
+        }
+      }
+    }
+    ShardTasks<ShardResolver> tasks = new ShardTasks<>(shards);
     streamsById
         .values()
         .forEach(stream -> response.topics().add(describeTopic(stream, aliasId, tasks)));

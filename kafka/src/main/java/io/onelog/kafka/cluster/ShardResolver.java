@@ -52,7 +52,8 @@ public final class ShardResolver {
    */
   public ShardAccess resolveShard(ShardId shardId, int clientEpoch) {
     ShardInfo shard = cluster.getMetadata().getShard(shardId);
-    if (shard == null || cluster.getMetadata().isStreamDeleted(shardId.streamId())) { return new Denied(Errors.UNKNOWN_TOPIC_OR_PARTITION, null, false);
+    if (shard == null || cluster.getMetadata().isStreamDeleted(shardId.streamId())) {
+      return new Denied(Errors.UNKNOWN_TOPIC_OR_PARTITION, null, false);
     }
     if (clientEpoch > shard.leaderEpoch()) {
       return new Denied(Errors.UNKNOWN_LEADER_EPOCH, null, !cluster.isIsolated());

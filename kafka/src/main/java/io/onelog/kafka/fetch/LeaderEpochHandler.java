@@ -68,10 +68,13 @@ public final class LeaderEpochHandler {
             shardId,
             (resolver, onDone) -> {
               findEpochEnd(resolver.resolveShard(shardId, query.currentLeaderEpoch()), query, end);
-if (end.errorCode() == Errors.NONE.code()) {
-// The epochs of a deleted stream of this name end at the base.
-end.setEndOffset(Math.max(end.endOffset(), resolver.getCluster().getMetadata().getBaseOffset(shardId)));
-}
+              if (end.errorCode() == Errors.NONE.code()) {
+                // The epochs of a deleted stream of this name end at the base.
+                end.setEndOffset(
+                    Math.max(
+                        end.endOffset(),
+                        resolver.getCluster().getMetadata().getBaseOffset(shardId)));
+              }
               onDone.run();
             });
       }

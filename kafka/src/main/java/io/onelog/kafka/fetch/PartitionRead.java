@@ -196,7 +196,8 @@ final class PartitionRead implements StreamedRecords {
         status = denied.isElectionPending() ? Status.WAITING : Status.FAILED;
       }
       case ShardAccess.Granted granted -> {
-        access = granted; skipToBaseOffset(reader, granted.replica());
+        access = granted;
+        skipToBaseOffset(reader, granted.replica());
         long inspectedOffset;
         do {
           inspectedOffset = startOffset;
@@ -208,18 +209,20 @@ final class PartitionRead implements StreamedRecords {
   }
 
   /**
- * A position below the base is in a deleted stream of this name. {@code OFFSET_OUT_OF_RANGE} would
- * reset the consumer to the end, so it gets the first records, or an empty batch up to the base.
- */
-private void skipToBaseOffset(ShardReader reader, Replica replica) {
-long baseOffset = reader.shards().getCluster().getMetadata().getBaseOffset(shardId);
-if (startOffset >= 0 && startOffset < baseOffset) {
-startOffset = baseOffset;
-skippedBatch = new EmptyBatch(RecordBatch.encodeEmptyBatch(baseOffset - 1, 1, replica.getLeaderEpoch()));
-}
-}
+   * A position below the base is in a deleted stream of this name. {@code OFFSET_OUT_OF_RANGE}
+   * would reset the consumer to the end, so it gets the first records, or an empty batch up to the
+   * base.
+   */
+  private void skipToBaseOffset(ShardReader reader, Replica replica) {
+    long baseOffset = reader.shards().getCluster().getMetadata().getBaseOffset(shardId);
+    if (startOffset >= 0 && startOffset < baseOffset) {
+      startOffset = baseOffset;
+      skippedBatch =
+          new EmptyBatch(RecordBatch.encodeEmptyBatch(baseOffset - 1, 1, replica.getLeaderEpoch()));
+    }
+  }
 
-/** Settles {@link Status#BEYOND_END}. A deposed leader's log may merely be short. */
+  /** Settles {@link Status#BEYOND_END}. A deposed leader's log may merely be short. */
   void confirmLogEnd(Runnable onDone) {
     Replica replica = getReplica();
     replica.confirmLeadership(

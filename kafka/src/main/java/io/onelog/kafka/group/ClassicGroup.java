@@ -9,8 +9,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.onelog.core.Environment;
-import io.onelog.core.ShardId;
-
 import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.GroupMember;
 import io.onelog.metadata.GroupMembership;
@@ -72,8 +70,6 @@ final class ClassicGroup implements CoordinatedGroup {
   private long initialDelayEndNanos;
   private boolean assignmentReceived;
 
-
-
   private boolean hasUnsavedLeaves;
 
   ClassicGroup(
@@ -84,7 +80,7 @@ final class ClassicGroup implements CoordinatedGroup {
       GroupInfo saved) {
     this.environment = environment;
     this.config = config;
-    
+
     this.access = access;
     this.writer =
         new GroupWriter(
@@ -123,7 +119,8 @@ final class ClassicGroup implements CoordinatedGroup {
         protocolType,
         protocolName,
         leaderId,
-        saved, state == PREPARING_REBALANCE,
+        saved,
+        state == PREPARING_REBALANCE,
         state == COMPLETING_REBALANCE && !assignmentReceived);
   }
 
@@ -228,10 +225,11 @@ final class ClassicGroup implements CoordinatedGroup {
       hasUnsavedLeaves = false;
       rebalanceAfterRemoval();
     }
-    }
+  }
 
-@Override
-public void awaitSaves(Consumer<Errors> callback) { writer.awaitSaves(callback);
+  @Override
+  public void awaitSaves(Consumer<Errors> callback) {
+    writer.awaitSaves(callback);
   }
 
   /** A commit needs the current generation, or no generation while the group has no members. */
@@ -242,18 +240,15 @@ public void awaitSaves(Consumer<Errors> callback) { writer.awaitSaves(callback);
     }
     Errors error =
         checkMember(body.memberId(), body.groupInstanceId(), body.generationIdOrMemberEpoch());
-    return error == Errors.NONE && state == COMPLETING_REBALANCE ? Errors.REBALANCE_IN_PROGRESS : error; }
+    return error == Errors.NONE && state == COMPLETING_REBALANCE
+        ? Errors.REBALANCE_IN_PROGRESS
+        : error;
+  }
 
-@Override
+  @Override
   public int getCommitGeneration(OffsetCommitRequestData body) {
     return body.generationIdOrMemberEpoch();
   }
-
-
-
-
-
-
 
   /** Expires silent members and ends a rebalance phase whose time is up. */
   @Override
@@ -391,7 +386,7 @@ public void awaitSaves(Consumer<Errors> callback) { writer.awaitSaves(callback);
       rebalanceAfterRemoval();
       return;
     }
-    
+
     JoinGroupResponseData response = describeGeneration(member);
     if (attempt.canSkipAssignment()) {
       response.setSkipAssignment(member.getId().equals(leaderId));
@@ -401,8 +396,6 @@ public void awaitSaves(Consumer<Errors> callback) { writer.awaitSaves(callback);
     }
     saveMembership(() -> sendGeneration(member, response));
   }
-
-
 
   /** Starts the join phase unless it is running, and completes it if possible. */
   private void rebalance() {
@@ -473,7 +466,7 @@ public void awaitSaves(Consumer<Errors> callback) { writer.awaitSaves(callback);
     startSyncPhase();
     generation++;
     protocolName = members.selectProtocol();
-    
+
     if (!joined.contains(members.findMember(leaderId))) {
       leaderId = joined.getFirst().getId();
     }
@@ -497,10 +490,6 @@ public void awaitSaves(Consumer<Errors> callback) { writer.awaitSaves(callback);
   private boolean isGenerationCurrent(int savedGeneration) {
     return generation == savedGeneration && state != PREPARING_REBALANCE;
   }
-
-
-
-
 
   private JoinGroupResponseData describeGeneration(Member recipient) {
     JoinGroupResponseData response =

@@ -6,19 +6,15 @@ import io.onelog.metadata.access.AccessOperation;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.apache.kafka.common.message.ConsumerProtocolAssignment;
 import org.apache.kafka.common.message.ConsumerProtocolSubscription;
-import org.apache.kafka.common.protocol.types.Schema;
 import org.apache.kafka.common.protocol.types.SchemaException;
 import org.apache.kafka.common.protocol.types.Struct;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the subscriptions of a classic group's members. */
 final class ClassicSubscriptions {
-
 
   private ClassicSubscriptions() {}
 
@@ -33,18 +29,13 @@ final class ClassicSubscriptions {
       if (subscription == null) {
         return null;
       }
-      Stream.of(subscription.getArray("topics")).map(String.class::cast)
+      Stream.of(subscription.getArray("topics"))
+          .map(String.class::cast)
           .filter(access.createFilter(member.userName(), AccessOperation.READ))
           .forEach(topics::add);
     }
     return topics;
   }
-
-
-
-
-
-
 
   /**
    * Every version starts with the fields of its predecessors. Returns null for invalid input. The
@@ -54,7 +45,7 @@ final class ClassicSubscriptions {
     try {
       ByteBuffer buffer = ByteBuffer.wrap(bytes);
       var _ = buffer.getShort();
-return ConsumerProtocolSubscription.SCHEMA_0.read(buffer);
+      return ConsumerProtocolSubscription.SCHEMA_0.read(buffer);
     } catch (SchemaException | BufferUnderflowException e) {
       return null;
     }

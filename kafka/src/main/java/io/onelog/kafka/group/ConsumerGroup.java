@@ -24,7 +24,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -192,7 +191,7 @@ final class ConsumerGroup implements CoordinatedGroup {
         && member.pendingResponseCount == 0) {
       // This may be the one full heartbeat with which the member reports a lost response.
       member.isAssignmentSent = false;
-      
+
       heartbeat.callback().accept(new ConsumerHeartbeat.Reply(Errors.NONE, member.epoch, null));
     } else {
       heartbeat.refuse(Errors.COORDINATOR_NOT_AVAILABLE);
@@ -208,9 +207,10 @@ final class ConsumerGroup implements CoordinatedGroup {
     if (member == null) {
       return Errors.UNKNOWN_MEMBER_ID;
     }
-    return acceptsCommitEpoch(member, body) ? Errors.NONE : Errors.STALE_MEMBER_EPOCH; }
+    return acceptsCommitEpoch(member, body) ? Errors.NONE : Errors.STALE_MEMBER_EPOCH;
+  }
 
-/** An older epoch is valid if {@code member} has owned every partition since then (KIP-1251). */
+  /** An older epoch is valid if {@code member} has owned every partition since then (KIP-1251). */
   private boolean acceptsCommitEpoch(ConsumerMember member, OffsetCommitRequestData body) {
     int sentEpoch = body.generationIdOrMemberEpoch();
     if (sentEpoch >= member.epoch) {
@@ -235,16 +235,6 @@ final class ConsumerGroup implements CoordinatedGroup {
   public int getCommitGeneration(OffsetCommitRequestData body) {
     return members.isEmpty() ? body.generationIdOrMemberEpoch() : epoch;
   }
-
-
-
-
-
-
-
-
-
-
 
   @Override
   public Errors leave(String memberId, @Nullable String instanceId) {
@@ -271,10 +261,11 @@ final class ConsumerGroup implements CoordinatedGroup {
       updateTargets(true);
       writer.saveMembership(this::getMembership, () -> {});
     }
-    }
+  }
 
-@Override
-public void awaitSaves(Consumer<Errors> callback) { writer.awaitSaves(callback);
+  @Override
+  public void awaitSaves(Consumer<Errors> callback) {
+    writer.awaitSaves(callback);
   }
 
   @Override

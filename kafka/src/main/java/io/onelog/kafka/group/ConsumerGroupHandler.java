@@ -3,7 +3,6 @@ package io.onelog.kafka.group;
 import io.onelog.core.ShardId;
 import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.protocol.ApiRegistry;
-
 import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.metadata.StreamInfo;
@@ -77,7 +76,11 @@ final class ConsumerGroupHandler {
             request.getClientHost(),
             StreamAccess.getUserName(request),
             owned,
-            reply -> coordinator.confirmError(body.groupId(), reply.error(), error -> respond(request, body.groupId(), memberId, reply, error)));
+            reply ->
+                coordinator.confirmError(
+                    body.groupId(),
+                    reply.error(),
+                    error -> respond(request, body.groupId(), memberId, reply, error)));
     Errors error = checkHeartbeat(heartbeat);
     if (error != Errors.NONE) {
       heartbeat.refuse(error);
@@ -94,7 +97,7 @@ final class ConsumerGroupHandler {
     } else if (!heartbeat.hasSubscription()
         || coordinator.tryReserveBytes(body.groupId(), heartbeat.measureBytes())) {
       group.handleHeartbeat(heartbeat);
-      
+
     } else {
       heartbeat.refuse(
           body.memberEpoch() == 0
@@ -102,10 +105,6 @@ final class ConsumerGroupHandler {
               : Errors.COORDINATOR_LOAD_IN_PROGRESS);
     }
   }
-
-
-
-
 
   private Errors checkHeartbeat(ConsumerHeartbeat heartbeat) {
     ConsumerGroupHeartbeatRequestData body = heartbeat.body();
@@ -147,7 +146,11 @@ final class ConsumerGroupHandler {
   }
 
   private void respond(
-      KafkaRequest request, String groupId, String memberId, ConsumerHeartbeat.Reply reply, Errors error) {
+      KafkaRequest request,
+      String groupId,
+      String memberId,
+      ConsumerHeartbeat.Reply reply,
+      Errors error) {
     ConsumerGroupHeartbeatResponseData response =
         new ConsumerGroupHeartbeatResponseData().setErrorCode(errors.recordError(error));
     if (error == Errors.NONE) {

@@ -3,7 +3,6 @@ package io.onelog.kafka.group;
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.AddedIn;
 import io.onelog.metadata.GroupMember;
-import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.state.VersionedCodec;
 import java.time.Duration;
 import java.util.Iterator;
@@ -15,7 +14,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.jspecify.annotations.Nullable;
@@ -60,14 +58,6 @@ final class ConsumerMember {
 
   /** The responses to this member that wait for a save. */
   int pendingResponseCount;
-
-
-
-
-
-
-
-
 
   /** False while the member may have missed {@link #assigned}. It is not saved. */
   boolean isAssignmentSent;
@@ -210,14 +200,4 @@ final class ConsumerMember {
   void restartRevocationTimeout(long nowNanos) {
     revocationDeadlineNanos = nowNanos + Duration.ofMillis(rebalanceTimeoutMs).toNanos();
   }
-
-
-
-
-
-
-
-
-
-
 }

@@ -1,6 +1,5 @@
 package io.onelog.kafka.group;
 
-import io.onelog.core.ShardId;
 import io.onelog.metadata.GroupMembership;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -37,18 +36,14 @@ sealed interface CoordinatedGroup permits ClassicGroup, ConsumerGroup {
   /** Returns the generation with which the controller fences a commit that has been checked. */
   int getCommitGeneration(OffsetCommitRequestData body);
 
-
-
-
-
   /** Removes a member. An administrator names a static member by {@code instanceId} alone. */
   Errors leave(String memberId, @Nullable String instanceId);
 
-/** Must follow the calls of {@link #leave} for one request, in the same task. */
-void completeLeaves();
+  /** Must follow the calls of {@link #leave} for one request, in the same task. */
+  void completeLeaves();
 
-/** Gives {@code callback} the outcome of the saves that have been requested, possibly at once. */
-void awaitSaves(Consumer<Errors> callback);
+  /** Gives {@code callback} the outcome of the saves that have been requested, possibly at once. */
+  void awaitSaves(Consumer<Errors> callback);
 
   void checkTimeouts();
 

@@ -1,7 +1,5 @@
 package io.onelog.kafka.group;
 
-import java.util.EnumSet;
-import java.util.function.Consumer;
 import io.onelog.core.Environment;
 import io.onelog.kafka.cluster.Broker;
 import io.onelog.kafka.cluster.ClusterView;
@@ -9,6 +7,7 @@ import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.metadata.GroupInfo;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import org.agrona.collections.Hashing;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.Errors;
@@ -41,7 +41,13 @@ public final class GroupCoordinator {
 
   private static final int MAX_GROUP_ID_LENGTH = 1_024;
 
-private static final Set<Errors> EXPELLING_ERRORS = EnumSet.of(Errors.UNKNOWN_MEMBER_ID, Errors.ILLEGAL_GENERATION, Errors.FENCED_MEMBER_EPOCH, Errors.STALE_MEMBER_EPOCH, Errors.FENCED_INSTANCE_ID);
+  private static final Set<Errors> EXPELLING_ERRORS =
+      EnumSet.of(
+          Errors.UNKNOWN_MEMBER_ID,
+          Errors.ILLEGAL_GENERATION,
+          Errors.FENCED_MEMBER_EPOCH,
+          Errors.STALE_MEMBER_EPOCH,
+          Errors.FENCED_INSTANCE_ID);
 
   private final Environment environment;
   private final GroupConfig config;
@@ -72,7 +78,7 @@ private static final Set<Errors> EXPELLING_ERRORS = EnumSet.of(Errors.UNKNOWN_ME
   }
 
   /** Registers the handlers of all group APIs. */
-  public void registerApis(ApiRegistry registry,  ErrorCounter errors) {
+  public void registerApis(ApiRegistry registry, ErrorCounter errors) {
     new MembershipHandler(this, config, errors).registerApis(registry);
     new ConsumerGroupHandler(this, config, cluster, errors, environment.loop().getRandom())
         .registerApis(registry);
@@ -202,20 +208,31 @@ private static final Set<Errors> EXPELLING_ERRORS = EnumSet.of(Errors.UNKNOWN_ME
     return checkReadable(groupId);
   }
 
-/**
- * Passes {@code error} to {@code callback}. One that expels a member first waits until the group that
- * gave it proves to be the saved one, and is otherwise replaced by a retriable error.
- */
-void confirmError(String groupId, Errors error, Consumer<Errors> callback) {
-if (!EXPELLING_ERRORS.contains(error)) { callback.accept(error); return; }
-CoordinatedGroup group = groupsById.get(groupId);
-if (group == null || !cluster.getClient().isControllerReachable()) { callback.accept(Errors.COORDINATOR_NOT_AVAILABLE); return; }
-cluster.synchronizeMetadata(isCurrent -> group.awaitSaves(_ -> callback.accept(isCurrent && !group.isStale() ? error : Errors.COORDINATOR_NOT_AVAILABLE)));
-}
+  /**
+   * Passes {@code error} to {@code callback}. One that expels a member first waits until the group
+   * that gave it proves to be the saved one, and is otherwise replaced by a retriable error.
+   */
+  void confirmError(String groupId, Errors error, Consumer<Errors> callback) {
+    if (!EXPELLING_ERRORS.contains(error)) {
+      callback.accept(error);
+      return;
+    }
+    CoordinatedGroup group = groupsById.get(groupId);
+    if (group == null || !cluster.getClient().isControllerReachable()) {
+      callback.accept(Errors.COORDINATOR_NOT_AVAILABLE);
+      return;
+    }
+    cluster.synchronizeMetadata(
+        isCurrent ->
+            group.awaitSaves(
+                _ ->
+                    callback.accept(
+                        isCurrent && !group.isStale() ? error : Errors.COORDINATOR_NOT_AVAILABLE)));
+  }
 
   /**
-   * Makes a saved member retry its JoinGroup or SyncGroup at a
-   * memory bound, which the group's new members or other groups may have reached.
+   * Makes a saved member retry its JoinGroup or SyncGroup at a memory bound, which the group's new
+   * members or other groups may have reached.
    */
   Errors maskMembershipError(String groupId, String memberId, Errors error) {
     return error == Errors.GROUP_MAX_SIZE_REACHED && isSavedMember(groupId, memberId)
@@ -240,8 +257,6 @@ cluster.synchronizeMetadata(isCurrent -> group.awaitSaves(_ -> callback.accept(i
     return budget.tryReserveBytes(
         loadGroup(groupId), cluster.getClient().getGroups().getGroup(groupId), addedBytes);
   }
-
-
 
   /** Returns the group, which is empty if it does not exist. This node must be its coordinator. */
   CoordinatedGroup loadGroup(String groupId) {

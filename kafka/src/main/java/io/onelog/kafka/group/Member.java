@@ -87,7 +87,6 @@ final class Member {
         rebalanceTimeoutMs,
         getSubscription(protocolName),
         assignment,
-        
         List.copyOf(subscriptions.keySet()),
         userName);
   }
@@ -131,8 +130,6 @@ final class Member {
         ? subscription
         : subscriptions.values().stream().filter(Objects::nonNull).findFirst().orElse(NO_BYTES);
   }
-
-
 
   byte[] getAssignment() {
     return assignment;

@@ -1,9 +1,7 @@
 package io.onelog.kafka.group;
 
 import io.onelog.kafka.cluster.Broker;
-import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.protocol.ApiRegistry;
-
 import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.kafka.protocol.KafkaRequest;
 import java.util.function.Consumer;
@@ -33,9 +31,8 @@ final class MembershipHandler {
 
   private final ErrorCounter errors;
 
-  MembershipHandler(
-      GroupCoordinator coordinator, GroupConfig config,  ErrorCounter errors) {
-    
+  MembershipHandler(GroupCoordinator coordinator, GroupConfig config, ErrorCounter errors) {
+
     this.coordinator = coordinator;
     this.config = config;
     this.errors = errors;
@@ -91,7 +88,11 @@ final class MembershipHandler {
             request.getClientHost(),
             StreamAccess.getUserName(request),
             response ->
-                resolveErrorCode(body.groupId(), body.memberId(), response.errorCode(), errorCode -> request.respond(response.setErrorCode(errorCode))));
+                resolveErrorCode(
+                    body.groupId(),
+                    body.memberId(),
+                    response.errorCode(),
+                    errorCode -> request.respond(response.setErrorCode(errorCode))));
     Errors error = checkJoin(body);
     ClassicGroup group =
         error == Errors.NONE ? coordinator.loadGroup(body.groupId(), ClassicGroup.class) : null;
@@ -130,7 +131,12 @@ final class MembershipHandler {
 
   private void handleSync(KafkaRequest request, SyncGroupRequestData body) {
     Consumer<SyncGroupResponseData> callback =
-        response -> resolveErrorCode(body.groupId(), body.memberId(), response.errorCode(), errorCode -> request.respond(response.setErrorCode(errorCode)));
+        response ->
+            resolveErrorCode(
+                body.groupId(),
+                body.memberId(),
+                response.errorCode(),
+                errorCode -> request.respond(response.setErrorCode(errorCode)));
     Errors error = coordinator.checkWritable(body.groupId());
     if (error == Errors.NONE
         && coordinator.loadGroup(body.groupId()) instanceof ClassicGroup group) {
@@ -141,27 +147,30 @@ final class MembershipHandler {
     }
   }
 
-
-
-/** Finds and counts the code that a member gets for the group's {@code errorCode}. */
-private void resolveErrorCode(String groupId, String memberId, short errorCode, Consumer<Short> callback) {
-coordinator.confirmError(groupId, coordinator.maskMembershipError(groupId, memberId, Errors.forCode(errorCode)), error -> callback.accept(errors.recordError(error)));
-}
+  /** Finds and counts the code that a member gets for the group's {@code errorCode}. */
+  private void resolveErrorCode(
+      String groupId, String memberId, short errorCode, Consumer<Short> callback) {
+    coordinator.confirmError(
+        groupId,
+        coordinator.maskMembershipError(groupId, memberId, Errors.forCode(errorCode)),
+        error -> callback.accept(errors.recordError(error)));
+  }
 
   private void handleHeartbeat(KafkaRequest request, HeartbeatRequestData body) {
-    
+
     Errors error = coordinator.checkHeartbeat(body.groupId(), body.memberId());
     if (error == Errors.NONE) {
       error =
-          
-              coordinator.loadGroup(body.groupId()) instanceof ClassicGroup group
-                  ? group.heartbeat(body)
-                  : Errors.UNKNOWN_MEMBER_ID; }
-coordinator.confirmError(body.groupId(), error, confirmed -> answerHeartbeat(request, body, confirmed));
-}
+          coordinator.loadGroup(body.groupId()) instanceof ClassicGroup group
+              ? group.heartbeat(body)
+              : Errors.UNKNOWN_MEMBER_ID;
+    }
+    coordinator.confirmError(
+        body.groupId(), error, confirmed -> answerHeartbeat(request, body, confirmed));
+  }
 
-private void answerHeartbeat(KafkaRequest request, HeartbeatRequestData body, Errors groupError) {
-Errors error = groupError;
+  private void answerHeartbeat(KafkaRequest request, HeartbeatRequestData body, Errors groupError) {
+    Errors error = groupError;
     if (error == Errors.REBALANCE_IN_PROGRESS && coordinator.isIsolated()) {
       // No rebalance can complete here, so the member goes on reading its saved assignment.
       error = Errors.NONE;
@@ -190,7 +199,8 @@ Errors error = groupError;
                     .setErrorCode(errors.recordError(memberError)));
       }
       Errors leaveError = error;
-      group.completeLeaves(); group.awaitSaves(
+      group.completeLeaves();
+      group.awaitSaves(
           saveError ->
               request.respond(
                   response.setErrorCode(

@@ -7,7 +7,6 @@ import io.onelog.core.loop.EventLoop;
 import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.protocol.AbandonedRequestCheck;
 import io.onelog.kafka.protocol.ApiRegistry;
-
 import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.kafka.protocol.KafkaCloseReason;
 import io.onelog.kafka.protocol.KafkaRequest;
@@ -45,13 +44,12 @@ final class OffsetCommitHandler {
       GroupCoordinator coordinator,
       GroupConfig config,
       ClusterView cluster,
-      
       ErrorCounter errors,
       EventLoop loop) {
     this.coordinator = coordinator;
     this.config = config;
     this.cluster = cluster;
-    
+
     this.errors = errors;
     this.loop = loop;
   }
@@ -95,13 +93,17 @@ final class OffsetCommitHandler {
         }
       }
     }
-    commitOffsets(request, body, offsets, error -> {
-validPartitions.forEach(result -> result.setErrorCode(errors.recordError(error)));
-request.respond(response);
-});
-}
+    commitOffsets(
+        request,
+        body,
+        offsets,
+        error -> {
+          validPartitions.forEach(result -> result.setErrorCode(errors.recordError(error)));
+          request.respond(response);
+        });
+  }
 
-/**
+  /**
    * From outside the group, a late commit and an administrator's rewind are the same request. Only
    * the former is followed by the close of its connection.
    */
@@ -141,8 +143,7 @@ request.respond(response);
       Consumer<Errors> callback) {
     Errors error = coordinator.checkCommit(body);
     if (error == Errors.NONE) {
-      error =
-          coordinator.loadGroup(body.groupId()).checkCommit(body);
+      error = coordinator.loadGroup(body.groupId()).checkCommit(body);
     }
     if (error != Errors.NONE) {
       coordinator.confirmError(body.groupId(), error, callback);
@@ -150,7 +151,7 @@ request.respond(response);
     }
 
     CoordinatedGroup group = coordinator.loadGroup(body.groupId());
-    
+
     if (offsets.isEmpty()) {
       callback.accept(Errors.NONE);
       return;

@@ -1,7 +1,5 @@
 package io.onelog.kafka.group;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.onelog.core.ShardId;
 import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.protocol.ApiRegistry;
@@ -55,7 +53,7 @@ final class OffsetFetchHandler {
   }
 
   private void handleFetch(KafkaRequest request, OffsetFetchRequestData body) {
-    
+
     cluster.synchronizeMetadata(isCurrent -> respond(request, body, isCurrent));
   }
 
@@ -93,7 +91,12 @@ final class OffsetFetchHandler {
       result.topics().add(topicResult);
       for (int index : topic.getValue()) {
         ShardId shardId = cluster.findShardId(topic.getKey(), index);
-        CommittedOffset offset = shardId == null ? NO_OFFSET : offsets.getOrDefault(shardId, NO_OFFSET).raiseToBase(cluster.getMetadata().getBaseOffset(shardId));
+        CommittedOffset offset =
+            shardId == null
+                ? NO_OFFSET
+                : offsets
+                    .getOrDefault(shardId, NO_OFFSET)
+                    .raiseToBase(cluster.getMetadata().getBaseOffset(shardId));
         topicResult.partitions().add(describeOffset(index, offset));
       }
     }

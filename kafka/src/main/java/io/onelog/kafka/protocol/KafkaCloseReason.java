@@ -21,8 +21,8 @@ public enum KafkaCloseReason {
   /** Rules that may be outdated have denied a request. */
   STALE_RULES,
 
-/** The metadata may be outdated, and the API has no error that clients retry. */
-STALE_METADATA,
+  /** The metadata may be outdated, and the API has no error that clients retry. */
+  STALE_METADATA,
   CONNECTION_LIMIT,
   MEMORY_LIMIT,
   IDLE_TIMEOUT

@@ -20,7 +20,6 @@ public final class KafkaConnectionState {
   private final AbandonedRequestCheck abandonedRequestCheck;
   private final AtomicBoolean redirectRequested = new AtomicBoolean();
 
-
   /** The last controller version that the node had received. Confined to the main loop. */
   private long acceptedAtVersion;
 
@@ -47,8 +46,6 @@ public final class KafkaConnectionState {
   AbandonedRequestCheck getAbandonedRequestCheck() {
     return abandonedRequestCheck;
   }
-
-
 
   public long getAcceptedAtNanos() {
     return acceptedAtNanos;

@@ -1,7 +1,6 @@
 package io.onelog.kafka.group;
 
 import static io.onelog.kafka.testing.Requests.assertError;
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.kafka.cluster.ClusterView;
@@ -47,8 +46,6 @@ class ConsumerProtocolTest {
   private final Client first = new Client("first", null);
   private final Client second = new Client("second", null);
   private int coordinatorId = GroupClient.findCoordinator(cluster, 0);
-
-
 
   /** A member that adopts each assignment at once, and reports it in its next heartbeat. */
   private final class Client {
@@ -343,33 +340,39 @@ class ConsumerProtocolTest {
   }
 
   /** Java 4.0 to 4.2 acknowledge the new topic in the background, and keep their position. */
-@ParameterizedTest
-@CsvSource({"false, false", "false, true", "true, false", "true, true"})
-void shouldSkipNothingIfMemberCommitsOldPositionInRecreatedTopic(boolean losesCoordinator, boolean fetchesOffsetAgain) {
-first.sendHeartbeat();
-first.fetchOffset();
-if (losesCoordinator) { replaceCoordinator(); first.sendHeartbeat(); }
-long firstNewOffset = acknowledgeRecreatedTopic(50);
-if (fetchesOffsetAgain) { first.fetchOffset(); }
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void shouldSkipNothingIfMemberCommitsOldPositionInRecreatedTopic(
+      boolean losesCoordinator, boolean fetchesOffsetAgain) {
+    first.sendHeartbeat();
+    first.fetchOffset();
+    if (losesCoordinator) {
+      replaceCoordinator();
+      first.sendHeartbeat();
+    }
+    long firstNewOffset = acknowledgeRecreatedTopic(50);
+    if (fetchesOffsetAgain) {
+      first.fetchOffset();
+    }
 
-assertThat(first.commitOffset(first.request.memberEpoch())).isEqualTo(Errors.NONE);
+    assertThat(first.commitOffset(first.request.memberEpoch())).isEqualTo(Errors.NONE);
 
-assertThat(first.fetchOffset()).isEqualTo(firstNewOffset);
-}
+    assertThat(first.fetchOffset()).isEqualTo(firstNewOffset);
+  }
 
-@Test
-void shouldStorePositionOfMemberThatSeeksOnlyInRecreatedTopic() {
-first.sendHeartbeat();
-first.fetchOffset();
-acknowledgeRecreatedTopic(10);
+  @Test
+  void shouldStorePositionOfMemberThatSeeksOnlyInRecreatedTopic() {
+    first.sendHeartbeat();
+    first.fetchOffset();
+    acknowledgeRecreatedTopic(10);
 
-assertThat(first.commitOffset(first.request.memberEpoch())).isEqualTo(Errors.NONE);
+    assertThat(first.commitOffset(first.request.memberEpoch())).isEqualTo(Errors.NONE);
 
-assertThat(first.fetchOffset()).isEqualTo(42);
-assertThat(first.commitWithLeaderEpoch()).isEqualTo(Errors.NONE);
-}
+    assertThat(first.fetchOffset()).isEqualTo(42);
+    assertThat(first.commitWithLeaderEpoch()).isEqualTo(Errors.NONE);
+  }
 
-@Test
+  @Test
   void shouldAssignRecreatedTopicOnlyAfterMemberHasGivenUpTheDeletedOne() {
     first.sendHeartbeat();
     first.sendHeartbeat();
@@ -454,18 +457,19 @@ assertThat(first.commitWithLeaderEpoch()).isEqualTo(Errors.NONE);
     cluster.waitUntilWritable();
   }
 
-/** Returns the offset of the first of the new topic's 100 records. */
-private long acknowledgeRecreatedTopic(int oldRecordCount) {
-Requests.appendValues(cluster.connectToLeader(0), Collections.nCopies(oldRecordCount, "old").toArray(String[]::new));
-recreateTopic(() -> {});
-Requests.appendValues(cluster.connectToLeader(0), Collections.nCopies(100, "new").toArray(String[]::new));
-topicId = ClusterView.getTopicId(cluster.getStream());
-first.partitions = List.of();
-assertThat(List.of(first.sendHeartbeat(), first.sendHeartbeat())).containsOnly(Errors.NONE);
-return Requests.listOffset(cluster.connectToLeader(0), Requests.LATEST).offset() - 100;
-}
-
-
+  /** Returns the offset of the first of the new topic's 100 records. */
+  private long acknowledgeRecreatedTopic(int oldRecordCount) {
+    Requests.appendValues(
+        cluster.connectToLeader(0),
+        Collections.nCopies(oldRecordCount, "old").toArray(String[]::new));
+    recreateTopic(() -> {});
+    Requests.appendValues(
+        cluster.connectToLeader(0), Collections.nCopies(100, "new").toArray(String[]::new));
+    topicId = ClusterView.getTopicId(cluster.getStream());
+    first.partitions = List.of();
+    assertThat(List.of(first.sendHeartbeat(), first.sendHeartbeat())).containsOnly(Errors.NONE);
+    return Requests.listOffset(cluster.connectToLeader(0), Requests.LATEST).offset() - 100;
+  }
 
   private void replaceCoordinator() {
     cluster.crashNode(coordinatorId);
@@ -475,7 +479,6 @@ return Requests.listOffset(cluster.connectToLeader(0), Requests.LATEST).offset()
   }
 
   private <T extends ApiMessage> T callCoordinator(ApiMessage request, int version) {
-    return cluster.connect(coordinatorId)
-        .call(request, version);
+    return cluster.connect(coordinatorId).call(request, version);
   }
 }

@@ -1,10 +1,8 @@
 package io.onelog.kafka.group;
 
 import static io.onelog.kafka.testing.KafkaCluster.TOPIC;
-import static io.onelog.kafka.testing.Requests.EARLIEST;
 import static io.onelog.kafka.testing.Requests.appendValues;
 import static io.onelog.kafka.testing.Requests.assertError;
-import static io.onelog.kafka.testing.Requests.listOffset;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
@@ -18,25 +16,19 @@ import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.metadata.testing.SimulatedMetadataCluster;
-import io.onelog.testkit.ExpectedFailure;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.List;
 import java.util.Map;
-import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
-import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestPartition;
 import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestTopic;
 import org.apache.kafka.common.message.OffsetDeleteResponseData;
-import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The coordinator's stale image, or a client's position, refers to a deleted stream. */
@@ -104,10 +96,6 @@ class RecreatedTopicOffsetsTest {
     assertThat(client.commitOffset(5)).isEqualTo(Errors.NONE);
     assertThat(client.heartbeat()).isEqualTo(Errors.NONE);
   }
-
-
-
-
 
   @Test
   void shouldStoreImportedOffsetInTopicWithoutPredecessor() {

@@ -8,7 +8,6 @@ import static io.onelog.kafka.testing.Requests.createFetch;
 import static io.onelog.kafka.testing.Requests.fetch;
 import static io.onelog.kafka.testing.Requests.getValues;
 import static io.onelog.kafka.testing.Requests.listOffset;
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -104,10 +103,11 @@ class RewindDuringDeletionTest {
     List<String> values = getValues(fetch(cluster.connect(followerId), 0));
 
     assertThat(values).containsExactly("a", "b");
-cluster.getSimulator().getNetwork().heal();
-cluster.runFor(Duration.ofSeconds(10));
-cluster.crashAllExcept(followerId);
-assertThat(Errors.forCode(fetch(cluster.connect(followerId), 0).errorCode())).isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
+    cluster.getSimulator().getNetwork().heal();
+    cluster.runFor(Duration.ofSeconds(10));
+    cluster.crashAllExcept(followerId);
+    assertThat(Errors.forCode(fetch(cluster.connect(followerId), 0).errorCode()))
+        .isEqualTo(Errors.OFFSET_OUT_OF_RANGE);
   }
 
   private void rewindBeforeDeletionIsCommitted() {

@@ -1,6 +1,5 @@
 package io.onelog.kafka.group;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.kafka.testing.GroupClient;
@@ -14,7 +13,6 @@ import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
-import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
@@ -23,6 +21,7 @@ import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetDeleteResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node without the controller reports nothing as absent, even before it detects that state. */
@@ -90,19 +89,19 @@ class StaleAbsenceTest {
     assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
   }
 
-/** The majority may have created {@code orders}, or changed a setting of {@code readings}. */
-@ParameterizedTest
-@CsvSource({"3, orders", "8, orders", "3, readings", "8, readings"})
-void shouldCloseConnectionAtDescribeConfigs(int partitionSeconds, String topicName) {
-partitionNode(partitionSeconds);
-var topic = new DescribeConfigsResource().setResourceType((byte) 2).setResourceName(topicName);
+  /** The majority may have created {@code orders}, or changed a setting of {@code readings}. */
+  @ParameterizedTest
+  @CsvSource({"3, orders", "8, orders", "3, readings", "8, readings"})
+  void shouldCloseConnectionAtDescribeConfigs(int partitionSeconds, String topicName) {
+    partitionNode(partitionSeconds);
+    var topic = new DescribeConfigsResource().setResourceType((byte) 2).setResourceName(topicName);
 
-var call = admin.send(new DescribeConfigsRequestData().setResources(List.of(topic)), 4);
-cluster.runFor(Duration.ofSeconds(15));
+    var call = admin.send(new DescribeConfigsRequestData().setResources(List.of(topic)), 4);
+    cluster.runFor(Duration.ofSeconds(15));
 
-assertThat(call.isDone()).isFalse();
-assertThat(admin.isClosed()).isTrue();
-}
+    assertThat(call.isDone()).isFalse();
+    assertThat(admin.isClosed()).isTrue();
+  }
 
   private void partitionNode(int partitionSeconds) {
     List<String> otherHosts =

@@ -236,7 +236,8 @@ final class ActiveController {
 
   private void expireGroups() {
     if (stateMachine.getGroups().getGroups().stream()
-        .anyMatch(group -> !group.hasMembers() || group.protection().isProvisional()) || !stateMachine.getMetadata().getReaders().unreadTotals().isEmpty()) {
+            .anyMatch(group -> !group.hasMembers() || group.protection().isProvisional())
+        || !stateMachine.getMetadata().getReaders().unreadTotals().isEmpty()) {
       proposals.proposeOnce(
           new ControllerRecord.ExpireGroups(config.groupRetention().toMillis(), true));
     }

@@ -46,9 +46,7 @@ public final class ClusterProgress {
   }
 
   private static long countShards(ClusterMetadata metadata, Predicate<ShardInfo> filter) {
-    return metadata.streamShards()
-        .filter(filter)
-        .count();
+    return metadata.streamShards().filter(filter).count();
   }
 
   private static void addCount(List<String> work, long count, String description) {

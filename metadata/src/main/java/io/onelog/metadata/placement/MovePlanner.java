@@ -112,7 +112,8 @@ public final class MovePlanner {
     loads.values().forEach(load -> load.totalCount = 0);
     metadata.forEachShard(
         (_, shard) -> holders.apply(shard).forEach(id -> getLoad(id).totalCount++));
-    for (StreamInfo stream : metadata.getStoredStreams()) { if ((stream.config().isPinned() || stream.isSealed()) && !isDraining) {
+    for (StreamInfo stream : metadata.getStoredStreams()) {
+      if ((stream.config().isPinned() || stream.isSealed()) && !isDraining) {
         continue;
       }
       loads.values().forEach(load -> load.streamCount = 0);

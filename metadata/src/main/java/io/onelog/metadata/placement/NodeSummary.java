@@ -55,9 +55,7 @@ public record NodeSummary(
     List<ShardInfo> shards =
         !node.hasRole(NodeRole.STORAGE)
             ? List.of()
-            : metadata.streamShards()
-                .filter(shard -> shard.replicas().contains(nodeId))
-                .toList();
+            : metadata.streamShards().filter(shard -> shard.replicas().contains(nodeId)).toList();
     ClusterMembership membership = metadata.getMembership();
     boolean isEmpty = shards.isEmpty() && (!node.alive() || membership.hasReleasedDevices(nodeId));
     return new NodeSummary(

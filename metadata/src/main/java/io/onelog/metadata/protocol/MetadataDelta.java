@@ -1,6 +1,5 @@
 package io.onelog.metadata.protocol;
 
-import io.onelog.metadata.ReaderState;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.ShardId;
@@ -9,6 +8,7 @@ import io.onelog.metadata.ClusterMembership;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.IdentifierSkip;
 import io.onelog.metadata.NodeInfo;
+import io.onelog.metadata.ReaderState;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamDeletion;
 import io.onelog.metadata.StreamInfo;
@@ -43,7 +43,8 @@ public record MetadataDelta(
     List<NodeInfo> nodes,
     List<StreamInfo> streams,
     Map<ShardId, ShardInfo> shards,
-    List<Integer> deletedStreamIds, @AddedIn(formatVersion = 6) @Nullable ReaderState readers,
+    List<Integer> deletedStreamIds,
+    @AddedIn(formatVersion = 6) @Nullable ReaderState readers,
     @AddedIn(formatVersion = 5) @Nullable List<StreamDeletion> recentDeletions,
     @AddedIn(formatVersion = 5) List<IdentifierSkip> identifierSkips) {
 
@@ -57,7 +58,9 @@ public record MetadataDelta(
         continue;
       }
       if (previous == null
-          || !previous.config().equals(stream.config()) || stream.isSealed() || !previous.baseOffsets().equals(stream.baseOffsets())
+          || !previous.config().equals(stream.config())
+          || stream.isSealed()
+          || !previous.baseOffsets().equals(stream.baseOffsets())
           || previous.getShardCount() != stream.getShardCount()) {
         streams.add(stream);
         continue;
@@ -80,8 +83,12 @@ public record MetadataDelta(
         target.getNodes().stream().filter(node -> !node.equals(base.getNode(node.id()))).toList(),
         streams,
         shards,
-        base.getStoredStreams().stream().map(StreamInfo::id).filter(id -> target.getStoredStream(id) == null).toList(),
-        target.getReaders().equals(base.getReaders()) ? null : target.getReaders(), target.getRecentDeletions().equals(base.getRecentDeletions())
+        base.getStoredStreams().stream()
+            .map(StreamInfo::id)
+            .filter(id -> target.getStoredStream(id) == null)
+            .toList(),
+        target.getReaders().equals(base.getReaders()) ? null : target.getReaders(),
+        target.getRecentDeletions().equals(base.getRecentDeletions())
             ? null
             : target.getRecentDeletions(),
         target.getIdentifierSkips());
@@ -98,7 +105,8 @@ public record MetadataDelta(
         nodes,
         newStreams,
         shards,
-        deletedStreamIds, readers,
+        deletedStreamIds,
+        readers,
         recentDeletions,
         identifierSkips);
   }
@@ -125,7 +133,8 @@ public record MetadataDelta(
                     id -> new ArrayList<>(requireNonNull(base.getStoredStream(id)).shards()))
                 .set(shardId.index(), shard));
     changedShardLists.forEach(
-        (id, list) -> newStreams.put(id, requireNonNull(base.getStoredStream(id)).withShards(list)));
+        (id, list) ->
+            newStreams.put(id, requireNonNull(base.getStoredStream(id)).withShards(list)));
     return new ClusterMetadata(
         version,
         clusterId,
@@ -135,7 +144,8 @@ public record MetadataDelta(
         accessControl == null ? base.getAccessControl() : accessControl,
         newMembership,
         newNodes.values(),
-        newStreams.values(), readers == null ? base.getReaders() : readers,
+        newStreams.values(),
+        readers == null ? base.getReaders() : readers,
         recentDeletions == null ? base.getRecentDeletions() : recentDeletions,
         identifierSkips);
   }

@@ -1,13 +1,11 @@
 package io.onelog.metadata.state;
 
-import java.util.stream.Collectors;
-import io.onelog.metadata.ReaderState;
-import io.onelog.core.codec.FollowsRemoved;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.AddedIn;
 import io.onelog.core.codec.ClusterVersion;
+import io.onelog.core.codec.FollowsRemoved;
 import io.onelog.core.codec.VersionGate;
 import io.onelog.metadata.ClusterMembership;
 import io.onelog.metadata.ClusterMetadata;
@@ -19,6 +17,7 @@ import io.onelog.metadata.GroupSize;
 import io.onelog.metadata.IdentifierSkip;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.ReaderState;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamDeletion;
 import io.onelog.metadata.StreamInfo;
@@ -31,6 +30,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +59,8 @@ final class ControllerState {
   /** The greatest leader epoch of any deleted stream. */
   int retiredLeaderEpoch;
 
-final DeletedTopics deletedTopics = new DeletedTopics(); final UnreadReports unreadReports = new UnreadReports();
+  final DeletedTopics deletedTopics = new DeletedTopics();
+  final UnreadReports unreadReports = new UnreadReports();
 
   /** The value of {@link #nextProducerId} when a stream was last deleted. */
   long retiredProducerIdLimit;
@@ -78,7 +79,8 @@ final DeletedTopics deletedTopics = new DeletedTopics(); final UnreadReports unr
   private List<IdentifierSkip> identifierSkips = List.of();
   private AccessControl accessControl = AccessControl.INITIAL;
   private long metadataVersion;
-  private long brokersVersion; private ReaderState readers = ReaderState.EMPTY;
+  private long brokersVersion;
+  private ReaderState readers = ReaderState.EMPTY;
   private @Nullable ClusterMetadata metadataImage;
   private @Nullable ClusterMetadata imageWithoutStreams;
   private @Nullable GroupDirectory groupImage;
@@ -104,7 +106,11 @@ final DeletedTopics deletedTopics = new DeletedTopics(); final UnreadReports unr
       @AddedIn(formatVersion = 4) int retiredLeaderEpoch,
       @AddedIn(formatVersion = 4) long retiredProducerIdLimit,
       @AddedIn(formatVersion = 4) long activityTimeMs,
-      @FollowsRemoved(type = byte[].class, firstVersion = 4, lastVersion = 5) @AddedIn(formatVersion = 6) List<DeletedTopics.Topic> deletedTopics, ReaderState readers, UnreadReports.Image unreadReports,
+      @FollowsRemoved(type = byte[].class, firstVersion = 4, lastVersion = 5)
+          @AddedIn(formatVersion = 6)
+          List<DeletedTopics.Topic> deletedTopics,
+      ReaderState readers,
+      UnreadReports.Image unreadReports,
       @AddedIn(formatVersion = 5) long retiredIncarnation,
       @AddedIn(formatVersion = 5) List<StreamDeletion> recentDeletions,
       @AddedIn(formatVersion = 5) List<IdentifierSkip> identifierSkips) {}
@@ -126,7 +132,9 @@ final DeletedTopics deletedTopics = new DeletedTopics(); final UnreadReports unr
     state.nextProducerId = snapshot.nextProducerId();
     state.nextStreamId = snapshot.nextStreamId();
     state.retiredLeaderEpoch = snapshot.retiredLeaderEpoch();
-    snapshot.deletedTopics().forEach(state.deletedTopics::addTopic); state.readers = snapshot.readers(); state.unreadReports.restoreImage(snapshot.unreadReports());
+    snapshot.deletedTopics().forEach(state.deletedTopics::addTopic);
+    state.readers = snapshot.readers();
+    state.unreadReports.restoreImage(snapshot.unreadReports());
     state.retiredProducerIdLimit = snapshot.retiredProducerIdLimit();
     state.retiredIncarnation = snapshot.retiredIncarnation();
     state.recentDeletions = snapshot.recentDeletions();
@@ -157,7 +165,9 @@ final DeletedTopics deletedTopics = new DeletedTopics(); final UnreadReports unr
             retiredLeaderEpoch,
             retiredProducerIdLimit,
             activityTimeMs,
-            deletedTopics.listTopics(), readers, unreadReports.captureImage(),
+            deletedTopics.listTopics(),
+            readers,
+            unreadReports.captureImage(),
             retiredIncarnation,
             recentDeletions,
             identifierSkips);
@@ -246,13 +256,15 @@ final DeletedTopics deletedTopics = new DeletedTopics(); final UnreadReports unr
     return streams.getTotals();
   }
 
-/** Returns null for a sealed stream. */
-@Nullable StreamInfo getStream(int streamId) {
-StreamInfo stream = streams.getStream(streamId);
-return stream == null || stream.isSealed() ? null : stream;
-}
+  /** Returns null for a sealed stream. */
+  @Nullable StreamInfo getStream(int streamId) {
+    StreamInfo stream = streams.getStream(streamId);
+    return stream == null || stream.isSealed() ? null : stream;
+  }
 
-@Nullable StreamInfo getStoredStream(int streamId) { return streams.getStream(streamId); }
+  @Nullable StreamInfo getStoredStream(int streamId) {
+    return streams.getStream(streamId);
+  }
 
   @Nullable StreamInfo getStreamByName(String name) {
     return streams.getStreamByName(name);
@@ -264,7 +276,9 @@ return stream == null || stream.isSealed() ? null : stream;
 
   void putStream(StreamInfo stream) {
     StreamInfo previous = streams.putStream(stream);
-    if (previous == null || previous.isSealed() != stream.isSealed() || previous.getShardCount() != stream.getShardCount()) {
+    if (previous == null
+        || previous.isSealed() != stream.isSealed()
+        || previous.getShardCount() != stream.getShardCount()) {
       totalGroupSize = null;
     }
     nextStreamId = Math.max(nextStreamId, stream.id() + 1);
@@ -327,15 +341,21 @@ return stream == null || stream.isSealed() ? null : stream;
     onGroupReplaced(groups.put(group.groupId(), group), group);
   }
 
-void removeGroups(List<GroupInfo> removedGroups) {
-removedGroups.forEach(group -> onGroupReplaced(groups.remove(group.groupId()), null));
-deletedTopics.removeGroups(removedGroups.stream().map(GroupInfo::groupId).collect(Collectors.toSet()));
-unreadReports.recordRemovals(this, removedGroups);
-}
+  void removeGroups(List<GroupInfo> removedGroups) {
+    removedGroups.forEach(group -> onGroupReplaced(groups.remove(group.groupId()), null));
+    deletedTopics.removeGroups(
+        removedGroups.stream().map(GroupInfo::groupId).collect(Collectors.toSet()));
+    unreadReports.recordRemovals(this, removedGroups);
+  }
 
-ReaderState getReaders() { return readers; }
+  ReaderState getReaders() {
+    return readers;
+  }
 
-void setReaders(ReaderState newReaders) { readers = newReaders; invalidateMetadata(); }
+  void setReaders(ReaderState newReaders) {
+    readers = newReaders;
+    invalidateMetadata();
+  }
 
   GroupSize measureGroup(@Nullable GroupInfo group) {
     return group == null ? GroupSize.ZERO : ControllerSizes.measureGroup(group, getMetadata());
@@ -366,7 +386,9 @@ void setReaders(ReaderState newReaders) { readers = newReaders; invalidateMetada
         accessControl,
         membership,
         nodes.values(),
-        includedStreams, readers, recentDeletions,
+        includedStreams,
+        readers,
+        recentDeletions,
         identifierSkips);
   }
 

@@ -1,6 +1,5 @@
 package io.onelog.metadata.state;
 
-import io.onelog.metadata.ReaderState;
 import static io.onelog.core.Invariants.checkInvariant;
 
 import io.onelog.core.codec.VersionGate;
@@ -9,6 +8,7 @@ import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.CommandResult.Status;
 import io.onelog.metadata.GroupDirectory;
+import io.onelog.metadata.ReaderState;
 import io.onelog.metadata.UpgradeState;
 import io.onelog.metadata.VoterSet;
 import io.onelog.metadata.access.AccessChange;
@@ -193,11 +193,13 @@ public final class ControllerStateMachine {
       case Command.CreateStream create -> StreamRules.createStream(state, create);
       case Command.DeleteStream delete -> StreamRules.deleteStream(state, delete);
       case Command.ReportSealedShards report -> SealRules.applyReports(state, report.shards());
-case Command.ExtendReadIntents extend -> storeReaders(ReadIntentRules.extendIntents(state.getReaders(), extend));
-case Command.ReplaceReadIntent replace -> storeReaders(ReadIntentRules.replaceIntent(state.getReaders(), replace));
-case Command.CountRemovedGroups count -> state.unreadReports.countRemovedGroups(state, count);
-case Command.ReportUnreadDeletions report -> state.unreadReports.addDeletions(state, report);
-case Command.AddShards add -> StreamRules.addShards(state, add);
+      case Command.ExtendReadIntents extend ->
+          storeReaders(ReadIntentRules.extendIntents(state.getReaders(), extend));
+      case Command.ReplaceReadIntent replace ->
+          storeReaders(ReadIntentRules.replaceIntent(state.getReaders(), replace));
+      case Command.CountRemovedGroups count -> state.unreadReports.countRemovedGroups(state, count);
+      case Command.ReportUnreadDeletions report -> state.unreadReports.addDeletions(state, report);
+      case Command.AddShards add -> StreamRules.addShards(state, add);
       case Command.UpdateStreamConfig update -> StreamRules.updateConfig(state, update);
       case Command.AllocateProducerIds allocate -> allocateProducerIds(allocate.count());
       case Command.ChangeAccess access -> changeAccess(access.change());
@@ -240,5 +242,8 @@ case Command.AddShards add -> StreamRules.addShards(state, add);
     return CommandResult.createSuccess(firstId);
   }
 
-private CommandResult storeReaders(ReaderState readers) { state.setReaders(readers); return CommandResult.OK; }
+  private CommandResult storeReaders(ReaderState readers) {
+    state.setReaders(readers);
+    return CommandResult.OK;
+  }
 }

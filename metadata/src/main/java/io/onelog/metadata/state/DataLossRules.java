@@ -72,16 +72,22 @@ public final class DataLossRules {
 
   /** Returns whether some shard records the replica of {@code nodeId} as damaged. */
   public static boolean hasDamagedReplica(ClusterMetadata metadata, int nodeId) {
-    return metadata.streamShards()
-        .anyMatch(shard -> shard.damaged().contains(nodeId));
+    return metadata.streamShards().anyMatch(shard -> shard.damaged().contains(nodeId));
   }
 
   static CommandResult acceptDataLoss(ControllerState state, List<Integer> lostIds) {
     ClusterMetadata metadata = state.getMetadata();
     List<Integer> absentIds = lostIds.stream().filter(id -> !metadata.isAlive(id)).toList();
-    CommandResult result = restartElections( state, lostIds, id -> hasDamagedReplica(metadata, id), (shard, _) -> restartElection(shard, absentIds));
-if (result.isOk()) { SealRules.removeLostShards(state, absentIds); }
-return result;
+    CommandResult result =
+        restartElections(
+            state,
+            lostIds,
+            id -> hasDamagedReplica(metadata, id),
+            (shard, _) -> restartElection(shard, absentIds));
+    if (result.isOk()) {
+      SealRules.removeLostShards(state, absentIds);
+    }
+    return result;
   }
 
   /**
@@ -104,7 +110,11 @@ return result;
       state.putStream(
           stream.withShards(
               stream.shards().stream()
-                  .map(shard -> shard.isRemoved() ? shard : extendIsr(shard.withSkippedEpochs(SKIPPED_EPOCH_COUNT), storageIds))
+                  .map(
+                      shard ->
+                          shard.isRemoved()
+                              ? shard
+                              : extendIsr(shard.withSkippedEpochs(SKIPPED_EPOCH_COUNT), storageIds))
                   .toList()));
     }
     // A lost entry may have added a shard, whose logs remain.

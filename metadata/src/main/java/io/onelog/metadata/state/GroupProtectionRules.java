@@ -1,12 +1,12 @@
 package io.onelog.metadata.state;
 
-import java.util.ArrayList;
-import java.util.List;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.GroupProtection;
 import io.onelog.metadata.StreamInfo;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -99,7 +99,9 @@ final class GroupProtectionRules {
 
   /** An established group stays even if it has read everything, since more may be written. */
   static void expireGroups(ControllerState state, ControllerRecord.ExpireGroups record) {
-    expireDeletionTimes(state, state.runningTimeMs - record.retentionMs()); UnreadReports.expireTotals(state); List<GroupInfo> expiredGroups = new ArrayList<>();
+    expireDeletionTimes(state, state.runningTimeMs - record.retentionMs());
+    UnreadReports.expireTotals(state);
+    List<GroupInfo> expiredGroups = new ArrayList<>();
     for (GroupInfo group : state.getGroups().getGroups()) {
       if (group.hasMembers()) {
         if (isDue(state, group.protection())) {
@@ -107,7 +109,10 @@ final class GroupProtectionRules {
         }
       } else if (state.runningTimeMs - group.lastActiveMs() >= record.retentionMs()
           && !(record.keepsEstablished() && isProtected(state, group))) {
-        expiredGroups.add(group); } } state.removeGroups(expiredGroups);
+        expiredGroups.add(group);
+      }
+    }
+    state.removeGroups(expiredGroups);
   }
 
   private static void expireDeletionTimes(ControllerState state, long maxTimeMs) {

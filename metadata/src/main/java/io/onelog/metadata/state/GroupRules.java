@@ -1,6 +1,5 @@
 package io.onelog.metadata.state;
 
-import java.util.List;
 import io.onelog.core.ShardId;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
@@ -11,6 +10,7 @@ import io.onelog.metadata.GroupProtection;
 import io.onelog.metadata.OffsetTable;
 import io.onelog.metadata.StreamInfo;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -70,7 +70,8 @@ final class GroupRules {
             Status.SUPERSEDED,
             "another connection has since committed a greater offset in shardId=" + entry.getKey());
       }
-      if (state.getStream(entry.getKey().streamId()) != null && state.getShard(entry.getKey()) != null) {
+      if (state.getStream(entry.getKey().streamId()) != null
+          && state.getShard(entry.getKey()) != null) {
         offsets.put(
             entry.getKey(), CommitOrder.stampOffset(entry.getValue(), stored, state.version));
       }
@@ -118,7 +119,8 @@ final class GroupRules {
   }
 
   /** Members stay subscribed, and so hold a stream that is created under the same name. */
-  static void removeStream(ControllerState state, StreamInfo stream) { state.unreadReports.removeStream(state, stream);
+  static void removeStream(ControllerState state, StreamInfo stream) {
+    state.unreadReports.removeStream(state, stream);
     for (GroupInfo group : state.getGroups().getGroups()) {
       if (group.readsStream(stream)) {
         GroupInfo changed =
@@ -139,9 +141,9 @@ final class GroupRules {
   }
 
   /**
-   * Gives offset 0, which counts as the base, to the groups that were reading a deleted stream of this name. Without an
-   * offset, {@code auto.offset.reset} would skip what is written before the members notice {@code
-   * stream}.
+   * Gives offset 0, which counts as the base, to the groups that were reading a deleted stream of
+   * this name. Without an offset, {@code auto.offset.reset} would skip what is written before the
+   * members notice {@code stream}.
    */
   static void addStream(ControllerState state, StreamInfo stream) {
     Map<ShardId, CommittedOffset> offsets = new LinkedHashMap<>();

@@ -1,102 +1,143 @@
 package io.onelog.metadata.state;
 
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import java.util.function.UnaryOperator;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.Set;
-import java.util.ArrayList;
-import java.util.List;
+import io.onelog.metadata.BaseOffset;
 import io.onelog.metadata.Command.SealedShard;
 import io.onelog.metadata.CommandResult;
-import io.onelog.metadata.TopicTemplate;
 import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.ShardInfo;
-import io.onelog.metadata.StreamSeal;
 import io.onelog.metadata.StreamInfo;
-import io.onelog.metadata.BaseOffset;
+import io.onelog.metadata.StreamSeal;
+import io.onelog.metadata.TopicTemplate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
 /** The removal of a deleted stream's shards, and the base offsets that their ends determine. */
 final class SealRules {
-private SealRules() {}
+  private SealRules() {}
 
-/** Removes {@code stream} at once if neither its end offsets nor any packet id can matter. */
-static void sealStream(ControllerState state, StreamInfo stream) {
-List<String> readerGroupIds = state.getGroups().getGroups().stream()
-.filter(group -> group.hasOffsetIn(stream.id()) || group.protection().subscribedStreamNames().contains(stream.name()))
-.map(GroupInfo::groupId).toList();
-boolean needsReports = state.deletedTopics.recordDeletion(stream, readerGroupIds) || !stream.config().template().equals(TopicTemplate.NONE);
-List<ShardInfo> shards = new ArrayList<>(stream.shards());
-Set<Integer> unreportedIndexes = new TreeSet<>();
-for (int index = 0; index < shards.size(); index++) {
-if (needsReports && !stream.getBaseOffset(index).isPending()) { unreportedIndexes.add(index); }
-else { shards.set(index, ShardInfo.REMOVED); }
-}
-storeSealedStream(state, stream, shards, unreportedIndexes);
-}
+  /** Removes {@code stream} at once if neither its end offsets nor any packet id can matter. */
+  static void sealStream(ControllerState state, StreamInfo stream) {
+    List<String> readerGroupIds =
+        state.getGroups().getGroups().stream()
+            .filter(
+                group ->
+                    group.hasOffsetIn(stream.id())
+                        || group.protection().subscribedStreamNames().contains(stream.name()))
+            .map(GroupInfo::groupId)
+            .toList();
+    boolean needsReports =
+        state.deletedTopics.recordDeletion(stream, readerGroupIds)
+            || !stream.config().template().equals(TopicTemplate.NONE);
+    List<ShardInfo> shards = new ArrayList<>(stream.shards());
+    Set<Integer> unreportedIndexes = new TreeSet<>();
+    for (int index = 0; index < shards.size(); index++) {
+      if (needsReports && !stream.getBaseOffset(index).isPending()) {
+        unreportedIndexes.add(index);
+      } else {
+        shards.set(index, ShardInfo.REMOVED);
+      }
+    }
+    storeSealedStream(state, stream, shards, unreportedIndexes);
+  }
 
-static CommandResult applyReports(ControllerState state, List<SealedShard> reports) {
-reports.stream().collect(Collectors.groupingBy(report -> report.shardId().streamId(), TreeMap::new, Collectors.toList()))
-.forEach((streamId, streamReports) -> applyStreamReports(state, streamId, streamReports));
-return CommandResult.OK;
-}
+  static CommandResult applyReports(ControllerState state, List<SealedShard> reports) {
+    reports.stream()
+        .collect(
+            Collectors.groupingBy(
+                report -> report.shardId().streamId(), TreeMap::new, Collectors.toList()))
+        .forEach((streamId, streamReports) -> applyStreamReports(state, streamId, streamReports));
+    return CommandResult.OK;
+  }
 
-/** Removes the sealed shards whose replicas are all on the dead nodes {@code lostIds}. */
-static void removeLostShards(ControllerState state, List<Integer> lostIds) {
-List<SealedShard> reports = new ArrayList<>();
-for (StreamInfo stream : state.getMetadata().getSealedStreams()) {
-stream.forEachShard((shardId, shard) -> {
-if (lostIds.containsAll(shard.replicas())) { reports.add(new SealedShard(shardId, 0, false)); }
-});
-}
-applyReports(state, reports);
-}
+  /** Removes the sealed shards whose replicas are all on the dead nodes {@code lostIds}. */
+  static void removeLostShards(ControllerState state, List<Integer> lostIds) {
+    List<SealedShard> reports = new ArrayList<>();
+    for (StreamInfo stream : state.getMetadata().getSealedStreams()) {
+      stream.forEachShard(
+          (shardId, shard) -> {
+            if (lostIds.containsAll(shard.replicas())) {
+              reports.add(new SealedShard(shardId, 0, false));
+            }
+          });
+    }
+    applyReports(state, reports);
+  }
 
-/** Returns {@code stream} with the base offsets of the shards that raise it to {@code shardCount}. */
-static StreamInfo extendBaseOffsets(ControllerState state, StreamInfo stream, int shardCount) {
-List<BaseOffset> endOffsets = state.deletedTopics.listEndOffsets(stream.name(), shardCount);
-return endOffsets.size() <= stream.getShardCount() ? stream
-: stream.withBaseOffsets(IntStream.range(0, endOffsets.size())
-.mapToObj(index -> index < stream.getShardCount() ? stream.getBaseOffset(index) : endOffsets.get(index)).toList());
-}
+  /**
+   * Returns {@code stream} with the base offsets of the shards that raise it to {@code shardCount}.
+   */
+  static StreamInfo extendBaseOffsets(ControllerState state, StreamInfo stream, int shardCount) {
+    List<BaseOffset> endOffsets = state.deletedTopics.listEndOffsets(stream.name(), shardCount);
+    return endOffsets.size() <= stream.getShardCount()
+        ? stream
+        : stream.withBaseOffsets(
+            IntStream.range(0, endOffsets.size())
+                .mapToObj(
+                    index ->
+                        index < stream.getShardCount()
+                            ? stream.getBaseOffset(index)
+                            : endOffsets.get(index))
+                .toList());
+  }
 
-private static void applyStreamReports(ControllerState state, int streamId, List<SealedShard> reports) {
-StreamInfo stream = state.getStoredStream(streamId);
-if (stream == null || stream.seal() == null) { return; }
-List<ShardInfo> shards = new ArrayList<>(stream.shards());
-Set<Integer> unreportedIndexes = new TreeSet<>(stream.seal().unreportedShardIndexes());
-for (SealedShard report : reports) {
-int index = report.shardId().index();
-ShardInfo shard = stream.getShard(index);
-boolean isFirstReport = unreportedIndexes.remove(index);
-if (shard != null && !report.holdsPacketIds()) {
-shards.set(index, ShardInfo.REMOVED);
-} else if (shard != null && isFirstReport && shard.hasLeader()) {
-// The next leadership begins by discarding all state but the packet ids.
-shards.set(index, shard.withElection(shard.leaderId(), ShardInfo.NO_NODE));
-}
-}
-storeSealedStream(state, stream, shards, unreportedIndexes);
+  private static void applyStreamReports(
+      ControllerState state, int streamId, List<SealedShard> reports) {
+    StreamInfo stream = state.getStoredStream(streamId);
+    if (stream == null || stream.seal() == null) {
+      return;
+    }
+    List<ShardInfo> shards = new ArrayList<>(stream.shards());
+    Set<Integer> unreportedIndexes = new TreeSet<>(stream.seal().unreportedShardIndexes());
+    for (SealedShard report : reports) {
+      int index = report.shardId().index();
+      ShardInfo shard = stream.getShard(index);
+      boolean isFirstReport = unreportedIndexes.remove(index);
+      if (shard != null && !report.holdsPacketIds()) {
+        shards.set(index, ShardInfo.REMOVED);
+      } else if (shard != null && isFirstReport && shard.hasLeader()) {
+        // The next leadership begins by discarding all state but the packet ids.
+        shards.set(index, shard.withElection(shard.leaderId(), ShardInfo.NO_NODE));
+      }
+    }
+    storeSealedStream(state, stream, shards, unreportedIndexes);
 
-UnaryOperator<List<BaseOffset>> resolver = offsets -> resolveOffsets(offsets, reports);
-state.deletedTopics.updateEndOffsets(stream.name(), resolver);
-StreamInfo successor = state.getStreamByName(stream.name());
-if (successor != null) { state.putStream(successor.withBaseOffsets(resolver.apply(successor.baseOffsets()))); }
-}
+    UnaryOperator<List<BaseOffset>> resolver = offsets -> resolveOffsets(offsets, reports);
+    state.deletedTopics.updateEndOffsets(stream.name(), resolver);
+    StreamInfo successor = state.getStreamByName(stream.name());
+    if (successor != null) {
+      state.putStream(successor.withBaseOffsets(resolver.apply(successor.baseOffsets())));
+    }
+  }
 
-private static List<BaseOffset> resolveOffsets(List<BaseOffset> offsets, List<SealedShard> reports) {
-List<BaseOffset> resolved = new ArrayList<>(offsets);
-for (SealedShard report : reports) {
-BaseOffset base = BaseOffset.findInList(offsets, report.shardId().index());
-if (base.sealedStreamId() == report.shardId().streamId()) {
-resolved.set(report.shardId().index(), BaseOffset.createResolved(Math.max(base.offset(), report.endOffset())));
-}
-}
-return resolved;
-}
+  private static List<BaseOffset> resolveOffsets(
+      List<BaseOffset> offsets, List<SealedShard> reports) {
+    List<BaseOffset> resolved = new ArrayList<>(offsets);
+    for (SealedShard report : reports) {
+      BaseOffset base = BaseOffset.findInList(offsets, report.shardId().index());
+      if (base.sealedStreamId() == report.shardId().streamId()) {
+        resolved.set(
+            report.shardId().index(),
+            BaseOffset.createResolved(Math.max(base.offset(), report.endOffset())));
+      }
+    }
+    return resolved;
+  }
 
-private static void storeSealedStream(ControllerState state, StreamInfo stream, List<ShardInfo> shards, Set<Integer> unreportedIndexes) {
-if (shards.stream().allMatch(ShardInfo::isRemoved)) { state.removeStream(stream.id()); }
-else { state.putStream(stream.withShards(shards).withSeal(new StreamSeal(unreportedIndexes))); }
-}
+  private static void storeSealedStream(
+      ControllerState state,
+      StreamInfo stream,
+      List<ShardInfo> shards,
+      Set<Integer> unreportedIndexes) {
+    if (shards.stream().allMatch(ShardInfo::isRemoved)) {
+      state.removeStream(stream.id());
+    } else {
+      state.putStream(stream.withShards(shards).withSeal(new StreamSeal(unreportedIndexes)));
+    }
+  }
 }

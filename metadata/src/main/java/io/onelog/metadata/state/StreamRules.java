@@ -81,13 +81,17 @@ final class StreamRules {
           Status.INVALID_CONFIG,
           "stream '" + stream.name() + "' stores every unmatched MQTT topic and cannot be deleted");
     }
-    if (state.rulesVersion >= 7) { SealRules.sealStream(state, stream); } else { state.removeStream(stream.id()); }
+    if (state.rulesVersion >= 7) {
+      SealRules.sealStream(state, stream);
+    } else {
+      state.removeStream(stream.id());
+    }
     if (state.rulesVersion >= 5 && !stream.config().template().equals(TopicTemplate.NONE)) {
       state.recordDeletion(stream);
     }
     GroupRules.removeStream(state, stream);
     if (command.retiresLeaderEpochs()) {
-      
+
       state.retiredProducerIdLimit = state.nextProducerId;
       for (ShardInfo shard : stream.shards()) {
         state.retiredLeaderEpoch = Math.max(state.retiredLeaderEpoch, shard.leaderEpoch());
@@ -152,7 +156,9 @@ final class StreamRules {
       addedShards.forEach(
           shard -> shards.add(DataLossRules.prepareAddedShard(metadata, stream.id(), shard)));
       state.putStream(
-          SealRules.extendBaseOffsets(state, stream, shards.size()).withShards(shards).withConfig(pinIfAssigned(stream.config(), command.replicas())));
+          SealRules.extendBaseOffsets(state, stream, shards.size())
+              .withShards(shards)
+              .withConfig(pinIfAssigned(stream.config(), command.replicas())));
     }
     return validation;
   }
@@ -309,7 +315,8 @@ final class StreamRules {
             config,
             shards,
             state.retiredProducerIdLimit,
-            state.deletedTopics.listEndOffsets(name, shards.size()), null));
+            state.deletedTopics.listEndOffsets(name, shards.size()),
+            null));
     GroupRules.addStream(state, requireNonNull(state.getStream(streamId)));
     return streamId;
   }

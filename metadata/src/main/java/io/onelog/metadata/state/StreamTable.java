@@ -34,9 +34,12 @@ final class StreamTable {
   private final NavigableMap<String, NavigableMap<String, Map<Integer, TopicTemplate>>>
       templatesByPrefix = new TreeMap<>();
 
-  private final StreamTotals totals = new StreamTotals(); private int sealedStreamCount;
+  private final StreamTotals totals = new StreamTotals();
+  private int sealedStreamCount;
 
-int countUnsealedStreams() { return streams.size() - sealedStreamCount; }
+  int countUnsealedStreams() {
+    return streams.size() - sealedStreamCount;
+  }
 
   StreamTotals getTotals() {
     return totals;
@@ -102,7 +105,10 @@ int countUnsealedStreams() { return streams.size() - sealedStreamCount; }
   @Nullable StreamInfo putStream(StreamInfo stream) {
     StreamInfo previous = removeStream(stream.id());
     streams.put(stream.id(), stream);
-    totals.countStream(stream, 1); if (stream.isSealed()) { sealedStreamCount++; } else if (!stream.isInternal()) {
+    totals.countStream(stream, 1);
+    if (stream.isSealed()) {
+      sealedStreamCount++;
+    } else if (!stream.isInternal()) {
       TopicTemplate template = stream.config().template();
       clientStreamIdsByName.put(stream.name(), stream.id());
       templatesByPrefix
@@ -119,7 +125,9 @@ int countUnsealedStreams() { return streams.size() - sealedStreamCount; }
     if (stream != null) {
       totals.countStream(stream, -1);
       clientStreamIdsByName.remove(stream.name(), streamId);
-      if (stream.isSealed()) { sealedStreamCount--; } else if (!stream.isInternal()) {
+      if (stream.isSealed()) {
+        sealedStreamCount--;
+      } else if (!stream.isInternal()) {
         removeTemplate(streamId, stream.config().template());
       }
     }
@@ -147,7 +155,8 @@ int countUnsealedStreams() { return streams.size() - sealedStreamCount; }
     List<ShardInfo> shards =
         changedShardLists.computeIfAbsent(
             shardId.streamId(), id -> new ArrayList<>(requireNonNull(streams.get(id)).shards()));
-    totals.replaceShard(requireNonNull(streams.get(shardId.streamId())), shards.set(shardId.index(), shard), shard);
+    totals.replaceShard(
+        requireNonNull(streams.get(shardId.streamId())), shards.set(shardId.index(), shard), shard);
   }
 
   private void mergeChangedShards(int streamId) {

@@ -13,22 +13,25 @@ final class StreamTotals {
   private int shardCount;
   private long sizeBytes;
 
-/** {@code delta} is 1 to add {@code stream} and its shards, or -1 to subtract them. */
-void countStream(StreamInfo stream, int delta) {
-if (isCounted(stream)) {
-sizeBytes += delta * ControllerSizes.measureStream(stream);
-stream.forEachShard((_, shard) -> countShard(shard, delta));
-}
-}
+  /** {@code delta} is 1 to add {@code stream} and its shards, or -1 to subtract them. */
+  void countStream(StreamInfo stream, int delta) {
+    if (isCounted(stream)) {
+      sizeBytes += delta * ControllerSizes.measureStream(stream);
+      stream.forEachShard((_, shard) -> countShard(shard, delta));
+    }
+  }
 
-void replaceShard(StreamInfo stream, ShardInfo previous, ShardInfo current) {
-if (isCounted(stream)) { countShard(previous, -1); countShard(current, 1); }
-}
+  void replaceShard(StreamInfo stream, ShardInfo previous, ShardInfo current) {
+    if (isCounted(stream)) {
+      countShard(previous, -1);
+      countShard(current, 1);
+    }
+  }
 
-/** A deletion makes room at once. Only shards that turn out to remain are counted again. */
-private static boolean isCounted(StreamInfo stream) {
-return stream.seal() == null || stream.seal().unreportedShardIndexes().isEmpty();
-}
+  /** A deletion makes room at once. Only shards that turn out to remain are counted again. */
+  private static boolean isCounted(StreamInfo stream) {
+    return stream.seal() == null || stream.seal().unreportedShardIndexes().isEmpty();
+  }
 
   /** {@code delta} is 1 to add {@code shard}, or -1 to subtract it. */
   private void countShard(ShardInfo shard, int delta) {

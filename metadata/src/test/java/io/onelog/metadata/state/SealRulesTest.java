@@ -1,136 +1,154 @@
 package io.onelog.metadata.state;
 
-import java.util.Collections;
-import java.util.Set;
-import java.util.Map;
-import java.util.List;
-import io.onelog.metadata.StreamInfo;
-import io.onelog.metadata.TopicTemplate;
-import io.onelog.metadata.StreamConfig;
-import io.onelog.metadata.CommittedOffset;
-import io.onelog.core.ShardId;
-import io.onelog.metadata.protocol.MetadataDelta;
-import io.onelog.metadata.ClusterMetadata;
-import io.onelog.metadata.BaseOffset;
-import io.onelog.metadata.Command;
-import org.junit.jupiter.api.Test;
 import static io.onelog.metadata.BaseOffset.createResolved;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.core.ShardId;
+import io.onelog.metadata.BaseOffset;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.Command;
+import io.onelog.metadata.CommittedOffset;
+import io.onelog.metadata.StreamConfig;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.TopicTemplate;
+import io.onelog.metadata.protocol.MetadataDelta;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
 class SealRulesTest extends StateMachineTestBase {
-private static final String NAME = "orders";
-private static final String GROUP_ID = "billing";
+  private static final String NAME = "orders";
+  private static final String GROUP_ID = "billing";
 
-@Test
-void shouldRemoveUnreadStreamWithoutMqttTopicsAtOnce() {
-deleteStream(createStream(2));
+  @Test
+  void shouldRemoveUnreadStreamWithoutMqttTopicsAtOnce() {
+    deleteStream(createStream(2));
 
-assertThat(stateMachine.getMetadata().getSealedStreams()).isEmpty();
-createStream(2);
-assertThat(getStream().baseOffsets()).isEmpty();
-}
+    assertThat(stateMachine.getMetadata().getSealedStreams()).isEmpty();
+    createStream(2);
+    assertThat(getStream().baseOffsets()).isEmpty();
+  }
 
-@Test
-void shouldResolveBaseThroughStreamThatWasDeletedWhileItWaited() {
-int firstId = createAndDeleteReadStream(1);
-deleteStream(createStream(1));
-createStream(1);
-assertThat(getStream().getBaseOffset(0).isPending()).isTrue();
+  @Test
+  void shouldResolveBaseThroughStreamThatWasDeletedWhileItWaited() {
+    int firstId = createAndDeleteReadStream(1);
+    deleteStream(createStream(1));
+    createStream(1);
+    assertThat(getStream().getBaseOffset(0).isPending()).isTrue();
 
-reportShard(firstId, 0, 70, false);
+    reportShard(firstId, 0, 70, false);
 
-assertThat(getStream().baseOffsets()).containsExactly(createResolved(70));
-assertThat(stateMachine.getMetadata().getSealedStreams()).isEmpty();
-}
+    assertThat(getStream().baseOffsets()).containsExactly(createResolved(70));
+    assertThat(stateMachine.getMetadata().getSealedStreams()).isEmpty();
+  }
 
-@Test
-void shouldContinuePartitionThatIntermediateStreamLacked() {
-int firstId = createAndDeleteReadStream(2);
-reportShard(firstId, 0, 10, false);
-int secondId = createStream(1);
-deleteStream(secondId);
-reportShard(secondId, 0, 15, false);
-createStream(1);
+  @Test
+  void shouldContinuePartitionThatIntermediateStreamLacked() {
+    int firstId = createAndDeleteReadStream(2);
+    reportShard(firstId, 0, 10, false);
+    int secondId = createStream(1);
+    deleteStream(secondId);
+    reportShard(secondId, 0, 15, false);
+    createStream(1);
 
-executeCommand(0, new Command.AddShards(NAME, 3, false, List.of()));
-reportShard(firstId, 1, 20, false);
+    executeCommand(0, new Command.AddShards(NAME, 3, false, List.of()));
+    reportShard(firstId, 1, 20, false);
 
-assertThat(getStream().baseOffsets()).containsExactly(createResolved(15), createResolved(20));
-assertThat(getStream().getBaseOffset(2)).isEqualTo(BaseOffset.ZERO);
-}
+    assertThat(getStream().baseOffsets()).containsExactly(createResolved(15), createResolved(20));
+    assertThat(getStream().getBaseOffset(2)).isEqualTo(BaseOffset.ZERO);
+  }
 
-@Test
-void shouldKeepOnlyShardThatHoldsPacketIds() {
-int streamId = createAndDeleteReadStream(2);
-ClusterMetadata before = stateMachine.getMetadata();
+  @Test
+  void shouldKeepOnlyShardThatHoldsPacketIds() {
+    int streamId = createAndDeleteReadStream(2);
+    ClusterMetadata before = stateMachine.getMetadata();
 
-reportShard(streamId, 0, 10, true);
-reportShard(streamId, 1, 20, false);
+    reportShard(streamId, 0, 10, true);
+    reportShard(streamId, 1, 20, false);
 
-ClusterMetadata image = MetadataDelta.between(before, stateMachine.getMetadata()).applyTo(before, 0);
-assertThat(image.isStreamDeleted(streamId)).isTrue();
-assertThat(image.getStreamByName(NAME)).isNull();
-assertThat(image.getShard(new ShardId(streamId, 0))).isNotNull();
-assertThat(image.getShard(new ShardId(streamId, 1))).isNull();
-reportShard(streamId, 0, 10, false);
-assertThat(stateMachine.getMetadata().getSealedStreams()).isEmpty();
-}
+    ClusterMetadata image =
+        MetadataDelta.between(before, stateMachine.getMetadata()).applyTo(before, 0);
+    assertThat(image.isStreamDeleted(streamId)).isTrue();
+    assertThat(image.getStreamByName(NAME)).isNull();
+    assertThat(image.getShard(new ShardId(streamId, 0))).isNotNull();
+    assertThat(image.getShard(new ShardId(streamId, 1))).isNull();
+    reportShard(streamId, 0, 10, false);
+    assertThat(stateMachine.getMetadata().getSealedStreams()).isEmpty();
+  }
 
-@Test
-void shouldNotAwaitShardWhoseReplicasAreAllLost() {
-createAndDeleteReadStream(1);
-registerNode(3, 1);
-createStream(1);
-List<Integer> lostIds = List.of(0, 1, 2);
-lostIds.forEach(nodeId -> setLiveness(nodeId, false));
+  @Test
+  void shouldNotAwaitShardWhoseReplicasAreAllLost() {
+    createAndDeleteReadStream(1);
+    registerNode(3, 1);
+    createStream(1);
+    List<Integer> lostIds = List.of(0, 1, 2);
+    lostIds.forEach(nodeId -> setLiveness(nodeId, false));
 
-assertThat(executeCommand(3, new Command.AcceptDataLoss(lostIds)).isOk()).isTrue();
+    assertThat(executeCommand(3, new Command.AcceptDataLoss(lostIds)).isOk()).isTrue();
 
-assertThat(getStream().getBaseOffset(0).isPending()).isFalse();
-assertThat(stateMachine.getMetadata().getSealedStreams()).isEmpty();
-}
+    assertThat(getStream().getBaseOffset(0).isPending()).isFalse();
+    assertThat(stateMachine.getMetadata().getSealedStreams()).isEmpty();
+  }
 
-@Test
-void shouldRestoreEndOffsetsAndSealsFromSnapshot() {
-int streamId = createAndDeleteReadStream(2);
-reportShard(streamId, 0, 10, false);
+  @Test
+  void shouldRestoreEndOffsetsAndSealsFromSnapshot() {
+    int streamId = createAndDeleteReadStream(2);
+    reportShard(streamId, 0, 10, false);
 
-ControllerStateMachine restored = new ControllerStateMachine();
-restored.restoreSnapshot(stateMachine.captureSnapshot().get());
+    ControllerStateMachine restored = new ControllerStateMachine();
+    restored.restoreSnapshot(stateMachine.captureSnapshot().get());
 
-assertThat(restored.captureSnapshot().get()).isEqualTo(stateMachine.captureSnapshot().get());
-assertThat(restored.getMetadata().getSealedStreams()).isEqualTo(stateMachine.getMetadata().getSealedStreams()).hasSize(1);
-}
+    assertThat(restored.captureSnapshot().get()).isEqualTo(stateMachine.captureSnapshot().get());
+    assertThat(restored.getMetadata().getSealedStreams())
+        .isEqualTo(stateMachine.getMetadata().getSealedStreams())
+        .hasSize(1);
+  }
 
-@Test
-void shouldForgetOldestNamesBeyondTheLimit() {
-DeletedTopics topics = new DeletedTopics();
-List<BaseOffset> endOffsets = Collections.nCopies(DeletedTopics.MAX_ITEM_COUNT / 3, BaseOffset.ZERO);
+  @Test
+  void shouldForgetOldestNamesBeyondTheLimit() {
+    DeletedTopics topics = new DeletedTopics();
+    List<BaseOffset> endOffsets =
+        Collections.nCopies(DeletedTopics.MAX_ITEM_COUNT / 3, BaseOffset.ZERO);
 
-for (String name : List.of("a", "b", "a", "c")) { topics.addTopic(new DeletedTopics.Topic(name, endOffsets, Set.of(GROUP_ID))); }
+    for (String name : List.of("a", "b", "a", "c")) {
+      topics.addTopic(new DeletedTopics.Topic(name, endOffsets, Set.of(GROUP_ID)));
+    }
 
-assertThat(topics.listTopics()).extracting(DeletedTopics.Topic::name).containsExactly("a", "c");
-}
+    assertThat(topics.listTopics()).extracting(DeletedTopics.Topic::name).containsExactly("a", "c");
+  }
 
-private int createAndDeleteReadStream(int shardCount) {
-int streamId = createStream(shardCount);
-var offsets = Map.of(new ShardId(streamId, 0), new CommittedOffset(5, -1, ""));
-assertThat(executeCommand(0, new Command.CommitOffsets(GROUP_ID, -1, offsets)).isOk()).isTrue();
-deleteStream(streamId);
-return streamId;
-}
+  private int createAndDeleteReadStream(int shardCount) {
+    int streamId = createStream(shardCount);
+    var offsets = Map.of(new ShardId(streamId, 0), new CommittedOffset(5, -1, ""));
+    assertThat(executeCommand(0, new Command.CommitOffsets(GROUP_ID, -1, offsets)).isOk()).isTrue();
+    deleteStream(streamId);
+    return streamId;
+  }
 
-private int createStream(int shardCount) {
-var config = new StreamConfig(TopicTemplate.NONE, StreamConfig.UNLIMITED, StreamConfig.UNLIMITED, false);
-assertThat(executeCommand(0, new Command.CreateStream(NAME, shardCount, config, false)).isOk()).isTrue();
-return getStream().id();
-}
+  private int createStream(int shardCount) {
+    var config =
+        new StreamConfig(TopicTemplate.NONE, StreamConfig.UNLIMITED, StreamConfig.UNLIMITED, false);
+    assertThat(executeCommand(0, new Command.CreateStream(NAME, shardCount, config, false)).isOk())
+        .isTrue();
+    return getStream().id();
+  }
 
-private void deleteStream(int streamId) { assertThat(executeCommand(0, new Command.DeleteStream(streamId)).isOk()).isTrue(); }
+  private void deleteStream(int streamId) {
+    assertThat(executeCommand(0, new Command.DeleteStream(streamId)).isOk()).isTrue();
+  }
 
-private void reportShard(int streamId, int index, long endOffset, boolean holdsPacketIds) {
-executeCommand(0, new Command.ReportSealedShards(List.of(new Command.SealedShard(new ShardId(streamId, index), endOffset, holdsPacketIds))));
-}
+  private void reportShard(int streamId, int index, long endOffset, boolean holdsPacketIds) {
+    executeCommand(
+        0,
+        new Command.ReportSealedShards(
+            List.of(
+                new Command.SealedShard(new ShardId(streamId, index), endOffset, holdsPacketIds))));
+  }
 
-private StreamInfo getStream() { return requireNonNull(stateMachine.getMetadata().getStreamByName(NAME)); }
+  private StreamInfo getStream() {
+    return requireNonNull(stateMachine.getMetadata().getStreamByName(NAME));
+  }
 }

@@ -1,6 +1,5 @@
 package io.onelog.metadata.testing;
 
-import io.onelog.metadata.ReaderState;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.HostPort;
@@ -12,6 +11,7 @@ import io.onelog.metadata.IdentifierSkip;
 import io.onelog.metadata.NodeDescriptor;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.ReaderState;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamDeletion;
@@ -45,7 +45,8 @@ public final class ClusterMetadataBuilder {
 
   private ClusterMembership membership = ClusterMembership.EMPTY;
   private long version;
-  private int nextStreamId; private ReaderState readers = ReaderState.EMPTY;
+  private int nextStreamId;
+  private ReaderState readers = ReaderState.EMPTY;
 
   /** Returns a descriptor with the host {@code node<ID>} and the standard ports. */
   public static NodeDescriptor createDescriptor(int nodeId, NodeRole... roles) {
@@ -166,9 +167,12 @@ public final class ClusterMetadataBuilder {
     return this;
   }
 
-  public ClusterMetadataBuilder updateReaders(UnaryOperator<ReaderState> update) { readers = update.apply(readers); return this; }
+  public ClusterMetadataBuilder updateReaders(UnaryOperator<ReaderState> update) {
+    readers = update.apply(readers);
+    return this;
+  }
 
-public ClusterMetadata build() {
+  public ClusterMetadata build() {
     return new ClusterMetadata(
         ++version,
         "test-cluster",
@@ -178,7 +182,9 @@ public ClusterMetadata build() {
         accessControl,
         membership,
         nodes.values(),
-        streams.values(), readers, deletions,
+        streams.values(),
+        readers,
+        deletions,
         identifierSkips);
   }
 }

@@ -1,51 +1,75 @@
 package io.onelog.replication.context;
 
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
-import java.util.List;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.time.Duration;
-import io.onelog.metadata.UnreadTotal;
-import io.onelog.metadata.UnreadRecords;
-import io.onelog.metadata.MetadataClient;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.Command;
+import io.onelog.metadata.MetadataClient;
+import io.onelog.metadata.UnreadRecords;
+import io.onelog.metadata.UnreadTotal;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** Sends the records that one loop has deleted unread to the controller, one report at a time. */
 public final class UnreadDeletionReporter {
-private static final Logger LOGGER = LoggerFactory.getLogger(UnreadDeletionReporter.class);
-private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+  private static final Logger LOGGER = LoggerFactory.getLogger(UnreadDeletionReporter.class);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
-/** The controller keeps no more totals. */
-private static final int MAX_READER_COUNT = 256;
+  /** The controller keeps no more totals. */
+  private static final int MAX_READER_COUNT = 256;
 
-private final EventLoop loop;
-private final MetadataClient client;
-private final SequencedMap<UnreadRecords.Reader, UnreadRecords> unsentRecords = new LinkedHashMap<>();
-private boolean isReporting;
+  private final EventLoop loop;
+  private final MetadataClient client;
+  private final SequencedMap<UnreadRecords.Reader, UnreadRecords> unsentRecords =
+      new LinkedHashMap<>();
+  private boolean isReporting;
 
-UnreadDeletionReporter(EventLoop loop, MetadataClient client) { this.loop = loop; this.client = client; }
+  UnreadDeletionReporter(EventLoop loop, MetadataClient client) {
+    this.loop = loop;
+    this.client = client;
+  }
 
-public void addRecords(UnreadRecords records) {
-unsentRecords.merge(records.getReader(), records, UnreadRecords::plus);
-if (unsentRecords.size() > MAX_READER_COUNT) { unsentRecords.pollFirstEntry(); }
-startReport();
-}
+  public void addRecords(UnreadRecords records) {
+    unsentRecords.merge(records.getReader(), records, UnreadRecords::plus);
+    if (unsentRecords.size() > MAX_READER_COUNT) {
+      unsentRecords.pollFirstEntry();
+    }
+    startReport();
+  }
 
-private void startReport() {
-if (isReporting || unsentRecords.isEmpty()) { return; }
-isReporting = true;
-submitReport(new Command.ReportUnreadDeletions(loop.getRandom().nextLong(), List.copyOf(unsentRecords.values())));
-// A reader that already has a total was logged when that began.
-client.getMetadata().getReaders().listUnreadRecords(UnreadTotal.Cause.RECORDS_DELETED).forEach(known -> unsentRecords.remove(known.getReader()));
-if (!unsentRecords.isEmpty()) { LOGGER.warn("Deleted records that had not been read: {}", List.copyOf(unsentRecords.values())); }
-unsentRecords.clear();
-}
+  private void startReport() {
+    if (isReporting || unsentRecords.isEmpty()) {
+      return;
+    }
+    isReporting = true;
+    submitReport(
+        new Command.ReportUnreadDeletions(
+            loop.getRandom().nextLong(), List.copyOf(unsentRecords.values())));
+    // A reader that already has a total was logged when that began.
+    client
+        .getMetadata()
+        .getReaders()
+        .listUnreadRecords(UnreadTotal.Cause.RECORDS_DELETED)
+        .forEach(known -> unsentRecords.remove(known.getReader()));
+    if (!unsentRecords.isEmpty()) {
+      LOGGER.warn(
+          "Deleted records that had not been read: {}", List.copyOf(unsentRecords.values()));
+    }
+    unsentRecords.clear();
+  }
 
-private void submitReport(Command report) {
-client.submit(report, result -> {
-if (result.isOk()) { isReporting = false; startReport(); }
-else { loop.schedule(RETRY_DELAY, () -> submitReport(report)); }
-});
-}
+  private void submitReport(Command report) {
+    client.submit(
+        report,
+        result -> {
+          if (result.isOk()) {
+            isReporting = false;
+            startReport();
+          } else {
+            loop.schedule(RETRY_DELAY, () -> submitReport(report));
+          }
+        });
+  }
 }

@@ -1,38 +1,51 @@
 package io.onelog.replication.leader;
 
-import io.onelog.replication.log.ReplicaLog;
-import io.onelog.replication.context.ReplicationContext;
-import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.BaseOffset;
-/** Moves the empty log of a shard to its {@link BaseOffset} before the first leader becomes ready. */
-final class BaseOffsetInitializer {
-private final ReplicationContext context;
-private final LeaderState leaderState;
-private boolean isWaiting; private boolean isDone;
-
-BaseOffsetInitializer(ReplicationContext context, LeaderState leaderState) {
-this.context = context;
-this.leaderState = leaderState;
-}
+import io.onelog.metadata.StreamInfo;
+import io.onelog.replication.context.ReplicationContext;
+import io.onelog.replication.log.ReplicaLog;
 
 /**
- * Appends the entries that the log lacks, and returns false while the base is pending. The whole
- * log must be committed and applied.
+ * Moves the empty log of a shard to its {@link BaseOffset} before the first leader becomes ready.
  */
-boolean tryInitializeLog() {
-if (isDone) { return true; }
-ReplicaLog log = leaderState.getLog();
-StreamInfo stream = context.getMetadata().getStoredStream(log.getShardId().streamId());
-BaseOffset base = stream == null ? null : stream.getBaseOffset(log.getShardId().index());
-if (base == null || base.isPending()) { isWaiting = true; return false; }
-isDone = true;
-// After a wait, only the commit of an entry makes the leader check its readiness again.
-if (isWaiting || log.getLogStartOffset() < base.offset()) {
-leaderState.skipOffsets(base.offset());
-leaderState.appendLogStart(base.offset());
-}
-return true;
-}
+final class BaseOffsetInitializer {
+  private final ReplicationContext context;
+  private final LeaderState leaderState;
+  private boolean isWaiting;
+  private boolean isDone;
 
-void retryIfWaiting() { if (isWaiting) { tryInitializeLog(); } }
+  BaseOffsetInitializer(ReplicationContext context, LeaderState leaderState) {
+    this.context = context;
+    this.leaderState = leaderState;
+  }
+
+  /**
+   * Appends the entries that the log lacks, and returns false while the base is pending. The whole
+   * log must be committed and applied.
+   */
+  boolean tryInitializeLog() {
+    if (isDone) {
+      return true;
+    }
+    ReplicaLog log = leaderState.getLog();
+    StreamInfo stream = context.getMetadata().getStoredStream(log.getShardId().streamId());
+    BaseOffset base = stream == null ? null : stream.getBaseOffset(log.getShardId().index());
+    if (base == null || base.isPending()) {
+      isWaiting = true;
+      return false;
+    }
+    isDone = true;
+    // After a wait, only the commit of an entry makes the leader check its readiness again.
+    if (isWaiting || log.getLogStartOffset() < base.offset()) {
+      leaderState.skipOffsets(base.offset());
+      leaderState.appendLogStart(base.offset());
+    }
+    return true;
+  }
+
+  void retryIfWaiting() {
+    if (isWaiting) {
+      tryInitializeLog();
+    }
+  }
 }

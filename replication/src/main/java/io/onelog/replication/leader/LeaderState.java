@@ -44,7 +44,8 @@ public final class LeaderState {
   private final List<FollowerLink> links = new ArrayList<>();
   private final InSyncSet inSyncSet;
   private final LeaderTransfer leaderTransfer;
-  private final LostOffsetSearch lostOffsetSearch; private final BaseOffsetInitializer baseOffsetInitializer;
+  private final LostOffsetSearch lostOffsetSearch;
+  private final BaseOffsetInitializer baseOffsetInitializer;
   private final DamagedLogRecovery damagedLogRecovery;
   private final WaiterQueue confirmations = new WaiterQueue();
   private final WaiterQueue commitWaiters = new WaiterQueue();
@@ -90,7 +91,8 @@ public final class LeaderState {
     updateLinks(shard);
     this.inSyncSet = new InSyncSet(context, storedLog, links, shard);
     this.leaderTransfer = new LeaderTransfer(context, storedLog, links, inSyncSet);
-    this.lostOffsetSearch = new LostOffsetSearch(context, this, guard); this.baseOffsetInitializer = new BaseOffsetInitializer(context, this);
+    this.lostOffsetSearch = new LostOffsetSearch(context, this, guard);
+    this.baseOffsetInitializer = new BaseOffsetInitializer(context, this);
     this.damagedLogRecovery = new DamagedLogRecovery(context, log, links, inSyncSet);
     links.forEach(FollowerLink::restartProbing);
   }
@@ -194,7 +196,7 @@ public final class LeaderState {
   /** Appends a log-start entry. A ready leader is required. */
   public void advanceLogStart(long offset, ResultCallback callback) {
     flushStateMachine();
-    
+
     long startOffset = log.getLogStartOffset();
     long endOffset = Math.min(offset, log.getCommitOffset());
     RemovedRecords compacted = log.getStateMachine().getRecordsAwaitingRemoval();
@@ -228,10 +230,11 @@ public final class LeaderState {
   }
 
   long appendLogStart(long offset) {
-return appendControlEntry(EntryType.LOG_START, ByteBuffer.allocate(Long.BYTES).putLong(0, offset));
-}
+    return appendControlEntry(
+        EntryType.LOG_START, ByteBuffer.allocate(Long.BYTES).putLong(0, offset));
+  }
 
-UnreadDeletionCounter getUnreadDeletions() {
+  UnreadDeletionCounter getUnreadDeletions() {
     return unreadDeletions;
   }
 
@@ -303,7 +306,8 @@ UnreadDeletionCounter getUnreadDeletions() {
   public void onTick() {
     links.forEach(FollowerLink::onTick);
     inSyncSet.proposeChange();
-    lostOffsetSearch.onTick(); baseOffsetInitializer.retryIfWaiting();
+    lostOffsetSearch.onTick();
+    baseOffsetInitializer.retryIfWaiting();
     damagedLogRecovery.onTick();
     leaderTransfer.onTick(hasDiskSpace(), !ready && !log.getDriver().isCurrent());
     advanceCommit();
@@ -362,7 +366,10 @@ UnreadDeletionCounter getUnreadDeletions() {
     if (!ready
         && !lostOffsetSearch.isPending()
         && log.getCommitIndex() == log.getLastIndex()
-        && log.getDriver().isCurrent() && baseOffsetInitializer.tryInitializeLog() && uncommittedBytes == 0) { ready = true;
+        && log.getDriver().isCurrent()
+        && baseOffsetInitializer.tryInitializeLog()
+        && uncommittedBytes == 0) {
+      ready = true;
       writeRefused = false;
       context.countEvent(ReplicationEvent.LEADERSHIPS_ACQUIRED);
       stateMachine.onLeadershipAcquired();

@@ -37,7 +37,11 @@ final class LostOffsetSearch {
     this.log = leaderState.getLog().getStoredLog();
     this.shardId = log.getShardId();
     StreamInfo stream = context.getMetadata().getStoredStream(shardId.streamId());
-    this.isPending = stream != null && !stream.isInternal() && !stream.isSealed() && hasOnlyEpochStartsSinceLoss(stream);
+    this.isPending =
+        stream != null
+            && !stream.isInternal()
+            && !stream.isSealed()
+            && hasOnlyEpochStartsSinceLoss(stream);
   }
 
   /** Returns whether the leader must not append yet. */

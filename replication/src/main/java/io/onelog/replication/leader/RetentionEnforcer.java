@@ -1,10 +1,10 @@
 package io.onelog.replication.leader;
 
-import io.onelog.metadata.UnreadRecords;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.UnreadRecords;
 import io.onelog.replication.RetentionGuard;
 import io.onelog.replication.RetentionHold;
 import io.onelog.replication.context.ReplicationContext;

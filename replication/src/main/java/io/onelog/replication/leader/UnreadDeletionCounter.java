@@ -3,18 +3,14 @@ package io.onelog.replication.leader;
 import io.onelog.core.ShardId;
 import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.StreamInfo;
-import io.onelog.replication.RemovedRecords;
-import io.onelog.replication.RetentionHold;
 import io.onelog.metadata.UnreadRecords;
+import io.onelog.replication.RemovedRecords;
 import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.context.ReplicationEvent;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Counts the records that a leader deletes before a known reader has read them. */
 final class UnreadDeletionCounter {
-
 
   private final ReplicationContext context;
   private final ShardId shardId;
@@ -45,7 +41,11 @@ final class UnreadDeletionCounter {
     context.countEvents(ReplicationEvent.UNREAD_RECORDS_DELETED, maxRecordCount);
   }
 
-void countForHolder(String holder, long recordCount) {
-if (recordCount > 0) { context.getUnreadDeletions().addRecords(new UnreadRecords(holder, shardId.streamId(), recordCount)); }
-}
+  void countForHolder(String holder, long recordCount) {
+    if (recordCount > 0) {
+      context
+          .getUnreadDeletions()
+          .addRecords(new UnreadRecords(holder, shardId.streamId(), recordCount));
+    }
+  }
 }

@@ -58,7 +58,6 @@ final class ReplacementApprover {
   /** After an accepted loss, the unreadable store may hold commits that no leader has. */
   private static boolean hasAcceptedLoss(ClusterMetadata image) {
     return !image.getIdentifierSkips().isEmpty()
-        || image.streamShards()
-            .anyMatch(shard -> shard.leaderEpoch() >= ShardInfo.LOSS_EPOCH_STEP);
+        || image.streamShards().anyMatch(shard -> shard.leaderEpoch() >= ShardInfo.LOSS_EPOCH_STEP);
   }
 }

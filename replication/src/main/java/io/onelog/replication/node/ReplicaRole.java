@@ -1,10 +1,10 @@
 package io.onelog.replication.node;
 
-import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.LogEnd;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamConfig;
+import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.RetentionHold;
 import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.context.ReplicationEvent;
@@ -186,16 +186,20 @@ final class ReplicaRole {
     return writer.takeSnapshot();
   }
 
-  void enforceRetention(StreamInfo stream) { StreamConfig config = stream.config();
+  void enforceRetention(StreamInfo stream) {
+    StreamConfig config = stream.config();
     long nowNanos = context.getTickNanos();
     storedLog.setSegmentBytes(config.segments().sizeBytes());
     segmentTimer.closeSegmentIfDue(storedLog, config.getMaxSegmentOpenMs(), nowNanos);
-    if (retentionEnforcer != null && !stream.isSealed()) { retentionEnforcer.enforceRetention(config);
+    if (retentionEnforcer != null && !stream.isSealed()) {
+      retentionEnforcer.enforceRetention(config);
     }
     if (!installer.isInstalling()) {
       log.deleteObsoleteSegments(
           deletableOffset.updateOffset(
-              log.getLogStartOffset(), stream.isSealed() ? 0 : config.segments().deleteDelayMs(), nowNanos),
+              log.getLogStartOffset(),
+              stream.isSealed() ? 0 : config.segments().deleteDelayMs(),
+              nowNanos),
           leaderState == null ? Long.MAX_VALUE : leaderState.getRetainedIndex());
     }
   }

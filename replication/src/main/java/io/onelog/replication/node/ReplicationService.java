@@ -16,7 +16,6 @@ import io.onelog.replication.ReplicationConfig;
 import io.onelog.replication.RetentionGuard;
 import io.onelog.replication.RetentionHold;
 import io.onelog.replication.ShardStateMachineFactory;
-import io.onelog.metadata.UnreadRecords;
 import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.follower.AckSender;
 import io.onelog.replication.leader.GroupCommit;
@@ -56,7 +55,8 @@ public final class ReplicationService implements ReadableReplicas {
   private final LogScrubber scrubber;
   private final MissingSegmentRepairer missingSegmentRepairer;
   private final ReplicaOpener opener;
-  private final ReplicaRemover remover; private final SealedShardReporter sealedShards;
+  private final ReplicaRemover remover;
+  private final SealedShardReporter sealedShards;
   private final ReadOnlyReplicas readOnlyReplicas;
   private long retentionCheckedAtNanos;
   private long sampledAtNanos;
@@ -78,7 +78,8 @@ public final class ReplicationService implements ReadableReplicas {
     missingSegmentRepairer = new MissingSegmentRepairer(context, replicas);
     opener = new ReplicaOpener(context, this::openIfAssigned);
     router = new MessageRouter(context, replicas, opener, groupCommit);
-    remover = new ReplicaRemover(context, replicas); sealedShards = new SealedShardReporter(context, replicas);
+    remover = new ReplicaRemover(context, replicas);
+    sealedShards = new SealedShardReporter(context, replicas);
     readOnlyReplicas = new ReadOnlyReplicas(context);
     router.registerWith(messenger);
     messenger.register(EntryCheckResponse.class, (_, response) -> remover.onEntryChecked(response));
@@ -157,8 +158,6 @@ public final class ReplicationService implements ReadableReplicas {
         .toList();
   }
 
-
-
   /**
    * Hands over every leadership before a planned stop, and declines them from now on.
    *
@@ -212,7 +211,8 @@ public final class ReplicationService implements ReadableReplicas {
         }
       }
     }
-    opener.openPendingReplicas(); sealedShards.reportShards();
+    opener.openPendingReplicas();
+    sealedShards.reportShards();
   }
 
   private boolean isAssigned(ShardId shardId, ShardInfo shard) {
@@ -275,7 +275,8 @@ public final class ReplicationService implements ReadableReplicas {
       scrubber.onTick();
       missingSegmentRepairer.onTick();
     }
-    sealedShards.reportShards(); remover.sendEntryChecks();
+    sealedShards.reportShards();
+    remover.sendEntryChecks();
     remover.startBarrier(() -> applyMetadata(context.getMetadata(), ClusterMetadata.EMPTY));
     if (context.hasElapsed(retentionCheckedAtNanos, context.getTimeouts().retentionInterval())) {
       retentionCheckedAtNanos = context.getTickNanos();

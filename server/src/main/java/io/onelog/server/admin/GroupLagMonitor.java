@@ -1,15 +1,12 @@
 package io.onelog.server.admin;
 
-import io.micrometer.core.instrument.Counter;
 import io.onelog.core.Environment;
 import io.onelog.core.loop.BudgetedJob;
 import io.onelog.core.loop.EventLoop;
-import io.onelog.metadata.GroupDirectory;
 import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
-import io.onelog.replication.RetentionHold;
 import io.onelog.metadata.UnreadRecords;
 import io.onelog.server.admin.QueryResult.ReplicaReport;
 import java.time.Duration;
@@ -22,15 +19,12 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Follows each group's lag per stream, in the shards that this node leads. The sum over the nodes
  * is the whole lag. Confined to the main loop.
  */
 final class GroupLagMonitor {
-
 
   /**
    * A group is idle after this time without progress, or after a quarter of a shorter retention.
@@ -50,34 +44,24 @@ final class GroupLagMonitor {
   private final EventLoop loop;
   private final MetadataClient metadata;
 
-
   private final SeriesGauge lagGauge;
   private final SeriesGauge idleGauge;
-
 
   private Map<Key, Progress> progressByKey = Map.of();
   private List<UnreadRecords> idleGroups = List.of();
   private boolean isSampling;
 
-
-
-
-
-
   GroupLagMonitor(Environment environment, MetadataClient metadata) {
     this.loop = environment.loop();
     this.metadata = metadata;
-    
 
     lagGauge = new SeriesGauge(environment, "onelog.group.lag.records", "group");
     idleGauge = new SeriesGauge(environment, "onelog.group.idle.lag.records", "group");
-    }
+  }
 
   List<UnreadRecords> listIdleGroups() {
     return idleGroups;
   }
-
-
 
   /** Starts a sample, which may take several loop cycles, unless one is running. */
   void takeSample(List<ReplicaReport> replicas) {
@@ -86,12 +70,6 @@ final class GroupLagMonitor {
       new BudgetedJob(loop, new Sample(replicas)::runStep).runSteps();
     }
   }
-
-
-
-
-
-
 
   private static Map<Integer, List<ReplicaReport>> groupLeadersByStream(
       List<ReplicaReport> replicas) {
@@ -171,6 +149,4 @@ final class GroupLagMonitor {
         ? IDLE_TIMEOUT.toNanos()
         : Math.min(IDLE_TIMEOUT.toNanos(), TimeUnit.MILLISECONDS.toNanos(config.retentionMs() / 4));
   }
-
-
 }

@@ -1,12 +1,12 @@
 package io.onelog.server.admin;
 
-import io.onelog.metadata.ClusterMetadata;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.RecordCodec;
 import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.ControllerSizes;
 import io.onelog.metadata.GroupDirectory;
@@ -221,14 +221,18 @@ public final class QueryServer {
   private QueryResult.GroupReport describeGroup(GroupInfo group) {
     Map<ShardId, Long> offsets = new TreeMap<>();
     ClusterMetadata image = metadata.getClient().getMetadata();
-for (StreamInfo stream : group.listStreams(image)) {
+    for (StreamInfo stream : group.listStreams(image)) {
       for (int index = 0; index < stream.getShardCount(); index++) {
         offsets.put(new ShardId(stream.id(), index), -1L);
       }
     }
     group
         .offsets()
-        .forEach((shardId, committed) -> offsets.put(shardId, Math.max(-1, committed.raiseToBase(image.getBaseOffset(shardId)).offset())));
+        .forEach(
+            (shardId, committed) ->
+                offsets.put(
+                    shardId,
+                    Math.max(-1, committed.raiseToBase(image.getBaseOffset(shardId)).offset())));
     return new QueryResult.GroupReport(
         group.groupId(),
         group.membership().generation(),

@@ -5,8 +5,8 @@ import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.StreamInfo;
-import io.onelog.replication.RetentionHold;
 import io.onelog.metadata.UnreadRecords;
+import io.onelog.replication.RetentionHold;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -30,7 +30,8 @@ public final class RetentionMonitor {
   private final MetadataClient metadata;
   private final StorageAccess storage;
   private final long minFreeBytes;
-  private final GroupLagMonitor groups; private final RemovedGroupCounter removedGroups;
+  private final GroupLagMonitor groups;
+  private final RemovedGroupCounter removedGroups;
   private final SeriesGauge heldRecords;
   private final SeriesGauge heldBytes;
   private Map<ShardId, Long> replicaSizes = Map.of();
@@ -44,7 +45,8 @@ public final class RetentionMonitor {
     this.metadata = metadata;
     this.storage = storage;
     this.minFreeBytes = minFreeBytes;
-    groups = new GroupLagMonitor(environment, metadata); removedGroups = new RemovedGroupCounter(environment, metadata, storage);
+    groups = new GroupLagMonitor(environment, metadata);
+    removedGroups = new RemovedGroupCounter(environment, metadata, storage);
     heldRecords = new SeriesGauge(environment, "onelog.retention.holder.records", "holder");
     heldBytes = new SeriesGauge(environment, "onelog.retention.holder.bytes", "holder");
     Gauge.builder("onelog.retention.written.bytes.per.second", () -> writtenBytesPerSecond)
@@ -56,7 +58,6 @@ public final class RetentionMonitor {
     return new RetentionReport(
         selectLargest(sample.holds(), RetentionHold::heldBytes),
         selectLargest(groups.listIdleGroups(), UnreadRecords::recordCount),
-        
         (long) Math.ceil(writtenBytesPerSecond),
         minFreeBytes);
   }
@@ -77,7 +78,8 @@ public final class RetentionMonitor {
 
   private void onSample(StorageSample sample) {
     isSampling = false;
-    groups.takeSample(sample.replicas()); removedGroups.reportOffsetsIfDue();
+    groups.takeSample(sample.replicas());
+    removedGroups.reportOffsetsIfDue();
     heldRecords.setValues(sumHolds(sample, RetentionHold::getHeldRecordCount));
     heldBytes.setValues(sumHolds(sample, RetentionHold::heldBytes));
     sampleWriteRate(sample);

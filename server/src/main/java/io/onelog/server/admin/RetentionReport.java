@@ -1,7 +1,7 @@
 package io.onelog.server.admin;
 
-import io.onelog.replication.RetentionHold;
 import io.onelog.metadata.UnreadRecords;
+import io.onelog.replication.RetentionHold;
 import java.util.List;
 
 /**
@@ -14,10 +14,8 @@ import java.util.List;
 public record RetentionReport(
     List<RetentionHold> holds,
     List<UnreadRecords> idleGroups,
-    
     long writtenBytesPerSecond,
     long minFreeBytes) {
   /** The report of a node without the storage role. */
-  public static final RetentionReport EMPTY =
-      new RetentionReport(List.of(), List.of(), 0, 0);
+  public static final RetentionReport EMPTY = new RetentionReport(List.of(), List.of(), 0, 0);
 }

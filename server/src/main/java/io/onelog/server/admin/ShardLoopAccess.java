@@ -22,7 +22,6 @@ public record ShardLoopAccess(EventLoop loop, ReplicationService replicas, Batch
         replicas.getReplicas().stream().map(ShardLoopAccess::describeReplica).toList(),
         replicas.listIncompleteShards(),
         replicas.getRetentionHolds(),
-        
         replicas.hasStalledRead(),
         replicas.isReplaying());
   }

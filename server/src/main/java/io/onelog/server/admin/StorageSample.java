@@ -2,12 +2,8 @@ package io.onelog.server.admin;
 
 import io.onelog.core.ShardId;
 import io.onelog.replication.RetentionHold;
-import io.onelog.metadata.UnreadRecords;
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
 /** The state of a node's replicas, or of those on one shard loop. */
 record StorageSample(

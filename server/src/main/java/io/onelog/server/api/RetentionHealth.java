@@ -1,11 +1,11 @@
 package io.onelog.server.api;
 
-import io.onelog.metadata.UnreadTotal.Cause;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.metadata.ShardInfo;
-import io.onelog.replication.RetentionHold;
 import io.onelog.metadata.UnreadRecords;
+import io.onelog.metadata.UnreadTotal.Cause;
+import io.onelog.replication.RetentionHold;
 import io.onelog.server.admin.QueryResult;
 import io.onelog.server.admin.RetentionReport;
 import java.time.Duration;
@@ -14,7 +14,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -89,16 +88,8 @@ final class RetentionHealth {
   }
 
   private void addWarning(
-      List<Health.Problem> findings,
-      String code,
-      String subject,
-      List<UnreadRecords> records) {
-    Health.addProblem(
-        findings,
-        Health.Status.HEALTHY,
-        code,
-        subject,
-        formatReaders(records));
+      List<Health.Problem> findings, String code, String subject, List<UnreadRecords> records) {
+    Health.addProblem(findings, Health.Status.HEALTHY, code, subject, formatReaders(records));
   }
 
   private boolean endangersDisk(List<RetentionHold> holds) {

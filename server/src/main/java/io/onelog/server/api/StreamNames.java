@@ -12,9 +12,11 @@ final class StreamNames {
   /** Returns the stream's name, or {@code #ID} if it has been deleted. */
   static String getName(ClusterMetadata metadata, int streamId) {
     StreamInfo stream = metadata.getStoredStream(streamId);
-if (stream == null) { return "#" + streamId; }
-// A new stream may have the name of a sealed one.
-return stream.isSealed() ? stream.name() + "#" + streamId : stream.name();
+    if (stream == null) {
+      return "#" + streamId;
+    }
+    // A new stream may have the name of a sealed one.
+    return stream.isSealed() ? stream.name() + "#" + streamId : stream.name();
   }
 
   /** Returns the stream called {@code name}, which is never the internal one, or throws. */

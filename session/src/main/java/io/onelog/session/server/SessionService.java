@@ -1,8 +1,8 @@
 package io.onelog.session.server;
 
-import io.onelog.metadata.CommandSubmitter;
 import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
+import io.onelog.metadata.CommandSubmitter;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.capacity.HeapShare;
@@ -64,7 +64,9 @@ public final class SessionService {
       Environment environment,
       SessionConfig config,
       Messenger messenger,
-      MetadataView metadataView, CommandSubmitter controller, ReplicaManager replicas,
+      MetadataView metadataView,
+      CommandSubmitter controller,
+      ReplicaManager replicas,
       SessionShardContext.FenceClientFactory fenceClients,
       Decompressor decompressor) {
     this.messenger = messenger;

@@ -68,7 +68,7 @@ public final class SessionCluster {
   private final Map<ShardId, InMemoryShard> shards = new TreeMap<>();
   private final InMemoryStreams streams = new InMemoryStreams(shards, latestView);
   private final InMemoryController controller;
-private final List<StorageNode> nodes = new ArrayList<>();
+  private final List<StorageNode> nodes = new ArrayList<>();
   private final List<Gateway> gateways = new ArrayList<>();
 
   public SessionCluster() {
@@ -83,7 +83,9 @@ private final List<StorageNode> nodes = new ArrayList<>();
     this.shape = shape;
     metadata.addNodes(shape.storageNodeCount()).addInitialStreams(shape.shardCount());
     this.simulator = new Simulator(seed);
-    this.config = config; this.controller = new InMemoryController(simulator.getNetwork(), metadata, latestView, this::publishMetadata);
+    this.config = config;
+    this.controller =
+        new InMemoryController(simulator.getNetwork(), metadata, latestView, this::publishMetadata);
     for (int nodeId = 0; nodeId < shape.storageNodeCount(); nodeId++) {
       nodes.add(new StorageNode(simulator, nodeId, config, shape, streams, controller));
     }

@@ -1,9 +1,9 @@
 package io.onelog.session.testing;
 
-import io.onelog.metadata.CommandSubmitter;
 import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
 import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.CommandSubmitter;
 import io.onelog.metadata.MetadataView;
 import io.onelog.replication.CommitListener;
 import io.onelog.replication.Replica;
@@ -29,7 +29,8 @@ final class ShardLoop implements ReplicaManager {
       Environment environment,
       SessionConfig config,
       Messenger messenger,
-      MetadataView metadataView, CommandSubmitter controller,
+      MetadataView metadataView,
+      CommandSubmitter controller,
       InMemoryStreams streams) {
     loop = environment.loop();
     service =
@@ -37,7 +38,9 @@ final class ShardLoop implements ReplicaManager {
             environment,
             config,
             messenger,
-            metadataView, controller, this,
+            metadataView,
+            controller,
+            this,
             (shardIndex, leaderEpoch) -> streams.createFenceClient(loop),
             (compression, input) -> {
               throw new UnsupportedOperationException("test batches are not compressed");

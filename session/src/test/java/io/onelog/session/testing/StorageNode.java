@@ -24,11 +24,17 @@ final class StorageNode extends ClusterMember {
       int nodeId,
       SessionConfig config,
       SessionCluster.Shape shape,
-      InMemoryStreams streams, InMemoryController controller) {
+      InMemoryStreams streams,
+      InMemoryController controller) {
     super(simulator, Endpoint.ofNode(nodeId), shape);
     this.nodeId = nodeId;
     retentionGuard =
-        new UnreadRecordGuard(process.getEnvironment(), config.timeouts(), messenger, metadataView, controller.createSubmitter(this, process))
+        new UnreadRecordGuard(
+                process.getEnvironment(),
+                config.timeouts(),
+                messenger,
+                metadataView,
+                controller.createSubmitter(this, process))
             .createLoopGuard(process);
     if (shape.shardLoopCount() == 0) {
       shardLoops.add(
@@ -36,7 +42,9 @@ final class StorageNode extends ClusterMember {
               process.getEnvironment(),
               config,
               createCountingMessenger(messenger),
-              metadataView, controller.createSubmitter(this, process), streams));
+              metadataView,
+              controller.createSubmitter(this, process),
+              streams));
     }
     for (int index = 0; index < shape.shardLoopCount(); index++) {
       SimulatedLoop loop = process.createLoop("shard-" + index);
@@ -48,7 +56,9 @@ final class StorageNode extends ClusterMember {
               loop.getEnvironment(),
               config,
               createCountingMessenger(loopMessenger),
-              MutableMetadataView.follow(metadataView, loop), controller.createSubmitter(this, loop), streams));
+              MutableMetadataView.follow(metadataView, loop),
+              controller.createSubmitter(this, loop),
+              streams));
     }
   }
 

@@ -263,18 +263,29 @@ public final class SimulatedCluster {
     }
   }
 
-/** Reads from memory only, so that watching causes no disk access. */
-private void readCommitted(SimulatedNode node, Replica replica, Map<Replica, Long> readOffsets) {
-Long offset = readOffsets.put(replica, replica.getCommitOffset());
-ShardId shardId = replica.getShardId();
-StreamInfo stream = node.getMetadata().getStoredStream(shardId.streamId());
-if (offset == null || offset >= replica.getCommitOffset() || offset < replica.getLogStartOffset() || stream == null) { return; }
-TopicPartition partition = new TopicPartition(stream.name(), shardId.index());
-replica.readCachedRecords(offset, Integer.MAX_VALUE, entry -> {
-MemoryRecords records = MemoryRecords.readableRecords(entry.sliceRecords());
-if (ClusterShape.TOPICS.contains(stream.name())) { Records.readRecords(history, node.getHost().getName(), partition, records); }
-else { Records.readResentMessages(history, shardId, records); }
-return true;
-});
-}
+  /** Reads from memory only, so that watching causes no disk access. */
+  private void readCommitted(SimulatedNode node, Replica replica, Map<Replica, Long> readOffsets) {
+    Long offset = readOffsets.put(replica, replica.getCommitOffset());
+    ShardId shardId = replica.getShardId();
+    StreamInfo stream = node.getMetadata().getStoredStream(shardId.streamId());
+    if (offset == null
+        || offset >= replica.getCommitOffset()
+        || offset < replica.getLogStartOffset()
+        || stream == null) {
+      return;
+    }
+    TopicPartition partition = new TopicPartition(stream.name(), shardId.index());
+    replica.readCachedRecords(
+        offset,
+        Integer.MAX_VALUE,
+        entry -> {
+          MemoryRecords records = MemoryRecords.readableRecords(entry.sliceRecords());
+          if (ClusterShape.TOPICS.contains(stream.name())) {
+            Records.readRecords(history, node.getHost().getName(), partition, records);
+          } else {
+            Records.readResentMessages(history, shardId, records);
+          }
+          return true;
+        });
+  }
 }

@@ -73,16 +73,17 @@ public sealed interface Event {
   /** A commit in the epoch in which {@code memberId} got its partitions got STALE_MEMBER_EPOCH. */
   record AssignmentEpochRefused(String memberId, int assignmentEpoch) implements Event {}
 
-  /** The topic of round {@code roundNumber}, which a group reads, has stored a record. */
-record RecreatedTopicWritten(int roundNumber, TopicPartition partition, long offset) implements Event {}
+  /** A topic has stored a record. Each topic of its name is read by a new {@code groupId}. */
+  record RecreatedTopicWritten(String groupId, TopicPartition partition, long offset)
+      implements Event {}
 
-/** A replica has committed the QoS 2 message that is resent after its stream's deletion. */
-record ResentMessageStored(int messageNumber, ShardId shardId, long offset) implements Event {
-/** The last level of its topic, with which its key ends in any stream. */
-public static final String KEY = "resent";
-}
+  /** A replica has committed the QoS 2 message that is resent after its stream's deletion. */
+  record ResentMessageStored(int messageNumber, ShardId shardId, long offset) implements Event {
+    /** The last level of its topic, with which its key ends in any stream. */
+    public static final String KEY = "resent";
+  }
 
-/** A group member has been told to join again. */
+  /** A group member has been told to join again. */
   record RebalanceStarted(String member, Errors cause) implements Event {}
 
   /** A successful CONNACK has arrived. */

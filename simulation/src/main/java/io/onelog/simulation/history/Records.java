@@ -1,6 +1,5 @@
 package io.onelog.simulation.history;
 
-import org.apache.kafka.common.utils.Utils;
 import io.onelog.core.ShardId;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,6 +7,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.Utils;
 
 /** Decodes record batches with the Kafka client's own codec. */
 public final class Records {
@@ -36,12 +36,13 @@ public final class Records {
     return items;
   }
 
-/** Records an {@link Event.ResentMessageStored} for each such message in {@code records}. */
-public static void readResentMessages(History history, ShardId shardId, MemoryRecords records) {
-for (var record : records.records()) {
-if (record.hasKey() && Utils.utf8(record.key()).endsWith(Event.ResentMessageStored.KEY)) {
-history.recordEvent(new Event.ResentMessageStored(record.value().getInt(), shardId, record.offset()));
-}
-}
-}
+  /** Records an {@link Event.ResentMessageStored} for each such message in {@code records}. */
+  public static void readResentMessages(History history, ShardId shardId, MemoryRecords records) {
+    for (var record : records.records()) {
+      if (record.hasKey() && Utils.utf8(record.key()).endsWith(Event.ResentMessageStored.KEY)) {
+        history.recordEvent(
+            new Event.ResentMessageStored(record.value().getInt(), shardId, record.offset()));
+      }
+    }
+  }
 }

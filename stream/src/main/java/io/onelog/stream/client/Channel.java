@@ -187,7 +187,8 @@ final class Channel extends OperationQueue {
     streamShardCount = stream == null ? 1 : stream.getShardCount();
     ShardInfo info = metadata.getShard(shard);
     // A sealed shard still answers for its packet ids.
-if (info == null && metadata.isStreamDeleted(streamId)) { writer.removeChannel(shard);
+    if (info == null && metadata.isStreamDeleted(streamId)) {
+      writer.removeChannel(shard);
       close();
       failAll();
     } else if (info == null || !info.hasLeader()) {

@@ -34,7 +34,8 @@ public enum PublishOutcome {
           PACKET_ID_MEMORY_FULL ->
           OWNERSHIP_EXPIRED;
       case RETAINED_QUOTA_EXCEEDED -> RETAINED_QUOTA_EXCEEDED;
-      case PACKET_ID_HELD -> PACKET_ID_HELD; case STREAM_DELETED -> STREAM_DELETED;
+      case PACKET_ID_HELD -> PACKET_ID_HELD;
+      case STREAM_DELETED -> STREAM_DELETED;
     };
   }
 }

@@ -75,19 +75,25 @@ public final class TopicResolver {
     return catchAll.shards()[Partitioner.selectShard(key, catchAll.shards().length)];
   }
 
-/**
- * Returns whether other metadata may resolve a topic of {@code streamId} to {@code otherStreamId}:
- * if that is the catch-all stream and is older, if it is sealed and had such topics, or if it is
- * newer than this metadata.
- */
-public boolean mayShareTopic(int streamId, int otherStreamId) {
-ClusterMetadata metadata = view.getMetadata();
-StreamInfo other = metadata.getStoredStream(otherStreamId);
-if (other == null) { return otherStreamId >= metadata.getNextStreamId(); }
-if (!other.isSealed()) { return other.config().template().isCatchAll() && otherStreamId < streamId; }
-StreamInfo stream = metadata.getStream(streamId);
-return stream == null || stream.config().template().isCatchAll() || stream.config().template().overlaps(other.config().template());
-}
+  /**
+   * Returns whether other metadata may resolve a topic of {@code streamId} to {@code
+   * otherStreamId}: if that is the catch-all stream and is older, if it is sealed and had such
+   * topics, or if it is newer than this metadata.
+   */
+  public boolean mayShareTopic(int streamId, int otherStreamId) {
+    ClusterMetadata metadata = view.getMetadata();
+    StreamInfo other = metadata.getStoredStream(otherStreamId);
+    if (other == null) {
+      return otherStreamId >= metadata.getNextStreamId();
+    }
+    if (!other.isSealed()) {
+      return other.config().template().isCatchAll() && otherStreamId < streamId;
+    }
+    StreamInfo stream = metadata.getStream(streamId);
+    return stream == null
+        || stream.config().template().isCatchAll()
+        || stream.config().template().overlaps(other.config().template());
+  }
 
   /**
    * Returns the id of the stream whose template covers the topic that {@code key} is in the

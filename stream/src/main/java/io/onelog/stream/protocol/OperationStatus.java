@@ -31,8 +31,8 @@ public enum OperationStatus {
 
   /** A probe has found what it asked for. */
   PACKET_ID_HELD(9),
-/** The shard is sealed, and appends no record. */
-STREAM_DELETED(10);
+  /** The shard is sealed, and appends no record. */
+  STREAM_DELETED(10);
 
   private static final OperationStatus[] BY_CODE = values();
 

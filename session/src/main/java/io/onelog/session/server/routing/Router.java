@@ -1,10 +1,10 @@
 package io.onelog.session.server.routing;
 
-import io.onelog.metadata.CommandSubmitter;
 import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.CommandSubmitter;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.session.SessionConfig;
@@ -39,7 +39,9 @@ public final class Router {
       Environment environment,
       SessionConfig config,
       Messenger messenger,
-      MetadataView metadataView, CommandSubmitter controller, SubscriptionIndex index) {
+      MetadataView metadataView,
+      CommandSubmitter controller,
+      SubscriptionIndex index) {
     this.metadataView = metadataView;
     EventLoop loop = environment.loop();
     interests = new StreamInterests(loop, index, config.routing().keyBucketCount());

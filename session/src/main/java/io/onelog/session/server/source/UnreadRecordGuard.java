@@ -1,25 +1,21 @@
 package io.onelog.session.server.source;
 
-import java.util.stream.IntStream;
-import io.onelog.metadata.ClusterMetadata;
-import io.onelog.metadata.Command;
-import io.onelog.metadata.CommandSubmitter;
-import io.onelog.metadata.ReaderState;
-import io.onelog.metadata.ReadIntent;
 import io.micrometer.core.instrument.Counter;
 import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
 import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.Command;
+import io.onelog.metadata.CommandSubmitter;
 import io.onelog.metadata.MetadataView;
+import io.onelog.metadata.ReadIntent;
+import io.onelog.metadata.ReaderState;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
-import io.onelog.metadata.VoterSet;
 import io.onelog.replication.RetentionGuard;
 import io.onelog.session.SessionConfig;
 import io.onelog.session.protocol.ClientIdPartitioner;
-
 import io.onelog.session.server.protocol.UnreadOffsetsQuery;
-import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,12 +31,15 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps retention behind the session shards. One query to all of them serves every request made
- * before it was sent. If a shard's leader does not answer, its other replicas are asked. Unread offsets only rise, so any earlier state bounds them. A stream that no such state mentions is held unless the shard's {@link ReadIntent} rules it out. A node has one guard, on its main loop.
+ * before it was sent. If a shard's leader does not answer, its other replicas are asked. Unread
+ * offsets only rise, so any earlier state bounds them. A stream that no such state mentions is held
+ * unless the shard's {@link ReadIntent} rules it out. A node has one guard, on its main loop.
  */
 public final class UnreadRecordGuard implements RetentionGuard {
   /** How often the last known offsets are renewed while retention has nothing to delete. */
@@ -50,10 +49,13 @@ public final class UnreadRecordGuard implements RetentionGuard {
 
   private record Candidate(long offset, Consumer<Round> callback) {}
 
-/** {@code readers} is the state before the query was sent. */
-private record Round(long queryId, ReaderState readers, BitSet unansweredShards, Map<ShardId, Candidate> candidates, List<UnreadOffsetsQuery.Reply> replies) {}
-
-
+  /** {@code readers} is the state before the query was sent. */
+  private record Round(
+      long queryId,
+      ReaderState readers,
+      BitSet unansweredShards,
+      Map<ShardId, Candidate> candidates,
+      List<UnreadOffsetsQuery.Reply> replies) {}
 
   private final EventLoop loop;
   private final long timeoutTickCount;
@@ -61,14 +63,14 @@ private record Round(long queryId, ReaderState readers, BitSet unansweredShards,
   private final MetadataView metadataView;
   private final Counter limitedDeletions;
   private final Counter queryTimeouts;
-private final CommandSubmitter controller;
-private final Map<Integer, UnreadOffsetsQuery.Reply> confirmedRepliesByShard = new HashMap<>();
+  private final CommandSubmitter controller;
+  private final Map<Integer, UnreadOffsetsQuery.Reply> confirmedRepliesByShard = new HashMap<>();
   private final Map<ShardId, List<RetentionGuard.Reader>> readersBySource = new HashMap<>();
   private Map<ShardId, Candidate> waitingCandidates = new TreeMap<>();
   private @Nullable Round round;
 
-/** Whether the image includes every read intent that was saved before the round began. */
-private boolean hasPassedBarrier;
+  /** Whether the image includes every read intent that was saved before the round began. */
+  private boolean hasPassedBarrier;
 
   /** The age of the round. Ticks, unlike time, do not pass while this node is paused. */
   private int tickCount;
@@ -80,7 +82,9 @@ private boolean hasPassedBarrier;
       Environment environment,
       SessionConfig.Timeouts timeouts,
       Messenger messenger,
-      MetadataView metadataView, CommandSubmitter controller) { this.controller = controller;
+      MetadataView metadataView,
+      CommandSubmitter controller) {
+    this.controller = controller;
     this.loop = environment.loop();
     this.messenger = messenger;
     this.metadataView = metadataView;
@@ -90,8 +94,6 @@ private boolean hasPassedBarrier;
     messenger.register(UnreadOffsetsQuery.Reply.class, (_, reply) -> handleReply(reply));
     loop.schedulePeriodic(timeouts.tickInterval(), this::onTick);
   }
-
-
 
   /** Returns a guard that is confined to {@code shardLoop}. */
   public RetentionGuard createLoopGuard(EventLoop shardLoop) {
@@ -130,12 +132,6 @@ private boolean hasPassedBarrier;
     return readersBySource.getOrDefault(shardId, List.of());
   }
 
-
-
-
-
-
-
   /** Starts a query if one is due, and runs the timeouts of the current one. */
   private void onTick() {
     StreamInfo sessionStream = metadataView.getMetadata().getSessionStream();
@@ -153,28 +149,26 @@ private boolean hasPassedBarrier;
       queryReplicasAndController(round, sessionStream);
     } else if (tickCount % TICKS_PER_RETRY == 0) {
       // A shard that fails before its first answer holds every stream, so that answer is urgent.
-      queryLeaders(
-          round,
-          sessionStream,
-          this::isReplyOutdated);
+      queryLeaders(round, sessionStream, this::isReplyOutdated);
     }
   }
 
   private boolean isQueryDue(StreamInfo sessionStream) {
     return !waitingCandidates.isEmpty()
         || loop.getMonotonicNanos() >= nextRefreshNanos
-        || IntStream.range(0, sessionStream.getShardCount()).anyMatch(this::isReplyOutdated); }
+        || IntStream.range(0, sessionStream.getShardCount()).anyMatch(this::isReplyOutdated);
+  }
 
-/** Returns whether the shard's leader has yet to answer since the latest stream was created. */
-private boolean isReplyOutdated(int sessionShardIndex) {
-UnreadOffsetsQuery.Reply reply = confirmedRepliesByShard.get(sessionShardIndex);
-return reply == null || reply.nextStreamId() < metadataView.getMetadata().getNextStreamId();
-}
+  /** Returns whether the shard's leader has yet to answer since the latest stream was created. */
+  private boolean isReplyOutdated(int sessionShardIndex) {
+    UnreadOffsetsQuery.Reply reply = confirmedRepliesByShard.get(sessionShardIndex);
+    return reply == null || reply.nextStreamId() < metadataView.getMetadata().getNextStreamId();
+  }
 
-private void startRound(StreamInfo sessionStream) {
+  private void startRound(StreamInfo sessionStream) {
     BitSet unansweredShards = new BitSet();
     unansweredShards.set(0, sessionStream.getShardCount());
-    
+
     round =
         new Round(
             loop.getRandom().nextLong(),
@@ -212,7 +206,12 @@ private void startRound(StreamInfo sessionStream) {
     sendQuery(
         createQuery(current, shardIndexes, false),
         index -> sessionStream.shards().get(index).replicas().stream());
-    controller.submit(new Command.Barrier(), result -> hasPassedBarrier |= result.isOk() && round != null && round.queryId() == current.queryId());}
+    controller.submit(
+        new Command.Barrier(),
+        result ->
+            hasPassedBarrier |=
+                result.isOk() && round != null && round.queryId() == current.queryId());
+  }
 
   private void sendQuery(UnreadOffsetsQuery query, IntFunction<Stream<Integer>> nodeIdsOfShard) {
     query.sessionShardIndexes().stream()
@@ -235,7 +234,9 @@ private void startRound(StreamInfo sessionStream) {
     }
     current.replies().add(reply);
     if (reply.isConfirmed()) {
-      confirmedRepliesByShard.put(shardIndex, reply); saveReadIntent(current.readers().getReadIntent(shardIndex), reply);current.unansweredShards().clear(shardIndex);
+      confirmedRepliesByShard.put(shardIndex, reply);
+      saveReadIntent(current.readers().getReadIntent(shardIndex), reply);
+      current.unansweredShards().clear(shardIndex);
     }
     if (current.unansweredShards().isEmpty()) {
       finishRound(current);
@@ -243,20 +244,30 @@ private void startRound(StreamInfo sessionStream) {
   }
 
   /** The leader's own node saves what {@code reply} confirms, unless that equals {@code saved}. */
-private void saveReadIntent(ReadIntent saved, UnreadOffsetsQuery.Reply reply) {
-int shardIndex = reply.sessionShardIndex();
-if (metadataView.getMetadata().getLeaderId(new ShardId(StreamInfo.SESSION_STREAM_ID, shardIndex)) != messenger.getLocalEndpoint().nodeId()) { return; }
-Set<Integer> streamIds = new HashSet<>(reply.pendingStreamIds());
-reply.offsets().keySet().forEach(source -> streamIds.add(source.streamId()));
-ReadIntent intent = new ReadIntent(saved.version(), reply.nextStreamId(), streamIds);
-if (!intent.equals(saved)) {
-controller.submit(new Command.ReplaceReadIntent(shardIndex, intent), _ -> {
-if (metadataView.getMetadata().getReaders().getReadIntent(shardIndex).nextStreamId() < intent.nextStreamId()) { nextRefreshNanos = loop.getMonotonicNanos(); }
-});
-}
-}
+  private void saveReadIntent(ReadIntent saved, UnreadOffsetsQuery.Reply reply) {
+    int shardIndex = reply.sessionShardIndex();
+    if (metadataView
+            .getMetadata()
+            .getLeaderId(new ShardId(StreamInfo.SESSION_STREAM_ID, shardIndex))
+        != messenger.getLocalEndpoint().nodeId()) {
+      return;
+    }
+    Set<Integer> streamIds = new HashSet<>(reply.pendingStreamIds());
+    reply.offsets().keySet().forEach(source -> streamIds.add(source.streamId()));
+    ReadIntent intent = new ReadIntent(saved.version(), reply.nextStreamId(), streamIds);
+    if (!intent.equals(saved)) {
+      controller.submit(
+          new Command.ReplaceReadIntent(shardIndex, intent),
+          _ -> {
+            if (metadataView.getMetadata().getReaders().getReadIntent(shardIndex).nextStreamId()
+                < intent.nextStreamId()) {
+              nextRefreshNanos = loop.getMonotonicNanos();
+            }
+          });
+    }
+  }
 
-private void finishRound(Round finished) {
+  private void finishRound(Round finished) {
     round = null;
     readersBySource.clear();
     finished.candidates().values().forEach(candidate -> candidate.callback().accept(finished));
@@ -291,20 +302,34 @@ private void finishRound(Round finished) {
       }
     }
     for (int shardIndex : finished.unansweredShards().stream().toArray()) {
-      offset = Math.min(offset, findLowerBound(shardIndex, source, replicaReplies.getOrDefault(shardIndex, List.of()))); }
-return offset;
+      offset =
+          Math.min(
+              offset,
+              findLowerBound(
+                  shardIndex, source, replicaReplies.getOrDefault(shardIndex, List.of())));
+    }
+    return offset;
   }
 
-
-
-
-
-/** Returns an offset of {@code source} below which a session shard without a leader needs nothing. */
-private long findLowerBound(int sessionShardIndex, ShardId source, List<UnreadOffsetsQuery.Reply> replicaReplies) {
-ClusterMetadata metadata = metadataView.getMetadata();
-boolean isUnused = hasPassedBarrier && !metadata.getReaders().getReadIntent(sessionShardIndex).mayReadStream(source.streamId(), metadata);
-return Stream.concat(Stream.ofNullable(confirmedRepliesByShard.get(sessionShardIndex)), replicaReplies.stream())
-.filter(reply -> source.streamId() < reply.nextStreamId())
-.mapToLong(reply -> reply.getUnreadOffset(source)).filter(offset -> offset != Long.MAX_VALUE).max().orElse(isUnused ? Long.MAX_VALUE : 0);
-}
+  /**
+   * Returns an offset of {@code source} below which a session shard without a leader needs nothing.
+   */
+  private long findLowerBound(
+      int sessionShardIndex, ShardId source, List<UnreadOffsetsQuery.Reply> replicaReplies) {
+    ClusterMetadata metadata = metadataView.getMetadata();
+    boolean isUnused =
+        hasPassedBarrier
+            && !metadata
+                .getReaders()
+                .getReadIntent(sessionShardIndex)
+                .mayReadStream(source.streamId(), metadata);
+    return Stream.concat(
+            Stream.ofNullable(confirmedRepliesByShard.get(sessionShardIndex)),
+            replicaReplies.stream())
+        .filter(reply -> source.streamId() < reply.nextStreamId())
+        .mapToLong(reply -> reply.getUnreadOffset(source))
+        .filter(offset -> offset != Long.MAX_VALUE)
+        .max()
+        .orElse(isUnused ? Long.MAX_VALUE : 0);
+  }
 }

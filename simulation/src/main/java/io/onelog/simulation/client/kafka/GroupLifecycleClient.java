@@ -1,10 +1,11 @@
 package io.onelog.simulation.client.kafka;
 
 import static java.util.Objects.requireNonNull;
-import io.onelog.simulation.history.Event;
-import io.onelog.simulation.client.mqtt.ResendingPublisher;
+
 import io.onelog.simulation.client.Client;
 import io.onelog.simulation.client.ClientContext;
+import io.onelog.simulation.client.mqtt.ResendingPublisher;
+import io.onelog.simulation.history.Event;
 import io.onelog.stream.record.RecordBatch;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -34,7 +35,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Repeats the life of a topic and of a group that reads it: create, commit one partition, produce,
  * stop, rewind, delete. The topic's retention keeps nothing, and the idempotent producer keeps its
- * sequences from one round to the next. A QoS 2 message is sent before the deletion, and again after it.
+ * sequences from one round to the next. A QoS 2 message is sent before the deletion, and again
+ * after it.
  */
 public final class GroupLifecycleClient implements Client {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
@@ -42,16 +44,14 @@ public final class GroupLifecycleClient implements Client {
   private static final int BATCH_COUNT = 3;
   private static final long REWOUND_OFFSET = 1;
 
-
-
   private final ClientContext context;
   private final Brokers brokers;
   private final Deque<Runnable> steps = new ArrayDeque<>();
   private final Map<TopicPartition, Integer> nextSequences = new HashMap<>();
   private final Map<TopicPartition, Long> firstOffsets = new HashMap<>();
-private final Map<TopicPartition, Long> endOffsets = new HashMap<>();
-private final ResendingPublisher publisher;
-private GroupRequests group = new GroupRequests("");
+  private final Map<TopicPartition, Long> endOffsets = new HashMap<>();
+  private final ResendingPublisher publisher;
+  private GroupRequests group = new GroupRequests("");
   private Uuid topicId = Uuid.ZERO_UUID;
   private int roundCount;
   private int retiredEpoch;
@@ -67,9 +67,10 @@ private GroupRequests group = new GroupRequests("");
 
   private boolean hasUnansweredProduce;
 
-
   public GroupLifecycleClient(ClientContext context) {
-    this.context = context; this.publisher = new ResendingPublisher(context, LedgerRequests.TOPIC + "/" + Event.ResentMessageStored.KEY);
+    this.context = context;
+    this.publisher =
+        new ResendingPublisher(context, LedgerRequests.TOPIC + "/" + Event.ResentMessageStored.KEY);
     this.brokers = new Brokers(context, REQUEST_TIMEOUT);
   }
 
@@ -86,7 +87,7 @@ private GroupRequests group = new GroupRequests("");
     group = new GroupRequests("ledger-" + roundCount++);
     hasUnansweredCommit = false;
     firstOffsets.clear();
-long staleOffset = endOffsets.getOrDefault(LedgerRequests.PARTITIONS.getFirst(), 0L);
+    long staleOffset = endOffsets.getOrDefault(LedgerRequests.PARTITIONS.getFirst(), 0L);
     if (producerId == RecordBatch.NO_PRODUCER_ID || hasUnansweredProduce) {
       steps.add(this::initProducer);
     }
@@ -99,10 +100,14 @@ long staleOffset = endOffsets.getOrDefault(LedgerRequests.PARTITIONS.getFirst(),
     steps.add(() -> commitOffset(LedgerRequests.PARTITIONS.getFirst(), staleOffset));
     steps.add(this::stopGroup);
     addStepPerPartition(this::checkLogStart);
-    addStepPerPartition(partition -> commitOffset(partition, getFirstOffset(partition) + BATCH_COUNT));
-    addStepPerPartition(partition -> commitOffset(partition, getFirstOffset(partition) + REWOUND_OFFSET));
+    addStepPerPartition(
+        partition -> commitOffset(partition, getFirstOffset(partition) + BATCH_COUNT));
+    addStepPerPartition(
+        partition -> commitOffset(partition, getFirstOffset(partition) + REWOUND_OFFSET));
     addStepPerPartition(this::checkRewind);
-    steps.add(() -> publisher.publishMessage(roundCount, this::completeStep)); steps.add(this::deleteTopic); steps.add(() -> publisher.releaseMessage(this::completeStep));
+    steps.add(() -> publisher.publishMessage(roundCount, this::completeStep));
+    steps.add(this::deleteTopic);
+    steps.add(() -> publisher.releaseMessage(this::completeStep));
     progressNanos = context.getNowNanos();
     steps.element().run();
   }
@@ -183,11 +188,13 @@ long staleOffset = endOffsets.getOrDefault(LedgerRequests.PARTITIONS.getFirst(),
                 11,
                 ProduceResponseData.class,
                 response -> {
-                  var result = response.responses()
-                          .iterator()
-                          .next()
-                          .partitionResponses()
-                          .getFirst(); if (result.errorCode() == Errors.NONE.code()) { recordWrite(partition, result.baseOffset()); } finishStep(result.errorCode(),
+                  var result =
+                      response.responses().iterator().next().partitionResponses().getFirst();
+                  if (result.errorCode() == Errors.NONE.code()) {
+                    recordWrite(partition, result.baseOffset());
+                  }
+                  finishStep(
+                      result.errorCode(),
                       hasUnansweredProduce ? Errors.OUT_OF_ORDER_SEQUENCE_NUMBER : Errors.NONE);
                 },
                 () -> {
@@ -197,16 +204,18 @@ long staleOffset = endOffsets.getOrDefault(LedgerRequests.PARTITIONS.getFirst(),
   }
 
   private void recordWrite(TopicPartition partition, long offset) {
-nextSequences.merge(partition, 1, Integer::sum);
-firstOffsets.putIfAbsent(partition, offset);
-endOffsets.put(partition, offset + 1);
-context.recordEvent(new Event.RecreatedTopicWritten(roundCount, partition, offset));
-}
+    nextSequences.merge(partition, 1, Integer::sum);
+    firstOffsets.putIfAbsent(partition, offset);
+    endOffsets.put(partition, offset + 1);
+    context.recordEvent(new Event.RecreatedTopicWritten(group.groupId(), partition, offset));
+  }
 
-/** Returns the first acknowledged offset of this round, or else the listed log start. */
-private long getFirstOffset(TopicPartition partition) { return requireNonNull(firstOffsets.get(partition)); }
+  /** Returns the first acknowledged offset of this round, or else the listed log start. */
+  private long getFirstOffset(TopicPartition partition) {
+    return requireNonNull(firstOffsets.get(partition));
+  }
 
-private void stopGroup() {
+  private void stopGroup() {
     isStopped = true;
     context.scheduleWithin(
         MAX_STOP_DURATION,
@@ -227,7 +236,8 @@ private void stopGroup() {
                     OffsetQueries.EARLIEST,
                     offset -> {
                       require(
-                          offset <= firstOffsets.computeIfAbsent(partition, _ -> offset), "unread records of "
+                          offset <= firstOffsets.computeIfAbsent(partition, _ -> offset),
+                          "unread records of "
                               + partition
                               + " were deleted up to offset="
                               + offset);
@@ -254,7 +264,9 @@ private void stopGroup() {
               9,
               OffsetCommitResponseData.class,
               response ->
-                  finishStep(response.topics().getFirst().partitions().getFirst().errorCode(), Errors.NONE),
+                  finishStep(
+                      response.topics().getFirst().partitions().getFirst().errorCode(),
+                      Errors.NONE),
               () -> {
                 hasUnansweredCommit = true;
                 context.coverage().increment("kafka.unanswered_rewinds");
@@ -263,8 +275,6 @@ private void stopGroup() {
         });
   }
 
-
-
   private void checkRewind(TopicPartition partition) {
     sendRequest(
         brokers.drawBroker(),
@@ -272,12 +282,11 @@ private void stopGroup() {
         7,
         OffsetFetchResponseData.class,
         response -> {
-          if (response.errorCode() == Errors.NONE.code()
-              && !hasUnansweredCommit
-              ) {
+          if (response.errorCode() == Errors.NONE.code() && !hasUnansweredCommit) {
             long offset = response.topics().getFirst().partitions().getFirst().committedOffset();
             require(
-                offset == getFirstOffset(partition) + REWOUND_OFFSET, "a rewind of " + partition + " left offset=" + offset);
+                offset == getFirstOffset(partition) + REWOUND_OFFSET,
+                "a rewind of " + partition + " left offset=" + offset);
             context.coverage().increment("kafka.rewinds");
           }
           finishStep(response.errorCode(), Errors.NONE);

@@ -66,7 +66,8 @@ public final class SessionFenceTable implements StatePart {
   private @Nullable Long2ObjectHashMap<Long2LongHashMap> setsOfSnapshot;
 
   private final ChangeDispatcher changes;
-  private long packetIdBytes; private long lastFoundHolderId = 1;
+  private long packetIdBytes;
+  private long lastFoundHolderId = 1;
 
   public SessionFenceTable(ChangeDispatcher changes) {
     this.changes = changes;
@@ -148,14 +149,18 @@ public final class SessionFenceTable implements StatePart {
   }
 
   /** Scans the sessions only if the one that the last scan found has released its packet ids. */
-public boolean holdsPacketIds() {
-if (countHeldPacketIds(lastFoundHolderId) == 0) {
-lastFoundHolderId = LongStream.of(rows.copyKeys()).filter(id -> countHeldPacketIds(id) > 0).findAny().orElse(lastFoundHolderId);
-}
-return countHeldPacketIds(lastFoundHolderId) > 0;
-}
+  public boolean holdsPacketIds() {
+    if (countHeldPacketIds(lastFoundHolderId) == 0) {
+      lastFoundHolderId =
+          LongStream.of(rows.copyKeys())
+              .filter(id -> countHeldPacketIds(id) > 0)
+              .findAny()
+              .orElse(lastFoundHolderId);
+    }
+    return countHeldPacketIds(lastFoundHolderId) > 0;
+  }
 
-private long getFingerprint(long sessionId, int packetId) {
+  private long getFingerprint(long sessionId, int packetId) {
     long packetIds = getPacketIds(sessionId);
     if (packetId != NO_PACKET_ID && packetId == (char) packetIds) {
       return rows.getValue(rows.findRow(sessionId), FINGERPRINT);

@@ -122,7 +122,9 @@ public final class ShardServer {
       ByteBuffer batch,
       UnaryOperator<ProducedBatch> markBatch,
       ProduceCallback callback) {
-    if (view.getMetadata().getShard(shard) == null || view.getMetadata().isStreamDeleted(shard.streamId())) { refuseAsNotLeader(shard, callback);
+    if (view.getMetadata().getShard(shard) == null
+        || view.getMetadata().isStreamDeleted(shard.streamId())) {
+      refuseAsNotLeader(shard, callback);
     } else {
       appendValidated(markBatch.apply(validateBatch(shard, batch)), callback);
     }
@@ -131,7 +133,8 @@ public final class ShardServer {
   /** Appends one batch from a Kafka producer. Its bytes are borrowed. */
   public void appendValidated(ProducedBatch batch, ProduceCallback callback) {
     Leadership leadership = findLeadership(batch.shardId());
-    if (leadership == null || view.getMetadata().isStreamDeleted(batch.shardId().streamId())) { refuseAsNotLeader(batch.shardId(), callback);
+    if (leadership == null || view.getMetadata().isStreamDeleted(batch.shardId().streamId())) {
+      refuseAsNotLeader(batch.shardId(), callback);
       return;
     }
     leadership.retainedTransfers().logStreamChanges(view.getMetadata());
