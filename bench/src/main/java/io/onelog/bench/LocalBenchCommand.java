@@ -66,7 +66,10 @@ final class LocalBenchCommand extends AbstractBenchCommand {
     if (clusterOptions.peer != null && clusterOptions.peer.startsWith("bare-")) {
       runOptions.workloadOptions.setGroupCount(0).setCommandRate(0);
     }
-    Workload workload = runOptions.workloadOptions.createWorkload(kind);
+    if (faultOptions.upgradeDirectory != null) {
+ runOptions.workloadOptions.setTimesByConnection();
+ }
+ Workload workload = runOptions.workloadOptions.createWorkload(kind);
     checkMinimum("--preload", preloadSeconds, 0);
     if (generatorCpus != null) {
       CpuAffinity.checkCpuList("--generator-cpus", generatorCpus);

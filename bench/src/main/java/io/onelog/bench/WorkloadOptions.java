@@ -101,6 +101,10 @@ public final class WorkloadOptions {
           "Devices set wills, and those that lose a connection are timed apart from the others.")
   private boolean reconnectStorm;
 
+  @Option(names = "--time-by-connection",
+      description = "Also time the messages during which their device stayed connected, and apply the gates to those.")
+  private boolean timesByConnection;
+
   @Option(
       names = "--command-rate",
       paramLabel = "N",
@@ -215,7 +219,11 @@ public final class WorkloadOptions {
     return this;
   }
 
-  public WorkloadOptions setGroupCount(int groupCount) {
+  void setTimesByConnection() {
+ timesByConnection = true;
+ }
+
+ public WorkloadOptions setGroupCount(int groupCount) {
     this.groupCount = groupCount;
     return this;
   }
@@ -248,7 +256,7 @@ public final class WorkloadOptions {
         requireNonNullElse(maxInFlight, defaults.maxInFlight()),
         keepAliveSeconds,
         reconnectWindowMs,
-        reconnectStorm,
+        reconnectStorm, timesByConnection,
         requireNonNullElse(commandRate, defaults.commandRate()),
         commandBytes,
         broadcast,

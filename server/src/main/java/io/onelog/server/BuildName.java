@@ -23,7 +23,7 @@ public final class BuildName {
     Pattern.compile(File.pathSeparator)
         .splitAsStream(System.getProperty("java.class.path"))
         .map(File::new)
-        .filter(file -> file.getName().matches("onelog-.*\\.jar"))
+        .filter(file -> file.getName().matches(".*onelog-.*\\.jar"))
         .sorted(Comparator.comparing(File::getName))
         .forEach(jar -> addEntries(jar, checksum));
     String release =

@@ -22,7 +22,7 @@ public final class BrokerProcesses {
 
   private final ProcessScope scope;
   private final ClusterSpec spec;
-  private final Path nodeLauncher;
+  private Path nodeLauncher;
   private final String initialCpus;
   private final Set<Integer> stoppedNodeIds = new HashSet<>();
   private ClusterFile clusterFile = ClusterFile.EMPTY;
@@ -134,6 +134,19 @@ public final class BrokerProcesses {
     Programs.runCommand("sh", "-c", "kill -STOP " + pid);
     Thread.sleep(duration);
     Programs.runCommand("sh", "-c", "kill -CONT " + pid);
+  }
+
+  public Checkout getOriginalCheckout() {
+    return spec.checkout();
+  }
+
+  /** Makes the nodes that start from now on run the build of {@code checkout}. */
+  public void selectCheckout(Checkout checkout) throws IOException {
+    if (spec.cpusByNode().isEmpty()) {
+      nodeLauncher = Path.of(checkout.getLauncher());
+    } else {
+      CpuAffinity.writeLauncher(nodeLauncher, checkout.getLauncher(), spec.cpusByNode());
+    }
   }
 
   /** Starts nodes that have exited, and does not wait. */

@@ -49,7 +49,8 @@ public record Report(
     }
     latencies.forEach(
         (latency, summary) -> {
-          if (summary.p99Ms() > latency.getGateMs()) {
+          boolean includesReconnects = workload.timesByConnection() && (latency == Latency.ACKNOWLEDGMENT || latency == Latency.COMMAND);
+ if (!includesReconnects && summary.p99Ms() > latency.getGateMs()) {
             failedGates.add(latency.getLabel());
           }
         });

@@ -24,7 +24,7 @@ public record Workload(
     int maxInFlight,
     int keepAliveSeconds,
     int reconnectWindowMs,
-    boolean reconnectStorm,
+    boolean reconnectStorm, boolean timesByConnection,
     int commandRate,
     int commandBytes,
     boolean broadcast,

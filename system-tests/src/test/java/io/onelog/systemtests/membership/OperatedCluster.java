@@ -29,7 +29,7 @@ final class OperatedCluster implements AutoCloseable {
   record Result(int exitCode, String output) {}
 
   private static final int MAX_NODE_COUNT = 8;
-  private static final String LAUNCHER = System.getProperty("onelog.launcher");
+  static final String LAUNCHER = System.getProperty("onelog.launcher");
   private static final String CONFIG =
       """
       node_id = %1$d
@@ -52,6 +52,7 @@ final class OperatedCluster implements AutoCloseable {
   private final PortReservation ports = PortReservation.acquire(MAX_NODE_COUNT);
   private final Map<Integer, Process> processes = new ConcurrentSkipListMap<>();
   private final Path directory;
+ private String nodeLauncher = LAUNCHER;
 
   OperatedCluster(String name) throws IOException {
     directory = Path.of(System.getProperty("onelog.clusters.directory"), name);
@@ -82,9 +83,12 @@ final class OperatedCluster implements AutoCloseable {
     startNode(nodeId);
   }
 
-  void startNode(int nodeId) throws IOException {
-    processes.put(
-        nodeId, launch(getPath(nodeId, ".log"), "server --config " + getPath(nodeId, ".toml")));
+  /** Makes the nodes that start from now on run {@code launcher}. */
+  void selectBuild(String launcher) {
+    nodeLauncher = launcher;
+  }
+
+  void startNode(int nodeId) throws IOException { processes.put(nodeId, launch(nodeLauncher, getPath(nodeId, ".log"), "server --config " + getPath(nodeId, ".toml")));
   }
 
   /** Sends SIGTERM, and waits for the exit. */
@@ -160,7 +164,11 @@ final class OperatedCluster implements AutoCloseable {
 
   /** Starts {@code onelog ARGUMENTS}, whose output goes to {@code outputFile}. */
   Process launch(Path outputFile, String arguments) throws IOException {
-    return new ProcessBuilder((LAUNCHER + " " + arguments).split(" "))
+    return launch(LAUNCHER, outputFile, arguments);
+ }
+
+ private static Process launch(String launcher, Path outputFile, String arguments) throws IOException {
+ return new ProcessBuilder((launcher + " " + arguments).split(" "))
         .redirectErrorStream(true)
         .redirectOutput(ProcessBuilder.Redirect.appendTo(outputFile.toFile()))
         .start();
