@@ -1,13 +1,13 @@
 package io.onelog.bench;
 
-import io.onelog.bench.cluster.Checkout;
-import io.onelog.bench.fault.RollingUpgrade;
-import java.nio.file.Path;
 import static io.onelog.core.Ranges.checkMinimum;
 
+import io.onelog.bench.cluster.Checkout;
 import io.onelog.bench.fault.FaultPlan;
 import io.onelog.bench.fault.FaultSequence;
+import io.onelog.bench.fault.RollingUpgrade;
 import io.onelog.bench.fault.SingleFault;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -74,9 +74,12 @@ final class FaultOptions {
           "Time until a freeze or partition ends, or a killed node starts. Default: ${DEFAULT-VALUE}.")
   private int durationSeconds = 5;
 
-  @Option(names = "--upgrade-to", paramLabel = "DIRECTORY",
-      description = "During the measurement, restart each node on the build in this checkout or unpacked release,"
-          + " and then on the original one again. Needs a --duration of about 60 s for each restart.")
+  @Option(
+      names = "--upgrade-to",
+      paramLabel = "DIRECTORY",
+      description =
+          "During the measurement, restart each node on the build in this checkout or unpacked release,"
+              + " and then on the original one again. Needs a --duration of about 60 s for each restart.")
   @Nullable Path upgradeDirectory;
 
   /** Throws {@link IllegalArgumentException} if the options are invalid or exclude each other. */
@@ -85,7 +88,14 @@ final class FaultOptions {
     checkMinimum("--fault-delay", delaySeconds, 0);
     checkMinimum("--fault-duration", durationSeconds, 0);
     if (Collections.frequency(
-            List.of(usesPeer, deadNodeId != null, killsNodes, sequence != null, kind != null, upgradeDirectory != null), true)
+            List.of(
+                usesPeer,
+                deadNodeId != null,
+                killsNodes,
+                sequence != null,
+                kind != null,
+                upgradeDirectory != null),
+            true)
         > 1) {
       throw new IllegalArgumentException(
           "--peer, --dead-node, --kill-nodes, --sequence, --fault and --upgrade-to cannot be combined");
@@ -96,9 +106,9 @@ final class FaultOptions {
     }
     Duration interval = Duration.ofSeconds(intervalSeconds);
     if (upgradeDirectory != null) {
- return new RollingUpgrade(new Checkout(upgradeDirectory), interval);
- }
- if (sequence != null) {
+      return new RollingUpgrade(new Checkout(upgradeDirectory), interval);
+    }
+    if (sequence != null) {
       return FaultSequence.parse(sequence, interval);
     }
     return killsNodes ? FaultSequence.createKillsOfAllNodes(interval) : FaultPlan.NONE;

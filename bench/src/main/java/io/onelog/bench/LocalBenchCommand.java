@@ -67,9 +67,9 @@ final class LocalBenchCommand extends AbstractBenchCommand {
       runOptions.workloadOptions.setGroupCount(0).setCommandRate(0);
     }
     if (faultOptions.upgradeDirectory != null) {
- runOptions.workloadOptions.setTimesByConnection();
- }
- Workload workload = runOptions.workloadOptions.createWorkload(kind);
+      runOptions.workloadOptions.setTimesByConnection();
+    }
+    Workload workload = runOptions.workloadOptions.createWorkload(kind);
     checkMinimum("--preload", preloadSeconds, 0);
     if (generatorCpus != null) {
       CpuAffinity.checkCpuList("--generator-cpus", generatorCpus);

@@ -101,8 +101,10 @@ public final class WorkloadOptions {
           "Devices set wills, and those that lose a connection are timed apart from the others.")
   private boolean reconnectStorm;
 
-  @Option(names = "--time-by-connection",
-      description = "Also time the messages during which their device stayed connected, and apply the gates to those.")
+  @Option(
+      names = "--time-by-connection",
+      description =
+          "Also time the messages during which their device stayed connected, and apply the gates to those.")
   private boolean timesByConnection;
 
   @Option(
@@ -220,10 +222,10 @@ public final class WorkloadOptions {
   }
 
   void setTimesByConnection() {
- timesByConnection = true;
- }
+    timesByConnection = true;
+  }
 
- public WorkloadOptions setGroupCount(int groupCount) {
+  public WorkloadOptions setGroupCount(int groupCount) {
     this.groupCount = groupCount;
     return this;
   }
@@ -256,7 +258,8 @@ public final class WorkloadOptions {
         requireNonNullElse(maxInFlight, defaults.maxInFlight()),
         keepAliveSeconds,
         reconnectWindowMs,
-        reconnectStorm, timesByConnection,
+        reconnectStorm,
+        timesByConnection,
         requireNonNullElse(commandRate, defaults.commandRate()),
         commandBytes,
         broadcast,

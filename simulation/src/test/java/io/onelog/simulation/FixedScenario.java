@@ -29,7 +29,7 @@ final class FixedScenario {
   private static final String KEY = "d0";
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(1);
 
-  final Simulator simulator = new Simulator(1);
+  final Simulator simulator;
   final Coverage coverage = new Coverage();
   final Simulation simulation;
   final SimulatedCluster cluster;
@@ -43,6 +43,11 @@ final class FixedScenario {
   }
 
   FixedScenario(ClusterShape shape, boolean reusesPacketIds) {
+    this(shape, reusesPacketIds, 1);
+  }
+
+  FixedScenario(ClusterShape shape, boolean reusesPacketIds, long seed) {
+    simulator = new Simulator(seed);
     simulation = new Simulation(simulator, shape, coverage);
     cluster = simulation.getCluster();
     history = simulation.getHistory();

@@ -12,6 +12,7 @@ import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.session.protocol.ClientIdPartitioner;
 import io.onelog.simulation.cluster.ClusterShape;
+import io.onelog.simulation.fault.Fault;
 import io.onelog.testkit.SimulatedProcess;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -27,7 +28,7 @@ class StaleWillRoutingTest {
   private static final String STREAM_NAME = "status";
 
   private final FixedScenario scenario = new FixedScenario();
-  private final int controllerId = scenario.cluster.getMetadata().getControllerId();
+  private final int controllerId = moveControllerOffSessionLeader();
   private final String clientId =
       IntStream.range(0, 100)
           .mapToObj(index -> "w" + index)
@@ -122,5 +123,19 @@ class StaleWillRoutingTest {
       packet.putShort((short) field.length()).put(field.getBytes(UTF_8));
     }
     return packet.put(1, (byte) (packet.position() - 2)).flip();
+  }
+
+  /** Returns the controller's leader. A restarted node gets back only its shards' leaderships. */
+  private int moveControllerOffSessionLeader() {
+    int sessionLeaderId = getSessionLeaderId("w0");
+    if (scenario.cluster.getMetadata().getControllerId() == sessionLeaderId) {
+      scenario.faults.injectFault(
+          Fault.GRACEFUL_STOP, scenario.cluster.getNodes().get(sessionLeaderId));
+      scenario.simulation.recover();
+      scenario.simulator.runUntil(
+          () -> getSessionLeaderId("w0") == sessionLeaderId, Duration.ofMinutes(1));
+      scenario.simulation.recover();
+    }
+    return scenario.cluster.getMetadata().getControllerId();
   }
 }

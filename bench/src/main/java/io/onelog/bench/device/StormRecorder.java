@@ -16,8 +16,8 @@ final class StormRecorder {
   private final TaskContext task;
   private final boolean enabled;
 
- /** Whether a device counts as connected again for the messages that are due after its CONNACK. */
- private final boolean timesByConnection;
+  /** Whether a device counts as connected again for the messages that are due after its CONNACK. */
+  private final boolean timesByConnection;
 
   private final int firstDevice;
   private final long[] disconnectNanos;
@@ -29,7 +29,7 @@ final class StormRecorder {
   StormRecorder(TaskContext task, DeviceRange devices) {
     this.task = task;
     timesByConnection = task.plan().workload().timesByConnection();
- enabled = task.plan().workload().reconnectStorm() || timesByConnection;
+    enabled = task.plan().workload().reconnectStorm() || timesByConnection;
     firstDevice = devices.start();
     disconnectNanos = new long[enabled ? devices.getSize() : 0];
     reconnectNanos = new long[disconnectNanos.length];
@@ -68,8 +68,9 @@ final class StormRecorder {
     if (disconnectNanos[index] == NEVER) {
       connected.recordLatency(dueNanos, nowNanos);
     } else if (dueNanos <= reconnectNanos[index]) {
-      recovery.recordLatency(disconnectNanos[index], nowNanos); } else if (timesByConnection) {
- connected.recordLatency(dueNanos, nowNanos);
- }
+      recovery.recordLatency(disconnectNanos[index], nowNanos);
+    } else if (timesByConnection) {
+      connected.recordLatency(dueNanos, nowNanos);
+    }
   }
 }

@@ -1,14 +1,14 @@
 package io.onelog.bench.fault;
 
-import io.onelog.bench.cluster.Checkout;
 import io.onelog.bench.cluster.BrokerProcesses;
-import io.onelog.bench.report.Report;
-import java.util.Map;
-import java.util.List;
-import java.time.Duration;
-import java.io.IOException;
-import java.util.Locale;
+import io.onelog.bench.cluster.Checkout;
 import io.onelog.bench.metrics.Counter;
+import io.onelog.bench.report.Report;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 
 /** Restarts each node on another build, as docs/upgrading.md describes, and then rolls all back. */
 public final class RollingUpgrade implements FaultPlan {
@@ -26,12 +26,14 @@ public final class RollingUpgrade implements FaultPlan {
   }
 
   @Override
-  public void prepareHost(Map<String, String> environment) throws IOException, InterruptedException {
+  public void prepareHost(Map<String, String> environment)
+      throws IOException, InterruptedException {
     newCheckout.buildIfNeeded();
   }
 
   @Override
-  public void injectFaults(FaultContext context, LoadPeriod load) throws IOException, InterruptedException {
+  public void injectFaults(FaultContext context, LoadPeriod load)
+      throws IOException, InterruptedException {
     BrokerProcesses brokers = context.brokers();
     load.waitForFirstSecond();
     for (Checkout checkout : List.of(newCheckout, brokers.getOriginalCheckout())) {
@@ -49,26 +51,44 @@ public final class RollingUpgrade implements FaultPlan {
   @Override
   public void reportEffects(FaultContext context, Report report) {
     long disconnectCount = report.getCount(Counter.DISCONNECTS);
-    context.progress().accept(String.format(Locale.ROOT,
-        "Upgrade: %d restarts, %d disconnects of %d devices on stopping nodes, %.4f reconnects per device and restart of its gateway",
-        restartCount, disconnectCount, releasedDeviceCount, (double) disconnectCount / Math.max(1, releasedDeviceCount)));
+    context
+        .progress()
+        .accept(
+            String.format(
+                Locale.ROOT,
+                "Upgrade: %d restarts, %d disconnects of %d devices on stopping nodes, %.4f reconnects per device and restart of its gateway",
+                restartCount,
+                disconnectCount,
+                releasedDeviceCount,
+                (double) disconnectCount / Math.max(1, releasedDeviceCount)));
   }
 
-  private void restartNode(FaultContext context, int nodeId) throws IOException, InterruptedException {
+  private void restartNode(FaultContext context, int nodeId)
+      throws IOException, InterruptedException {
     BrokerProcesses brokers = context.brokers();
     String address = brokers.getHttpAddress(nodeId);
-    BrokerProcesses.waitUntil("the stop lease of node " + nodeId, () -> context.api().passesProbe(address, "POST", "stop-lease"));
-    releasedDeviceCount += Math.round(context.api().fetchMetrics(address).sumMetric("onelog_mqtt_connections"));
+    BrokerProcesses.waitUntil(
+        "the stop lease of node " + nodeId,
+        () -> context.api().passesProbe(address, "POST", "stop-lease"));
+    releasedDeviceCount +=
+        Math.round(context.api().fetchMetrics(address).sumMetric("onelog_mqtt_connections"));
     long leaderCount = countLeaderships(context, nodeId);
- brokers.stopNodeAndAwaitExit(nodeId);
+    brokers.stopNodeAndAwaitExit(nodeId);
     context.progress().accept("Node " + nodeId + " has stopped");
     brokers.startNodes(List.of(nodeId));
-    BrokerProcesses.waitUntil("node " + nodeId + " to catch up", () -> context.api().passesProbe(address, "GET", "synced"));
+    BrokerProcesses.waitUntil(
+        "node " + nodeId + " to catch up",
+        () -> context.api().passesProbe(address, "GET", "synced"));
     context.progress().accept("Node " + nodeId + " is in sync");
-    BrokerProcesses.waitUntil("the leaderships of node " + nodeId, () -> countLeaderships(context, nodeId) >= leaderCount);
+    BrokerProcesses.waitUntil(
+        "the leaderships of node " + nodeId,
+        () -> countLeaderships(context, nodeId) >= leaderCount);
   }
 
-  private static long countLeaderships(FaultContext context, int nodeId) throws IOException, InterruptedException {
-    return context.fetchClusterState(nodeId).shards().values().stream().filter(shard -> shard.leaderId() == nodeId).count();
+  private static long countLeaderships(FaultContext context, int nodeId)
+      throws IOException, InterruptedException {
+    return context.fetchClusterState(nodeId).shards().values().stream()
+        .filter(shard -> shard.leaderId() == nodeId)
+        .count();
   }
 }

@@ -49,8 +49,10 @@ public record Report(
     }
     latencies.forEach(
         (latency, summary) -> {
-          boolean includesReconnects = workload.timesByConnection() && (latency == Latency.ACKNOWLEDGMENT || latency == Latency.COMMAND);
- if (!includesReconnects && summary.p99Ms() > latency.getGateMs()) {
+          boolean includesReconnects =
+              workload.timesByConnection()
+                  && (latency == Latency.ACKNOWLEDGMENT || latency == Latency.COMMAND);
+          if (!includesReconnects && summary.p99Ms() > latency.getGateMs()) {
             failedGates.add(latency.getLabel());
           }
         });

@@ -52,7 +52,7 @@ final class OperatedCluster implements AutoCloseable {
   private final PortReservation ports = PortReservation.acquire(MAX_NODE_COUNT);
   private final Map<Integer, Process> processes = new ConcurrentSkipListMap<>();
   private final Path directory;
- private String nodeLauncher = LAUNCHER;
+  private String nodeLauncher = LAUNCHER;
 
   OperatedCluster(String name) throws IOException {
     directory = Path.of(System.getProperty("onelog.clusters.directory"), name);
@@ -88,7 +88,11 @@ final class OperatedCluster implements AutoCloseable {
     nodeLauncher = launcher;
   }
 
-  void startNode(int nodeId) throws IOException { processes.put(nodeId, launch(nodeLauncher, getPath(nodeId, ".log"), "server --config " + getPath(nodeId, ".toml")));
+  void startNode(int nodeId) throws IOException {
+    processes.put(
+        nodeId,
+        launch(
+            nodeLauncher, getPath(nodeId, ".log"), "server --config " + getPath(nodeId, ".toml")));
   }
 
   /** Sends SIGTERM, and waits for the exit. */
@@ -165,10 +169,11 @@ final class OperatedCluster implements AutoCloseable {
   /** Starts {@code onelog ARGUMENTS}, whose output goes to {@code outputFile}. */
   Process launch(Path outputFile, String arguments) throws IOException {
     return launch(LAUNCHER, outputFile, arguments);
- }
+  }
 
- private static Process launch(String launcher, Path outputFile, String arguments) throws IOException {
- return new ProcessBuilder((launcher + " " + arguments).split(" "))
+  private static Process launch(String launcher, Path outputFile, String arguments)
+      throws IOException {
+    return new ProcessBuilder((launcher + " " + arguments).split(" "))
         .redirectErrorStream(true)
         .redirectOutput(ProcessBuilder.Redirect.appendTo(outputFile.toFile()))
         .start();

@@ -1,16 +1,17 @@
 package io.onelog.systemtests.membership;
 
-import io.onelog.bench.cluster.Checkout;
-import java.nio.file.Path;
-import io.onelog.systemtests.client.Program;
-import io.onelog.core.codec.ClusterVersion;
-import java.nio.file.Files;
-import java.nio.file.StandardCopyOption;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.bench.cluster.Checkout;
+import io.onelog.core.codec.ClusterVersion;
+import io.onelog.systemtests.client.Program;
+import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import javax.tools.ToolProvider;
 
 /**
@@ -37,11 +38,28 @@ final class PreviousBuild {
     Program.run("cp %s/cli/target/onelog-cli.jar %s".formatted(root, libraries));
 
     String source = Files.readString(root.resolve("core/src/main/java", CLASS_PATH + ".java"));
-    Path sourceFile = Files.writeString(directory.resolve("ClusterVersion.java"), source.replace("NEWEST = " + ClusterVersion.NEWEST, "NEWEST = " + ClusterVersion.of(VERSION)));
-    assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, "-proc:none", "-d", directory.toString(), sourceFile.toString())).isZero();
+    Path sourceFile =
+        Files.writeString(
+            directory.resolve("ClusterVersion.java"),
+            source.replace(
+                "NEWEST = " + ClusterVersion.NEWEST, "NEWEST = " + ClusterVersion.of(VERSION)));
+    assertThat(
+            ToolProvider.getSystemJavaCompiler()
+                .run(
+                    null,
+                    null,
+                    null,
+                    "-proc:none",
+                    "-d",
+                    directory.toString(),
+                    sourceFile.toString()))
+        .isZero();
     try (DirectoryStream<Path> coreJars = Files.newDirectoryStream(libraries, "*onelog-core*.jar");
         FileSystem jar = FileSystems.newFileSystem(coreJars.iterator().next())) {
-      Files.copy(directory.resolve(CLASS_PATH + ".class"), jar.getPath(CLASS_PATH + ".class"), StandardCopyOption.REPLACE_EXISTING);
+      Files.copy(
+          directory.resolve(CLASS_PATH + ".class"),
+          jar.getPath(CLASS_PATH + ".class"),
+          StandardCopyOption.REPLACE_EXISTING);
     }
     return new Checkout(directory).getLauncher();
   }

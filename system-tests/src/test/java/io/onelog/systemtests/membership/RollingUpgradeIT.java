@@ -1,14 +1,15 @@
 package io.onelog.systemtests.membership;
 
-import java.util.stream.Stream;
-import java.util.Map;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
-import java.util.stream.Collectors;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 class RollingUpgradeIT {
   private static final List<Integer> NODE_IDS = List.of(0, 1, 2);
@@ -55,48 +56,60 @@ class RollingUpgradeIT {
     }
   }
 
-  private static void restartNodes(OperatedCluster cluster, AuditedLoad load, String build, List<Integer> nodeIds) throws Exception {
+  private static void restartNodes(
+      OperatedCluster cluster, AuditedLoad load, String build, List<Integer> nodeIds)
+      throws Exception {
     for (int nodeId : nodeIds) {
       cluster.waitForProbe(nodeId, "stoppable");
       load.ensureRunning(0, 1, 2);
-      assertThat(cluster.fetchPath(nodeId, "/metrics").body()).doesNotContain("onelog_transport_malformed_frames", "onelog_transport_incompatible_peers");
+      assertThat(cluster.fetchPath(nodeId, "/metrics").body())
+          .doesNotContain(
+              "onelog_transport_malformed_frames", "onelog_transport_incompatible_peers");
       cluster.stopNode(nodeId);
       startNode(cluster, build, nodeId);
     }
   }
 
-  private static void killAndRestartNode(OperatedCluster cluster, AuditedLoad load, String build, int nodeId) throws Exception {
+  private static void killAndRestartNode(
+      OperatedCluster cluster, AuditedLoad load, String build, int nodeId) throws Exception {
     cluster.waitForProbe(nodeId, "synced");
     load.ensureRunning(0, 1, 2);
     cluster.killNode(nodeId);
     startNode(cluster, build, nodeId);
   }
 
-  private static void startNode(OperatedCluster cluster, String build, int nodeId) throws IOException {
+  private static void startNode(OperatedCluster cluster, String build, int nodeId)
+      throws IOException {
     cluster.selectBuild(build);
     cluster.startNode(nodeId);
     cluster.waitForProbe(nodeId, "synced");
   }
 
-  private static void assertRefusal(OperatedCluster cluster, String command, String... expectedTexts) throws Exception {
+  private static void assertRefusal(
+      OperatedCluster cluster, String command, String... expectedTexts) throws Exception {
     OperatedCluster.Result result = cluster.runCommand(command);
     assertThat(result.output()).contains(expectedTexts);
     assertThat(result.exitCode()).isEqualTo(1);
   }
 
-  private static void assertDirectoryIsRefused(OperatedCluster cluster, String build, int nodeId) throws Exception {
+  private static void assertDirectoryIsRefused(OperatedCluster cluster, String build, int nodeId)
+      throws Exception {
     Map<Path, Long> expectedTimes = readModificationTimes(cluster.getPath(nodeId, ""));
     cluster.selectBuild(build);
     cluster.startNode(nodeId);
 
     assertThat(cluster.waitForExit(nodeId)).isEqualTo(2);
-    assertThat(cluster.getPath(nodeId, ".log")).content().containsPattern("has cluster version 2, and build .* supports versions up to 1");
+    assertThat(cluster.getPath(nodeId, ".log"))
+        .content()
+        .containsPattern("has cluster version 2, and build .* supports versions up to 1");
     assertThat(readModificationTimes(cluster.getPath(nodeId, ""))).isEqualTo(expectedTimes);
   }
 
   private static Map<Path, Long> readModificationTimes(Path directory) throws IOException {
     try (Stream<Path> paths = Files.walk(directory)) {
-      return paths.filter(Files::isRegularFile).collect(Collectors.toMap(path -> path, path -> path.toFile().lastModified()));
+      return paths
+          .filter(Files::isRegularFile)
+          .collect(Collectors.toMap(path -> path, path -> path.toFile().lastModified()));
     }
   }
 }
