@@ -1,5 +1,6 @@
 package io.onelog.metadata.state;
 
+import static io.onelog.core.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.ShardId;
@@ -144,8 +145,18 @@ final class ControllerState {
     return state;
   }
 
-  /** Returns an encoder of the current state that any thread may run later. */
-  Supplier<byte[]> captureSnapshot(ClusterVersion clusterVersion) {
+  /** Returns the version that selects the rules and the snapshot format. */
+  ClusterVersion getClusterVersion() {
+    return ClusterVersion.of(membership.upgrade().activeVersion());
+  }
+
+  /**
+   * Returns an encoder of the current state that any thread may run later. Its bytes depend on the
+   * log alone, although {@code nodeVersion} is ahead if the node's voter lags.
+   */
+  Supplier<byte[]> captureSnapshot(ClusterVersion nodeVersion) {
+    ClusterVersion clusterVersion = getClusterVersion();
+    checkInvariant(nodeVersion.isAtLeast(clusterVersion), "clusterVersion=%d of the state is not active on this node", clusterVersion.getNumber());
     Snapshot snapshot =
         new Snapshot(
             version,

@@ -1,5 +1,7 @@
 package io.onelog.metadata.state;
 
+import io.onelog.metadata.NodeBuild;
+import org.junit.jupiter.api.BeforeEach;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.metadata.Command;
@@ -10,13 +12,21 @@ import org.junit.jupiter.api.Test;
 class StopLeaseRulesTest extends StateMachineTestBase {
   private static final List<Integer> NODE_IDS = List.of(0, 1, 2);
 
+  @BeforeEach
+  void finalizeUpgrade() {
+    NODE_IDS.forEach(id -> applyRecord(createRegistration(id, 1, new NodeBuild("new", 2, 0))));
+    executeCommand(0, new Command.FinalizeUpgrade(2));
+    assertThat(acquireLease(0).status()).isEqualTo(CommandResult.Status.VERSION_INACTIVE);
+    NODE_IDS.forEach(id -> executeCommand(id, new Command.ReportVersionPrepared(2)));
+  }
+
   @Test
   void shouldGrantSecondLeaseOnlyAfterHolderHasRestarted() {
     assertThat(acquireLease(0).isOk()).isTrue();
     assertThat(acquireLease(0).isOk()).isTrue();
     assertThat(acquireLease(1).message()).contains("node 0 holds a stop lease");
 
-    registerNode(0, 1);
+    applyRecord(createRegistration(0, 1, new NodeBuild("new", 2, 0)));
 
     assertThat(acquireLease(1).isOk()).isTrue();
   }

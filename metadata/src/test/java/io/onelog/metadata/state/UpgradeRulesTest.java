@@ -1,5 +1,7 @@
 package io.onelog.metadata.state;
 
+import io.onelog.core.codec.VersionGate;
+import io.onelog.core.codec.ClusterVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -54,6 +56,18 @@ class UpgradeRulesTest extends StateMachineTestBase {
     assertThat(startBuild(1, OLD_BUILD).message())
         .startsWith("cluster version 2 is finalized, and build old supports versions up to 1");
     assertThat(executeCommand(0, new Command.FinalizeUpgrade(1)).isOk()).isFalse();
+  }
+
+  @Test
+  void shouldWriteSameSnapshotIfNodeIsAheadOfItsVoter() {
+    byte[] expected = stateMachine.captureSnapshot().get();
+    VersionGate gate = new VersionGate();
+    gate.markActive(ClusterVersion.V2);
+    ControllerStateMachine laggingVoter = new ControllerStateMachine(gate);
+
+    laggingVoter.restoreSnapshot(expected);
+
+    assertThat(laggingVoter.captureSnapshot().get()).isEqualTo(expected);
   }
 
   @Test
