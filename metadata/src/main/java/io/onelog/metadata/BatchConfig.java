@@ -1,5 +1,7 @@
 package io.onelog.metadata;
 
+import io.onelog.core.codec.ProtocolConstant;
+
 /**
  * How a stream stores its record batches.
  *
@@ -14,7 +16,7 @@ package io.onelog.metadata;
 public record BatchConfig(
     CompressionType compression, boolean useLogAppendTime, int maxBatchBytes) {
   /** The greatest value of {@code maxBatchBytes}. */
-  public static final int MAX_BATCH_BYTES = 2 << 20;
+  @ProtocolConstant public static final int MAX_BATCH_BYTES = 2 << 20;
 
   public static final BatchConfig DEFAULT =
       new BatchConfig(CompressionType.PRODUCER, false, MAX_BATCH_BYTES);

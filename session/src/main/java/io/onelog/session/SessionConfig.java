@@ -1,5 +1,6 @@
 package io.onelog.session;
 
+import io.onelog.core.codec.ProtocolConstant;
 import java.time.Duration;
 
 /** The limits and timeouts of sessions. Gateways and storage nodes must use the same values. */
@@ -8,7 +9,7 @@ public record SessionConfig(Limits limits, Timeouts timeouts, Routing routing) {
       new SessionConfig(Limits.DEFAULT, Timeouts.DEFAULT, Routing.DEFAULT);
 
   /** How long an isolated gateway serves its connections. Other nodes depend on the value. */
-  public static final Duration GATEWAY_LEASE_DURATION = Duration.ofSeconds(30);
+  @ProtocolConstant public static final Duration GATEWAY_LEASE_DURATION = Duration.ofSeconds(30);
 
   /**
    * How long a gateway with stale metadata keeps the connections of a session shard whose leader

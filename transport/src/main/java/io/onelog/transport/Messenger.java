@@ -2,6 +2,7 @@ package io.onelog.transport;
 
 import io.onelog.core.HostPort;
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.ProtocolConstant;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -14,7 +15,7 @@ import java.util.stream.IntStream;
  */
 public interface Messenger {
   /** The largest encoded message. */
-  int MAX_MESSAGE_BYTES = 32 << 20;
+  @ProtocolConstant int MAX_MESSAGE_BYTES = 32 << 20;
 
   Endpoint getLocalEndpoint();
 

@@ -1,5 +1,6 @@
 package io.onelog.metadata.consensus;
 
+import io.onelog.core.codec.ProtocolConstant;
 import java.io.IOException;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public interface ConsensusLog {
   /** The largest entry that {@link #append} accepts. */
-  int MAX_ENTRY_BYTES = 3 << 20;
+  @ProtocolConstant int MAX_ENTRY_BYTES = 3 << 20;
 
   /**
    * Who this voter is.

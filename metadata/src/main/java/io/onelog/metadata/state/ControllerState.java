@@ -7,6 +7,7 @@ import io.onelog.core.ShardId;
 import io.onelog.core.codec.AddedIn;
 import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.FollowsRemoved;
+import io.onelog.core.codec.ProtocolConstant;
 import io.onelog.core.codec.VersionGate;
 import io.onelog.metadata.ClusterMembership;
 import io.onelog.metadata.ClusterMetadata;
@@ -40,7 +41,7 @@ final class ControllerState {
   private static final VersionedCodec<Snapshot> SNAPSHOT_CODEC =
       new VersionedCodec<>(Snapshot.class, 3, 6);
 
-  private static final int MAX_RECENT_DELETIONS = 256;
+  @ProtocolConstant private static final int MAX_RECENT_DELETIONS = 256;
 
   /** The index of the last applied log entry. */
   long version;
@@ -156,7 +157,10 @@ final class ControllerState {
    */
   Supplier<byte[]> captureSnapshot(ClusterVersion nodeVersion) {
     ClusterVersion clusterVersion = getClusterVersion();
-    checkInvariant(nodeVersion.isAtLeast(clusterVersion), "clusterVersion=%d of the state is not active on this node", clusterVersion.getNumber());
+    checkInvariant(
+        nodeVersion.isAtLeast(clusterVersion),
+        "clusterVersion=%d of the state is not active on this node",
+        clusterVersion.getNumber());
     Snapshot snapshot =
         new Snapshot(
             version,

@@ -13,7 +13,9 @@ final class StopLeaseRules {
   static CommandResult acquireLease(ControllerState state, Command.AcquireStopLease request) {
     if (!state.getClusterVersion().isAtLeast(ClusterVersion.V2)) {
       // The sender has seen a finalization that the controller has since lost.
-      return CommandResult.createFailure(CommandResult.Status.VERSION_INACTIVE, "a stop lease needs cluster version 2; run `onelog upgrade finalize`");
+      return CommandResult.createFailure(
+          CommandResult.Status.VERSION_INACTIVE,
+          "a stop lease needs cluster version 2; run `onelog upgrade finalize`");
     }
     int nodeId = request.nodeId();
     if (state.getNode(nodeId) == null) {

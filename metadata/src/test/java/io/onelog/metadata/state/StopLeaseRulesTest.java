@@ -1,12 +1,12 @@
 package io.onelog.metadata.state;
 
-import io.onelog.metadata.NodeBuild;
-import org.junit.jupiter.api.BeforeEach;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
+import io.onelog.metadata.NodeBuild;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class StopLeaseRulesTest extends StateMachineTestBase {

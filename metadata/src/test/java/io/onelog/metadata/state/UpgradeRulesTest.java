@@ -1,10 +1,10 @@
 package io.onelog.metadata.state;
 
-import io.onelog.core.codec.VersionGate;
-import io.onelog.core.codec.ClusterVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.onelog.core.codec.ClusterVersion;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.NodeBuild;

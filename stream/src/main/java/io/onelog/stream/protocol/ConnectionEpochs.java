@@ -1,5 +1,7 @@
 package io.onelog.stream.protocol;
 
+import io.onelog.core.codec.ProtocolConstant;
+
 /**
  * The format of connection epochs. Each session shard has its own counter, so only the epochs of
  * one session shard can be compared. A client id always belongs to the same session shard.
@@ -14,10 +16,10 @@ package io.onelog.stream.protocol;
 public final class ConnectionEpochs {
   private static final int SHARD_INDEX_BITS = 20;
 
-  private static final int LOSS_STEP_BITS = 32;
+  @ProtocolConstant private static final int LOSS_STEP_BITS = 32;
 
   /** Leaves half of the range below bit 62 to the counter. */
-  private static final int MAX_LOSS_COUNT = 512;
+  @ProtocolConstant private static final int MAX_LOSS_COUNT = 512;
 
   private ConnectionEpochs() {}
 

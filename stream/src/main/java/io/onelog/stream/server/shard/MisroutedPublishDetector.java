@@ -1,5 +1,6 @@
 package io.onelog.stream.server.shard;
 
+import io.onelog.core.codec.ProtocolConstant;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.MetadataView;
 import io.onelog.stream.mapping.TopicResolver;
@@ -12,7 +13,7 @@ import java.time.Duration;
  */
 final class MisroutedPublishDetector {
   /** For this long after a stream's creation, a live gateway's publishes count as in flight. */
-  private static final Duration GRACE_PERIOD = Duration.ofSeconds(1);
+  @ProtocolConstant private static final Duration GRACE_PERIOD = Duration.ofSeconds(1);
 
   private final MetadataView view;
   private final TopicResolver resolver;

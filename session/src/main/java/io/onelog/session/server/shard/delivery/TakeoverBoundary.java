@@ -1,6 +1,7 @@
 package io.onelog.session.server.shard.delivery;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.ProtocolConstant;
 import io.onelog.session.server.protocol.ConfirmedOffsetQuery;
 import io.onelog.session.server.routing.StreamInterest;
 import io.onelog.session.server.routing.StreamInterests;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TakeoverBoundary {
   /** Publishes that were in flight at a creation reach the catch-all stream within this time. */
-  private static final Duration IN_FLIGHT_TIME = Duration.ofSeconds(2);
+  @ProtocolConstant private static final Duration IN_FLIGHT_TIME = Duration.ofSeconds(2);
 
   private final SessionShardContext context;
   private final StreamInterests interests;
