@@ -24,6 +24,7 @@ public final class Auditor {
   private final Workload workload;
   private final Findings findings;
   private final BitSet unauditedDevices = new BitSet();
+  private final BitSet offlineDevices = new BitSet();
   private final SendLedger readingsSent;
   private final SendLedger commandsSent;
 
@@ -64,6 +65,7 @@ public final class Auditor {
     this.findings = findings;
     this.readingsSent = mergeLedgers(ledgers.readingsSent());
     this.commandsSent = mergeLedgers(ledgers.commandsSent());
+    ledgers.offlineDevices().forEach(offlineDevices::set);
   }
 
   /**
@@ -148,7 +150,10 @@ public final class Auditor {
         int next = ledger.nextSequences()[index];
         readCount += next;
         reportRange(scope, FindingKind.CORRUPTED, device, flow.sent().sentCounts()[device], next);
-        if (!hasEndedEarly && !flow.allowsLoss().test(device)) {
+        if (scope.equals(Findings.COMMANDS) && offlineDevices.get(device)) {
+          reportRange(
+              scope, FindingKind.UNDELIVERED, device, next, flow.getAcknowledgedEnd(device));
+        } else if (!hasEndedEarly && !flow.allowsLoss().test(device)) {
           reportUnread(scope, flow, device, next, flow.getAcknowledgedEnd(device), false);
         }
         allowedDuplicateCount +=

@@ -4,6 +4,8 @@ package io.onelog.bench.audit;
 public enum FindingKind {
   /** A message was acknowledged and never read. */
   LOST,
+  /** A command was acknowledged, and its device was offline when the run timed out. */
+  UNDELIVERED,
   /** An unacknowledged message was never read, although a later one of the same device was. */
   SKIPPED,
   /** A message was first read after a later one of the same device. */

@@ -13,7 +13,8 @@ public record Ledgers(
     List<SendLedger> commandsSent,
     List<ReceiveLedger> commandsReceived,
     List<ReceiveLedger> subscriberReadings,
-    List<GroupLedger> groups) {
+    List<GroupLedger> groups,
+    List<Integer> offlineDevices) {
 
   /**
    * The sender's side of a flow. Each device's sequence numbers start at 0 and have no gaps.
@@ -67,6 +68,7 @@ public record Ledgers(
         new ArrayList<>(),
         new ArrayList<>(),
         new ArrayList<>(),
+        new ArrayList<>(),
         new ArrayList<>());
   }
 
@@ -77,5 +79,6 @@ public record Ledgers(
     commandsReceived.addAll(other.commandsReceived);
     subscriberReadings.addAll(other.subscriberReadings);
     groups.addAll(other.groups);
+    offlineDevices.addAll(other.offlineDevices);
   }
 }

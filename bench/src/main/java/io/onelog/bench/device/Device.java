@@ -61,10 +61,11 @@ final class Device implements MqttClientConnection.Listener {
 
   /** Returns whether the device is connected and has no open exchange. */
   boolean isDrained() {
-    return connection != null
-        && connection.isEstablished()
-        && publisher.isDrained()
-        && receiver.isDrained();
+    return isConnected() && publisher.isDrained() && receiver.isDrained();
+  }
+
+  boolean isConnected() {
+    return connection != null && connection.isEstablished();
   }
 
   /** Disconnects permanently and stores the device's counts in its loop's ledger. */

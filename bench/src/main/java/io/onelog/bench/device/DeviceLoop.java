@@ -93,8 +93,13 @@ final class DeviceLoop {
   /** Disconnects all devices and returns their ledgers. */
   Ledgers stop() {
     stopped = true;
-    devices.forEach(Device::stop);
     Ledgers ledgers = Ledgers.createEmpty();
+    for (int index = 0; index < devices.size(); index++) {
+      if (!devices.get(index).isConnected()) {
+        ledgers.offlineDevices().add(context.readings().devices().start() + index);
+      }
+    }
+    devices.forEach(Device::stop);
     ledgers.readingsSent().add(context.readings());
     ledgers.commandsReceived().add(context.commands().createLedger());
     return ledgers;

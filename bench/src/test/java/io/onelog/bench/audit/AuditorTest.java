@@ -42,6 +42,18 @@ class AuditorTest {
   }
 
   @Test
+  void shouldReportLastCommandsOfOfflineDeviceAsUndelivered() {
+    run.offlineDevices.add(0);
+    run.commands.removeIf(command -> command.sequence() >= 3);
+    run.commands.removeFirst();
+
+    assertFindings(
+        run.audit(),
+        tuple(Findings.COMMANDS, FindingKind.LOST, 3L),
+        tuple(Findings.COMMANDS, FindingKind.UNDELIVERED, 2L));
+  }
+
+  @Test
   void shouldFailOnReorderedReading() {
     Collections.swap(run.log, 2, 4);
 

@@ -26,6 +26,7 @@ final class RecordedRun {
   final SendLedger readingsSent = createCompleteLedger();
   final List<Message> log = createMessages();
   final List<Message> commands = createMessages();
+  final List<Integer> offlineDevices = new ArrayList<>();
 
   /** Creates a run whose devices use {@code qos}. */
   RecordedRun(int qos) {
@@ -72,6 +73,7 @@ final class RecordedRun {
   AuditResult audit(GroupTracker... groups) {
     Ledgers ledgers = Ledgers.createEmpty();
     ledgers.readingsSent().add(readingsSent);
+    ledgers.offlineDevices().addAll(offlineDevices);
     Arrays.stream(groups).forEach(group -> ledgers.groups().add(group.createLedger()));
     SequenceTracker tracker = new SequenceTracker(Findings.COMMANDS, DEVICES, findings);
     commands.forEach(command -> tracker.recordMessage(command.device, command.sequence));
