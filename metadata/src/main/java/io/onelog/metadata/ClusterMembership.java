@@ -24,6 +24,7 @@ public record ClusterMembership(
     List<Integer> removedIds,
     boolean isBalancing,
     UpgradeState upgrade,
+    ReplicationFactor replicationFactor,
     @Since(ClusterVersion.V2) Map<Integer, StopLease> stopLeases) {
   public static final ClusterMembership EMPTY =
       new ClusterMembership(
@@ -33,6 +34,7 @@ public record ClusterMembership(
           List.of(),
           true,
           UpgradeState.ofActiveVersion(ClusterVersion.OLDEST.getNumber()),
+          ReplicationFactor.UNKNOWN,
           Map.of());
 
   public ClusterMembership {
@@ -60,7 +62,19 @@ public record ClusterMembership(
 
   public ClusterMembership withVoters(VoterSet newVoters) {
     return new ClusterMembership(
-        newVoters, drainingIds, releasedIds, removedIds, isBalancing, upgrade, stopLeases);
+        newVoters,
+        drainingIds,
+        releasedIds,
+        removedIds,
+        isBalancing,
+        upgrade,
+        replicationFactor,
+        stopLeases);
+  }
+
+  public ClusterMembership withReplicationFactor(ReplicationFactor factor) {
+    return new ClusterMembership(
+        voters, drainingIds, releasedIds, removedIds, isBalancing, upgrade, factor, stopLeases);
   }
 
   public ClusterMembership withDraining(int nodeId, boolean isDraining) {
@@ -71,6 +85,7 @@ public record ClusterMembership(
         removedIds,
         isBalancing,
         upgrade,
+        replicationFactor,
         stopLeases);
   }
 
@@ -82,6 +97,7 @@ public record ClusterMembership(
         removedIds,
         isBalancing,
         upgrade,
+        replicationFactor,
         stopLeases);
   }
 
@@ -93,17 +109,32 @@ public record ClusterMembership(
         addId(removedIds, nodeId),
         isBalancing,
         upgrade,
+        replicationFactor,
         stopLeases);
   }
 
   public ClusterMembership withBalancing(boolean isEnabled) {
     return new ClusterMembership(
-        voters, drainingIds, releasedIds, removedIds, isEnabled, upgrade, stopLeases);
+        voters,
+        drainingIds,
+        releasedIds,
+        removedIds,
+        isEnabled,
+        upgrade,
+        replicationFactor,
+        stopLeases);
   }
 
   public ClusterMembership withUpgrade(UpgradeState newUpgrade) {
     return new ClusterMembership(
-        voters, drainingIds, releasedIds, removedIds, isBalancing, newUpgrade, stopLeases);
+        voters,
+        drainingIds,
+        releasedIds,
+        removedIds,
+        isBalancing,
+        newUpgrade,
+        replicationFactor,
+        stopLeases);
   }
 
   /** A null {@code lease} ends that of {@code nodeId}. */
@@ -111,7 +142,14 @@ public record ClusterMembership(
     Map<Integer, StopLease> leases = new TreeMap<>(stopLeases);
     leases.compute(nodeId, (_, _) -> lease);
     return new ClusterMembership(
-        voters, drainingIds, releasedIds, removedIds, isBalancing, upgrade, leases);
+        voters,
+        drainingIds,
+        releasedIds,
+        removedIds,
+        isBalancing,
+        upgrade,
+        replicationFactor,
+        leases);
   }
 
   private static List<Integer> addId(List<Integer> nodeIds, int nodeId) {

@@ -6,10 +6,10 @@ import static io.onelog.core.Ranges.checkRange;
 /**
  * The settings that a cluster commits once, when it forms. Later values are ignored.
  *
- * @param replicationFactor replicas per shard; at least 2
+ * @param replicationFactor replicas per shard, once there are as many storage nodes; at least 2
  * @param commitQuorum Q, the ISR members that must sync an entry; at least 2
  * @param initialNodeCount the storage nodes that must register before the initial streams are
- *     placed; at least {@code replicationFactor}
+ *     placed; at least 2
  * @param shardCount the shards of each of {@code readings}, {@code commands} and {@code mqtt}
  * @param sessionShardCount the shards of the internal session stream
  * @param retentionMs the initial retention age of the three client streams
@@ -38,7 +38,8 @@ public record ClusterSettings(
           StreamConfig.UNLIMITED);
 
   public ClusterSettings {
-    checkRange("replicationFactor", replicationFactor, ShardInfo.MIN_ISR_SIZE, initialNodeCount);
+    checkMinimum("replicationFactor", replicationFactor, ShardInfo.MIN_ISR_SIZE);
+    checkMinimum("initialNodeCount", initialNodeCount, ShardInfo.MIN_ISR_SIZE);
     checkMinimum("commitQuorum", commitQuorum, ShardInfo.MIN_ISR_SIZE);
     checkRange("shardCount", shardCount, 1, MAX_SHARDS_PER_STREAM);
     checkRange("sessionShardCount", sessionShardCount, 1, MAX_SHARDS_PER_STREAM);
@@ -46,12 +47,9 @@ public record ClusterSettings(
     checkMinimum("retentionBytes", retentionBytes, StreamConfig.UNLIMITED);
   }
 
-  /**
-   * Returns these settings for {@code nodeCount} storage nodes, with no more replicas than that.
-   */
   public ClusterSettings withInitialNodeCount(int nodeCount) {
     return new ClusterSettings(
-        Math.min(replicationFactor, nodeCount),
+        replicationFactor,
         commitQuorum,
         nodeCount,
         shardCount,

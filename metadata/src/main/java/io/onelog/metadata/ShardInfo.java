@@ -1,5 +1,6 @@
 package io.onelog.metadata;
 
+import io.onelog.core.codec.AddedIn;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param resignedLeaderId during an election: the leader that resigned, which is elected only if no
  *     other replica may be. Otherwise {@link #NO_NODE}.
  * @param move null unless the replicas are being changed
+ * @param logGeneration see {@link io.onelog.core.ShardId#toLogId}; 0 unless the shard was added
+ *     after an accepted loss
  */
 public record ShardInfo(
     List<Integer> replicas,
@@ -29,7 +32,8 @@ public record ShardInfo(
     int isrVersion,
     int successorId,
     int resignedLeaderId,
-    @Nullable ReplicaMove move) {
+    @Nullable ReplicaMove move,
+    @AddedIn(formatVersion = 6) int logGeneration) {
 
   /** The node id that stands for no node. */
   public static final int NO_NODE = -1;
@@ -61,7 +65,7 @@ public record ShardInfo(
       List<Integer> isr,
       List<Integer> damaged,
       int isrVersion) {
-    this(replicas, leaderId, leaderEpoch, isr, damaged, isrVersion, NO_NODE, NO_NODE, null);
+    this(replicas, leaderId, leaderEpoch, isr, damaged, isrVersion, NO_NODE, NO_NODE, null, 0);
   }
 
   public boolean isRemoved() {
@@ -117,7 +121,16 @@ public record ShardInfo(
   /** Returns this shard in the next epoch, with no leader. Either id may be {@link #NO_NODE}. */
   public ShardInfo withElection(int favoredId, int resignedId) {
     return new ShardInfo(
-        replicas, NO_NODE, leaderEpoch + 1, isr, damaged, isrVersion, favoredId, resignedId, move);
+        replicas,
+        NO_NODE,
+        leaderEpoch + 1,
+        isr,
+        damaged,
+        isrVersion,
+        favoredId,
+        resignedId,
+        move,
+        logGeneration);
   }
 
   /** Returns this shard in an election whose epoch is greater by {@code epochCount}. */
@@ -131,13 +144,37 @@ public record ShardInfo(
         isrVersion,
         successorId,
         resignedLeaderId,
-        move);
+        move,
+        logGeneration);
   }
 
   /** Returns this shard led by {@code nodeId} in the same epoch. */
   public ShardInfo withLeader(int nodeId) {
     return new ShardInfo(
-        replicas, nodeId, leaderEpoch, isr, damaged, isrVersion, NO_NODE, NO_NODE, move);
+        replicas,
+        nodeId,
+        leaderEpoch,
+        isr,
+        damaged,
+        isrVersion,
+        NO_NODE,
+        NO_NODE,
+        move,
+        logGeneration);
+  }
+
+  public ShardInfo withLogGeneration(int generation) {
+    return new ShardInfo(
+        replicas,
+        leaderId,
+        leaderEpoch,
+        isr,
+        damaged,
+        isrVersion,
+        successorId,
+        resignedLeaderId,
+        move,
+        generation);
   }
 
   /**
@@ -153,7 +190,8 @@ public record ShardInfo(
             isrVersion + 1,
             successorId,
             resignedLeaderId,
-            move)
+            move,
+            logGeneration)
         .completeMoveIfDue();
   }
 
@@ -199,6 +237,7 @@ public record ShardInfo(
         isSameSet ? isrVersion : isrVersion + 1,
         successorId,
         resignedLeaderId,
-        newMove);
+        newMove,
+        logGeneration);
   }
 }

@@ -13,8 +13,6 @@ import io.onelog.metadata.TopicTemplate;
 import io.onelog.metadata.testing.ClusterMetadataBuilder;
 import io.onelog.metadata.testing.SimulatedMetadataCluster;
 import io.onelog.replication.testing.SimulatedReplicationCluster.Options;
-import io.onelog.storage.EpochStart;
-import io.onelog.testkit.ExpectedFailure;
 import io.onelog.testkit.SimulatedDisk;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -253,23 +251,29 @@ class LostCommitTest {
     }
   }
 
-  @Test
-  void shouldContinueLogOfShardThatIsAddedAgain() {
-    List<Integer> sourceIds = cluster.getShard().replicas();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldKeepLogOfLostShardApartFromShardThatIsAddedAgain(boolean isOnSameNodes) {
+    List<Integer> replicaIds = isOnSameNodes ? TARGET_NODE_IDS : cluster.getShard().replicas();
+    List<Integer> otherIds = isOnSameNodes ? cluster.getShard().replicas() : TARGET_NODE_IDS;
     ShardId addedId = rollBackShardAddition();
-    List<EpochStart> lostEpochs =
-        cluster.getNode(TARGET_NODE_IDS.getFirst()).store().openLog(addedId).getEpochHistory();
+    cluster.getHistory(addedId).acceptLoss();
 
-    executeCommand(new Command.AddShards("grown", 2, false, List.of(sourceIds)));
+    executeCommand(new Command.AddShards("grown", 2, false, List.of(replicaIds)));
+    cluster.runFor(SETTLE_DURATION);
+    assertThat(cluster.getCluster().findLeader(addedId).getEndOffset()).isZero();
+    executeCommand(new Command.MoveShard(addedId, otherIds));
     cluster.runFor(SETTLE_DURATION.multipliedBy(10));
 
     assertThat(listDivergedNodeIds()).isEmpty();
-    for (int nodeId : sourceIds) {
-      assertThat(cluster.getNode(nodeId).store().openLog(addedId).getEpochHistory())
-          .startsWith(lostEpochs.getFirst());
-    }
+    assertThat(cluster.getCluster().findLeader(addedId).getEndOffset()).isZero();
+    assertThat(cluster.getCluster().findLeader(addedId).isWritable()).isTrue();
     for (int nodeId : TARGET_NODE_IDS) {
-      assertThat(cluster.getNode(nodeId).store().getShardIds()).doesNotContain(addedId);
+      assertThat(cluster.getNode(nodeId).store().openLog(addedId).getEndOffset()).isPositive();
+    }
+    for (int nodeId : replicaIds) {
+      assertThat(cluster.getNode(nodeId).store().getShardIds())
+          .allMatch(id -> id.equals(id.withoutLogGeneration()));
     }
   }
 
@@ -285,8 +289,7 @@ class LostCommitTest {
     TARGET_NODE_IDS.forEach(cluster.getCluster()::startNode);
     cluster.runFor(SETTLE_DURATION.multipliedBy(10));
 
-    ExpectedFailure.expectFailure(
-        "readded-shard-isolates-dead-holder", () -> assertThat(listDivergedNodeIds()).isEmpty());
+    assertThat(listDivergedNodeIds()).isEmpty();
   }
 
   @Test
@@ -321,17 +324,11 @@ class LostCommitTest {
         () -> {
           startTargetNodes();
           moveShardToTargetNodes();
-          cluster.getHistory(SHARD).acceptLoss();
         },
         List.of());
 
-    for (int nodeId : TARGET_NODE_IDS) {
-      assertThat(cluster.getNode(nodeId).store().openLog(SHARD).getEndOffset()).isEqualTo(10);
-    }
-    Replica leader = cluster.getCluster().findLeader(SHARD);
-    ExpectedFailure.expectFailure(
-        "lost-move-to-added-nodes",
-        () -> assertThat(leader == null || leader.getEndOffset() == 10).isTrue());
+    assertThat(cluster.waitForWritableLeader().getEndOffset()).isEqualTo(10);
+    assertThat(listDivergedNodeIds()).isEmpty();
   }
 
   /** Returns the shard whose log only the target nodes hold. */

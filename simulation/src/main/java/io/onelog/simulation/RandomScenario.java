@@ -89,6 +89,10 @@ final class RandomScenario {
       }
       simulation.recover();
     }
+    if (Draws.drawChance(random, 15)) {
+      new IdentityPhase(simulation, random).run();
+      simulation.recover();
+    }
     simulation.finish();
   }
 

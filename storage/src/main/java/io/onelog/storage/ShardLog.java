@@ -15,6 +15,7 @@ public interface ShardLog {
   /** The result of a search that found nothing. */
   long NO_INDEX = -1;
 
+  /** Returns the id under which the log was opened, without its generation. */
   ShardId getShardId();
 
   /** Returns the oldest entry's index, or {@code getLastIndex() + 1} if the log is empty. */

@@ -6,7 +6,9 @@ import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.CompletionCounter;
 import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.kafka.protocol.KafkaRequest;
+import io.onelog.metadata.ClusterSettings;
 import io.onelog.metadata.Command;
+import io.onelog.metadata.ReplicationFactor;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
 import java.util.ArrayList;
@@ -39,7 +41,6 @@ public final class TopicHandler {
   public static final String TEMPLATE_KEY = "mqtt.topic.template";
 
   private static final int USE_DEFAULT = -1;
-  private static final int REPLICATION_FACTOR = 3;
 
   private final ClusterView cluster;
   private final TopicDefaults defaults;
@@ -123,7 +124,7 @@ public final class TopicHandler {
         });
   }
 
-  private static @Nullable AdminResult checkTopic(CreatableTopic topic) {
+  private @Nullable AdminResult checkTopic(CreatableTopic topic) {
     if (!StreamInfo.isValidName(topic.name())) {
       return new AdminResult(
           Errors.INVALID_TOPIC_EXCEPTION,
@@ -135,16 +136,22 @@ public final class TopicHandler {
           Errors.INVALID_REPLICA_ASSIGNMENT, "the assigned partitions must be consecutive from 0");
     }
     int factor = topic.replicationFactor();
-    if (factor != USE_DEFAULT && (factor < 1 || factor > REPLICATION_FACTOR)) {
+    if (factor != USE_DEFAULT && (factor < 1 || factor > getReplicaCount())) {
       return new AdminResult(
           Errors.INVALID_REPLICATION_FACTOR,
-          "replicationFactor=%d is not from 1 to %d".formatted(factor, REPLICATION_FACTOR));
+          "replicationFactor=%d is not from 1 to %d".formatted(factor, getReplicaCount()));
     }
     return null;
   }
 
+  /** Before the cluster has formed, the controller refuses every topic. */
+  private int getReplicaCount() {
+    int count = ReplicationFactor.computeReplicaCount(cluster.getMetadata());
+    return count > 0 ? count : ClusterSettings.DEFAULT.replicationFactor();
+  }
+
   private void describeCreatedTopic(Command.CreateStream create, CreatableTopicResult result) {
-    result.setNumPartitions(create.shardCount()).setReplicationFactor((short) REPLICATION_FACTOR);
+    result.setNumPartitions(create.shardCount()).setReplicationFactor((short) getReplicaCount());
     StreamInfo stream = cluster.findStream(create.name());
     if (stream != null) {
       result

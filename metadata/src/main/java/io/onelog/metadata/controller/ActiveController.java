@@ -10,7 +10,9 @@ import io.onelog.metadata.GroupDirectory;
 import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.LogEnd;
 import io.onelog.metadata.MetadataConfig;
+import io.onelog.metadata.NodeDescriptor;
 import io.onelog.metadata.NodeInfo;
+import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.consensus.ConsensusLog;
 import io.onelog.metadata.placement.MovePlanner;
@@ -27,6 +29,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,6 +50,7 @@ final class ActiveController {
   private final int newestVersion;
   private final ControllerStateMachine stateMachine;
   private final FailureDetector detector;
+  private final Supplier<List<NodeDescriptor>> logHolders;
   private final ProposalQueue proposals;
   private final ElectionCoordinator elections;
   private final UpdatePublisher publisher;
@@ -75,7 +79,8 @@ final class ActiveController {
       ConsensusLog log,
       UpdatePublisher publisher,
       VoterReconciler voterReconciler,
-      IntPredicate isNodeStarting) {
+      IntPredicate isNodeStarting,
+      Supplier<List<NodeDescriptor>> logHolders) {
     EventLoop loop = environment.loop();
     this.random = loop.getRandom();
     this.config = config;
@@ -83,6 +88,7 @@ final class ActiveController {
     this.newestVersion = environment.getVersionGate().getNewestVersion().getNumber();
     this.stateMachine = stateMachine;
     this.detector = detector;
+    this.logHolders = logHolders;
     this.publisher = publisher;
     this.voterReconciler = voterReconciler;
     this.proposals =
@@ -123,7 +129,7 @@ final class ActiveController {
     if (skipRecord == null && stateMachine.isInitialized()) {
       skipRecord =
           new ControllerRecord.SkipIdentifiers(
-              random.nextInt(MIN_SKIPPED_ID_COUNT, 2 * MIN_SKIPPED_ID_COUNT));
+              random.nextInt(MIN_SKIPPED_ID_COUNT, 2 * MIN_SKIPPED_ID_COUNT), logHolders.get());
     }
   }
 
@@ -140,7 +146,13 @@ final class ActiveController {
    * replaced.
    */
   void answerHeartbeat(int nodeId, Heartbeat heartbeat) {
-    if (heartbeat.isLossAccepted()) {
+    if (hasForgottenLogHolder()) {
+      if (hasSkippedIdentifiers) {
+        skipRecord = null;
+        hasSkippedIdentifiers = false;
+      }
+      requireIdentifierSkip();
+    } else if (heartbeat.isLossAccepted()) {
       requireIdentifierSkip();
     }
     if (skipRecord != null && !hasSkippedIdentifiers) {
@@ -153,6 +165,27 @@ final class ActiveController {
         && (isAdmitted || stateMachine.getBootId(nodeId) == heartbeat.bootId())) {
       publisher.answerHeartbeat(nodeId, heartbeat);
     }
+  }
+
+  /**
+   * Returns whether a running node proves that this log has lost its registration, while no storage
+   * node has registered, so that no shard has continued without its logs.
+   */
+  private boolean hasForgottenLogHolder() {
+    ClusterMetadata metadata = stateMachine.getMetadata();
+    for (NodeInfo node : metadata.getNodes()) {
+      if (node.hasRole(NodeRole.STORAGE)
+          && detector.isResponsive(node.id())
+          && detector.isAlive(node, stateMachine.getBootId(node.id()))) {
+        return false;
+      }
+    }
+    return metadata.getSessionStream() != null
+        && logHolders.get().stream()
+            .anyMatch(
+                node ->
+                    metadata.getNode(node.id()) == null
+                        && !metadata.getMembership().isRemoved(node.id()));
   }
 
   void onCommandRequest(CommandRequest request, long nowNanos) {

@@ -213,7 +213,8 @@ public final class Controller implements ConsensusLog.Listener {
             log,
             new UpdatePublisher(environment.loop(), messenger, stateMachine, clusterId, term),
             new VoterReconciler(stateMachine, log, voterTracker),
-            identityManager::isNodeStarting);
+            identityManager::isNodeStarting,
+            identityManager::listLogHolders);
     if (identityManager.getDurableIdentity().evidence().isLossAccepted()) {
       active.requireIdentifierSkip();
     }

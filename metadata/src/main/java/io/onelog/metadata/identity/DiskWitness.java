@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.MetadataConfig;
+import io.onelog.metadata.NodeDescriptor;
 import io.onelog.metadata.VoterSet;
 import io.onelog.metadata.protocol.DiskAnnouncement;
 import io.onelog.metadata.protocol.DiskState;
@@ -17,6 +18,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What this node has heard of the other nodes' data directories, directly or through others. */
 final class DiskWitness {
@@ -24,7 +27,11 @@ final class DiskWitness {
       Set.of(DiskState.UNVERIFIED, DiskState.REFUTED, DiskState.VOUCHED, DiskState.RESTORED);
 
   private record Contact(
-      DiskState state, VoterStatus voter, List<Integer> awaitedNodeIds, long receivedNanos) {}
+      DiskState state,
+      VoterStatus voter,
+      List<Integer> awaitedNodeIds,
+      @Nullable NodeDescriptor logHolder,
+      long receivedNanos) {}
 
   private final EventLoop loop;
   private final long timeoutNanos;
@@ -68,7 +75,12 @@ final class DiskWitness {
 
   /** Records that the unverified node {@code senderId} is running. */
   void recordRequest(int senderId, IdentityRequest request) {
-    recordContact(senderId, request.state(), VoterStatus.UNKNOWN, request.awaitedNodeIds());
+    recordContact(
+        senderId,
+        request.state(),
+        VoterStatus.UNKNOWN,
+        request.awaitedNodeIds(),
+        request.clusterId() == durableIdentity.get().clusterId() ? request.logHolder() : null);
   }
 
   /**
@@ -76,7 +88,11 @@ final class DiskWitness {
    */
   void compareHistories(int senderId, DiskAnnouncement announcement) {
     recordContact(
-        senderId, announcement.state(), announcement.voter(), getAwaitedNodeIds(senderId));
+        senderId,
+        announcement.state(),
+        announcement.voter(),
+        getAwaitedNodeIds(senderId),
+        announcement.logHolder());
     if (announcement.state() == DiskState.DIVERGED || hasConflict(announcement.versions())) {
       excludedNodeIds.add(senderId);
     } else {
@@ -142,6 +158,12 @@ final class DiskWitness {
 
   List<Integer> listResponsiveNodeIds() {
     return contacts.keySet().stream().filter(id -> isResponsive(id) && !isExcluded(id)).toList();
+  }
+
+  List<NodeDescriptor> listLogHolders() {
+    return listResponsiveNodeIds().stream()
+        .flatMap(id -> Stream.ofNullable(requireNonNull(contacts.get(id)).logHolder()))
+        .toList();
   }
 
   boolean isResponsive(int nodeId) {
@@ -232,9 +254,13 @@ final class DiskWitness {
   }
 
   private void recordContact(
-      int nodeId, DiskState state, VoterStatus voter, List<Integer> awaitedNodeIds) {
+      int nodeId,
+      DiskState state,
+      VoterStatus voter,
+      List<Integer> awaitedNodeIds,
+      @Nullable NodeDescriptor logHolder) {
     detectOwnPause();
-    contacts.put(nodeId, new Contact(state, voter, awaitedNodeIds, lastActiveNanos));
+    contacts.put(nodeId, new Contact(state, voter, awaitedNodeIds, logHolder, lastActiveNanos));
   }
 
   private boolean hasConflict(Map<Integer, DiskVersion> announced) {

@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNullElse;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.onelog.core.Environment;
-import io.onelog.core.codec.RecordCodec;
 import io.onelog.core.disk.FileSystem;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.ClusterMetadata;
@@ -19,6 +18,7 @@ import io.onelog.metadata.MutableMetadataView;
 import io.onelog.metadata.NodeDescriptor;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRefusedException;
+import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.protocol.AbsenceDeclaration;
 import io.onelog.metadata.protocol.DiskAnnouncement;
 import io.onelog.metadata.protocol.DiskState;
@@ -31,7 +31,6 @@ import io.onelog.metadata.protocol.VoterStatus;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Message;
 import io.onelog.transport.Messenger;
-import io.onelog.transport.PeerFilter;
 import io.onelog.transport.PeerListener;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,12 +54,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class IdentityManager {
   private static final Logger LOG = LoggerFactory.getLogger(IdentityManager.class);
-  private static final Set<Integer> IDENTITY_TYPE_IDS =
-      Set.of(
-          RecordCodec.getTypeId(IdentityRequest.class),
-          RecordCodec.getTypeId(IdentityResponse.class),
-          RecordCodec.getTypeId(RemovalNotice.class),
-          RecordCodec.getTypeId(DiskAnnouncement.class));
 
   private final EventLoop loop;
   private final MetadataConfig config;
@@ -197,6 +190,19 @@ public final class IdentityManager {
     return nodeId == node.id() ? incarnation == 0 : witness.isStarting(nodeId);
   }
 
+  /** Returns the other running nodes of this cluster that may hold logs and have no controller. */
+  public List<NodeDescriptor> listLogHolders() {
+    return witness.listLogHolders();
+  }
+
+  private @Nullable NodeDescriptor describeLogHolder() {
+    return node.hasRole(NodeRole.STORAGE)
+            && getDurableIdentity().hasRegistered()
+            && !requireNonNull(client).isControllerReachable()
+        ? node
+        : null;
+  }
+
   /** Sets the metadata by which this node answers others until it has registered. */
   public void setSavedView(MetadataView view) {
     savedView = view;
@@ -294,17 +300,17 @@ public final class IdentityManager {
     messenger.register(LossAcceptance.class, (_, acceptance) -> acceptLoss(acceptance.nodeIds()));
     messenger.register(
         AbsenceDeclaration.class, (_, declaration) -> onAbsenceDeclared(declaration));
-    PeerEvents events = new PeerEvents();
-    messenger.addListener(events);
-    messenger.setPeerFilter(events);
+    messenger.addListener(new RefusalListener());
+    messenger.setPeerFilter(
+        new IdentityPeerFilter(
+            messenger.getLocalEndpoint(),
+            id -> outcome == DiskState.DIVERGED || witness.isExcluded(id),
+            () -> verifier == null ? createAnnouncement() : null));
     if (isDiverged()) {
       markDiverged("an earlier process has recorded that");
     } else {
       verifier = new IdentityVerifier(loop, config, writer, voterTracker, witness, declarations);
-      if (verifier.isUninitialized()) {
-        LOG.info(
-            "The data directory is empty, so this node joins an existing cluster. To form a new one, run `onelog cluster init`");
-      }
+
       pollWitnesses();
     }
   }
@@ -333,9 +339,11 @@ public final class IdentityManager {
     IdentityRequest request =
         new IdentityRequest(
             requestId,
+            getClusterId(),
             getState(),
             getClusterId() == 0 ? List.of() : awaitedNodeIds,
-            getClusterId() == 0 && declarations.contains(Declaration.NEW_CLUSTER));
+            getClusterId() == 0 && declarations.contains(Declaration.NEW_CLUSTER),
+            describeLogHolder());
     sendToWitnesses(verifier.collectWitnessIds(), request);
     loop.schedule(config.heartbeatInterval().dividedBy(4), this::pollWitnesses);
   }
@@ -362,7 +370,8 @@ public final class IdentityManager {
             image.getMembership().removedIds(),
             metadata.isControllerReachable()
                 && image.getNode(sender.nodeId()) == null
-                && !image.getMembership().isRemoved(sender.nodeId())));
+                && !image.getMembership().isRemoved(sender.nodeId())
+                && collectRunningNodes().hasRegisteredStorageNode(image)));
   }
 
   private void onResponse(Endpoint sender, IdentityResponse response) {
@@ -548,7 +557,12 @@ public final class IdentityManager {
     Map<Integer, DiskVersion> versions = witness.copyVersions();
     versions.put(node.id(), getDurableIdentity().version());
     return new DiskAnnouncement(
-        getClusterId(), getState(), versions, getVoterStatus(), writer.isStalled());
+        getClusterId(),
+        getState(),
+        versions,
+        getVoterStatus(),
+        writer.isStalled(),
+        describeLogHolder());
   }
 
   private DiskState getState() {
@@ -571,19 +585,7 @@ public final class IdentityManager {
         requireNonNull(client).isControllerReachable());
   }
 
-  /** Keeps nodes with conflicting histories apart: their terms and epochs name other entries. */
-  private final class PeerEvents implements PeerFilter, PeerListener {
-    @Override
-    public @Nullable Message createHandshakeMessage() {
-      return verifier == null ? createAnnouncement() : null;
-    }
-
-    @Override
-    public boolean isAccepted(Endpoint sender, int typeId) {
-      return (outcome != DiskState.DIVERGED && !witness.isExcluded(sender.nodeId()))
-          || sender.equals(messenger.getLocalEndpoint())
-          || IDENTITY_TYPE_IDS.contains(typeId);
-    }
+  private final class RefusalListener implements PeerListener {
 
     @Override
     public void onConnectionRefused(Endpoint peer) {

@@ -84,6 +84,10 @@ final class IdentityVerifier {
     this.startNanos = loop.getMonotonicNanos();
     this.lastMinorityNanos = startNanos;
     setIsrPeers(stored.evidence().isrPeers());
+    if (isUninitialized()) {
+      LOG.info(
+          "The data directory is empty, so this node joins an existing cluster. To form a new one, run `onelog cluster init`");
+    }
   }
 
   void addResponse(int nodeId, IdentityResponse response) {

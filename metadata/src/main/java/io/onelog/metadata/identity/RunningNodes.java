@@ -1,5 +1,7 @@
 package io.onelog.metadata.identity;
 
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.VoterSet;
 import io.onelog.metadata.protocol.DiskState;
 import io.onelog.metadata.protocol.VoterStatus;
@@ -14,6 +16,11 @@ record RunningNodes(
     VoterSet voters, Map<Integer, DiskState> states, Map<Integer, VoterStatus> statuses) {
   List<Integer> listUnregisteredIds() {
     return states.keySet().stream().filter(id -> states.get(id) != DiskState.REGISTERED).toList();
+  }
+
+  boolean hasRegisteredStorageNode(ClusterMetadata image) {
+    return image.getLiveNodes(NodeRole.STORAGE).stream()
+        .anyMatch(node -> states.get(node.id()) == DiskState.REGISTERED);
   }
 
   List<Integer> listRestoredIds() {

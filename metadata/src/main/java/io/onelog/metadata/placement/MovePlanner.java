@@ -6,6 +6,7 @@ import io.onelog.core.ShardId;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.ReplicationFactor;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.state.ControllerRecord.StartMove;
@@ -16,17 +17,18 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the next replica moves. It keeps no state, so a new controller leader continues where the
  * last one stopped.
  *
- * <p>Each move replaces one replica. Replicas on draining nodes go first. Every other move lowers,
- * in this order of precedence, the pairs of a shard's replicas that share a rack, the spread of its
- * stream's replicas over the nodes, or the spread of all replicas. So balancing ends. When no
- * replica needs to move, preferred leaders are evened out by the same rule. Only a drain moves a
- * pinned stream.
+ * <p>Each move changes one replica. Replicas on draining nodes go first, and missing ones next.
+ * Every other move lowers, in this order of precedence, the pairs of a shard's replicas that share
+ * a rack, the spread of its stream's replicas over the nodes, or the spread of all replicas. So
+ * balancing ends. When no replica needs to move, preferred leaders are evened out by the same rule.
+ * Only a drain moves a pinned stream.
  */
 public final class MovePlanner {
   /** Bounds the size of a plan and the handovers that start together. */
@@ -56,6 +58,7 @@ public final class MovePlanner {
 
   private final ClusterMetadata metadata;
   private final int maxMovesPerNode;
+  private final int replicaCount;
   private final SortedMap<Integer, Load> loads = new TreeMap<>();
   private final List<Load> destinations = new ArrayList<>();
   private final List<StartMove> moves = new ArrayList<>();
@@ -65,6 +68,7 @@ public final class MovePlanner {
   private MovePlanner(ClusterMetadata metadata, int maxMovesPerNode) {
     this.metadata = metadata;
     this.maxMovesPerNode = maxMovesPerNode;
+    replicaCount = ReplicationFactor.computeReplicaCount(metadata);
     isDraining =
         metadata.getMembership().drainingIds().stream()
             .anyMatch(id -> metadata.countReplicasOn(id) > 0);
@@ -84,8 +88,8 @@ public final class MovePlanner {
   }
 
   /**
-   * Returns the moves to start now. Only drains proceed while balancing is paused, or while a
-   * storage node is dead and not draining: it may return, and its data need not be copied.
+   * Returns the moves to start now. Only drains and additions proceed while balancing is paused, or
+   * while a storage node is dead and not draining: it may return, and its data need not be copied.
    *
    * @param maxMovesPerNode the replicas that one node may be copying at a time
    */
@@ -93,7 +97,11 @@ public final class MovePlanner {
     MovePlanner planner = new MovePlanner(metadata, maxMovesPerNode);
     if (planner.isDraining) {
       planner.planPass(ShardInfo::getTargetReplicas, planner::chooseDrainTarget);
-    } else if (metadata.getMembership().isBalancing()
+      return planner.moves;
+    }
+    planner.planPass(ShardInfo::getTargetReplicas, planner::chooseGrownTarget);
+    if (planner.moves.isEmpty()
+        && metadata.getMembership().isBalancing()
         && metadata.getActiveNodes(NodeRole.STORAGE).stream().allMatch(NodeInfo::alive)) {
       planner.planPass(ShardInfo::getTargetReplicas, planner::chooseBalancedTarget);
       if (planner.moves.isEmpty() && !planner.isMoveRunning) {
@@ -137,11 +145,27 @@ public final class MovePlanner {
   private @Nullable List<Integer> chooseDrainTarget(ShardInfo shard) {
     for (int nodeId : shard.getTargetReplicas()) {
       if (metadata.getMembership().isDraining(nodeId)) {
+        if (replicaCount > 0 && shard.getTargetReplicas().size() > replicaCount) {
+          return shard.getTargetReplicas().stream().filter(id -> id != nodeId).toList();
+        }
         Load destination = findDestination(shard, getLoad(nodeId));
         return destination == null ? null : replaceReplica(shard, getLoad(nodeId), destination);
       }
     }
     return null;
+  }
+
+  /** Adds a replica to a shard that was placed while there were fewer storage nodes. */
+  private @Nullable List<Integer> chooseGrownTarget(ShardInfo shard) {
+    List<Integer> target = shard.getTargetReplicas();
+    Load destination = target.size() < replicaCount ? findDestination(shard, null) : null;
+    if (destination == null || destination.copyCount >= maxMovesPerNode) {
+      return null;
+    }
+    destination.copyCount++;
+    destination.streamCount++;
+    destination.totalCount++;
+    return Stream.concat(target.stream(), Stream.of(destination.node.id())).toList();
   }
 
   /** Only the replica that leaves may be out of sync, as it is on a node with a full disk. */
@@ -188,7 +212,7 @@ public final class MovePlanner {
   }
 
   /** Returns the best node to take the replica of {@code source}, however busy it is with moves. */
-  private @Nullable Load findDestination(ShardInfo shard, Load source) {
+  private @Nullable Load findDestination(ShardInfo shard, @Nullable Load source) {
     return destinations.stream()
         .filter(load -> !shard.getTargetReplicas().contains(load.node.id()))
         .min(
@@ -212,10 +236,10 @@ public final class MovePlanner {
   }
 
   /** Counts the shard's replicas, other than {@code excluded}, in the rack of {@code candidate}. */
-  private int countRackPeers(ShardInfo shard, Load excluded, Load candidate) {
+  private int countRackPeers(ShardInfo shard, @Nullable Load excluded, Load candidate) {
     int count = 0;
     for (int nodeId : shard.getTargetReplicas()) {
-      if (nodeId != excluded.node.id()
+      if (!getLoad(nodeId).equals(excluded)
           && getLoad(nodeId).node.descriptor().sharesRack(candidate.node.descriptor())) {
         count++;
       }

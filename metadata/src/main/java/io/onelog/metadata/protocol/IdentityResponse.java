@@ -18,7 +18,8 @@ import java.util.Map;
  * @param isrPeers the nodes that share an ISR with the asking node, with their addresses, in the
  *     latest image that the answering node has
  * @param removedNodeIds the removed nodes in that image
- * @param isNodeUnknown whether the controller is reachable, and has no record of the asking node
+ * @param isNodeUnknown whether the controller has no record of the asking node, and the shards have
+ *     continued without it
  */
 @TypeId(106)
 public record IdentityResponse(

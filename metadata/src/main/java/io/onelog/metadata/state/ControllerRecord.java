@@ -5,6 +5,7 @@ import io.onelog.core.codec.AddedIn;
 import io.onelog.core.codec.TypeId;
 import io.onelog.metadata.ClusterSettings;
 import io.onelog.metadata.Command;
+import io.onelog.metadata.NodeDescriptor;
 import io.onelog.metadata.VoterSet;
 import java.util.List;
 
@@ -70,7 +71,10 @@ public sealed interface ControllerRecord {
    *
    * @param count the stream ids and incarnations to skip. It is random, so that two rollbacks to
    *     one copy continue differently.
+   * @param storageNodes the running nodes that may hold logs, whose registrations may be among the
+   *     lost entries
    */
   @TypeId(120)
-  record SkipIdentifiers(int count) implements ControllerRecord {}
+  record SkipIdentifiers(int count, @AddedIn(formatVersion = 6) List<NodeDescriptor> storageNodes)
+      implements ControllerRecord {}
 }

@@ -125,6 +125,7 @@ public final class ControllerStateMachine {
         case ControllerRecord.InitializeCluster initialize -> {
           if (!isInitialized()) {
             state.initialize(initialize.clusterId(), initialize.settings(), initialize.voters());
+            MembershipRules.recordReplicationFactor(state, false);
             UpgradeRules.setUpgrade(
                 state, UpgradeState.ofActiveVersion(initialize.clusterVersion()));
           }
@@ -135,7 +136,7 @@ public final class ControllerStateMachine {
         case ControllerRecord.ExpireGroups expiry ->
             GroupProtectionRules.expireGroups(state, expiry);
         case ControllerRecord.SkipIdentifiers skip ->
-            DataLossRules.skipIdentifiers(state, skip.count());
+            DataLossRules.skipIdentifiers(state, skip.count(), skip.storageNodes());
         case ControllerRecord.StartMove move -> MoveRules.startPlannedMove(state, move);
         case ControllerRecord.CompleteVoterChange change ->
             VoterRules.completeChange(state, change);

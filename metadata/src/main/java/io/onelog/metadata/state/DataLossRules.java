@@ -2,9 +2,11 @@ package io.onelog.metadata.state;
 
 import static io.onelog.metadata.ShardInfo.NO_NODE;
 
+import io.onelog.core.ShardId;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.CommandResult.Status;
+import io.onelog.metadata.NodeDescriptor;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
@@ -93,9 +95,14 @@ public final class DataLossRules {
   /**
    * Starts an election of every shard. The initial streams need their fixed ids, and so come first.
    */
-  static void skipIdentifiers(ControllerState state, int count) {
+  static void skipIdentifiers(ControllerState state, int count, List<NodeDescriptor> storageNodes) {
     if (state.getNextStreamId() == 0) {
       return;
+    }
+    for (NodeDescriptor node : storageNodes) {
+      if (state.getNode(node.id()) == null && !state.getMembership().isRemoved(node.id())) {
+        state.putNode(new NodeInfo(node, 1, false));
+      }
     }
     ClusterMetadata metadata = state.getMetadata();
     state.nextProducerId += count * PRODUCER_IDS_PER_SKIPPED_ID;
@@ -131,12 +138,18 @@ public final class DataLossRules {
 
   /**
    * Returns the first state of {@code shard}, which is being added to {@code streamId}. If a lost
-   * entry may have added it before, it continues the greatest log on the running storage nodes. An
-   * empty leader would make each holder of that log diverge.
+   * entry may have added it before, its logs get an id that those of the lost shard do not have.
+   * Earlier releases continued the greatest log on the running nodes.
    */
-  static ShardInfo prepareAddedShard(ClusterMetadata metadata, int streamId, ShardInfo shard) {
+  static ShardInfo prepareAddedShard(
+      ClusterMetadata metadata, int streamId, ShardInfo shard, int rulesVersion) {
     if (metadata.getIdentifierSkips().stream().noneMatch(skip -> streamId < skip.firstStreamId())) {
       return shard;
+    }
+    if (rulesVersion >= 7) {
+      // The end of a skip is random, so two rollbacks to one copy continue differently.
+      return shard.withLogGeneration(
+          1 + metadata.getIdentifierSkips().getLast().endStreamId() % ShardId.MAX_LOG_GENERATION);
     }
     List<Integer> storageIds = listStorageIds(metadata);
     return restartElection(

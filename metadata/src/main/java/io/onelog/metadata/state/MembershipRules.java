@@ -2,11 +2,14 @@ package io.onelog.metadata.state;
 
 import io.onelog.metadata.ClusterMembership;
 import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.ClusterSettings;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.CommandResult.Status;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.ReplicationFactor;
+import io.onelog.metadata.ShardInfo;
 import org.jspecify.annotations.Nullable;
 
 /** Drain and removal of nodes. Each refusal tells the operator what to do first. */
@@ -52,6 +55,37 @@ final class MembershipRules {
             : "node %d is not part of the cluster; a node joins when it starts".formatted(nodeId));
   }
 
+  /**
+   * Records the factor once. Earlier releases lowered it to the initial node count, which {@code
+   * isUpgraded} undoes.
+   */
+  static void recordReplicationFactor(ControllerState state, boolean isUpgraded) {
+    ClusterSettings settings = state.settings;
+    if (state.rulesVersion >= 7
+        && state.getMembership().replicationFactor().equals(ReplicationFactor.UNKNOWN)) {
+      int target =
+          isUpgraded && settings.initialNodeCount() == ShardInfo.MIN_ISR_SIZE
+              ? ClusterSettings.DEFAULT.replicationFactor()
+              : settings.replicationFactor();
+      state.setMembership(
+          state
+              .getMembership()
+              .withReplicationFactor(
+                  new ReplicationFactor(target, computeMinReplicaCount(settings))));
+    }
+  }
+
+  /** Returns the replicas of a shard that is placed now. */
+  static int computeReplicaCount(ControllerState state) {
+    return Math.max(
+        computeMinReplicaCount(state.settings),
+        ReplicationFactor.computeReplicaCount(state.getMetadataWithoutStreams()));
+  }
+
+  private static int computeMinReplicaCount(ClusterSettings settings) {
+    return Math.min(settings.replicationFactor(), settings.initialNodeCount());
+  }
+
   private static CommandResult setDraining(ControllerState state, int nodeId, boolean isDraining) {
     NodeInfo node = state.getNode(nodeId);
     if (node == null) {
@@ -86,16 +120,17 @@ final class MembershipRules {
   }
 
   private static CommandResult validateStorageCount(ControllerState state, NodeInfo node) {
+    int minimumCount = computeMinReplicaCount(state.settings);
     long remainingCount =
         state.getMetadata().getActiveNodes(NodeRole.STORAGE).stream()
             .filter(other -> other.id() != node.id())
             .count();
-    return remainingCount >= state.settings.replicationFactor()
+    return remainingCount >= minimumCount
         ? CommandResult.OK
         : CommandResult.createFailure(
             Status.NOT_ENOUGH_NODES,
             "without node %d, %d storage nodes would remain for %d replicas per shard; add a node first"
-                .formatted(node.id(), remainingCount, state.settings.replicationFactor()));
+                .formatted(node.id(), remainingCount, minimumCount));
   }
 
   private static CommandResult recordRelease(ControllerState state, int nodeId) {

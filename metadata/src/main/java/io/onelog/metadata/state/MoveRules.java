@@ -9,6 +9,7 @@ import io.onelog.metadata.ReplicaMove;
 import io.onelog.metadata.ShardInfo;
 import java.util.List;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** The start and cancellation of replica moves. A move ends with an ISR change of its leader. */
 final class MoveRules {
@@ -20,7 +21,7 @@ final class MoveRules {
       return CommandResult.createFailure(
           Status.NOT_FOUND, "shardId=" + shardId + " does not exist");
     }
-    CommandResult validation = validateReplicas(state, target, shard.replicas());
+    CommandResult validation = validateReplicas(state, target, shard);
     if (validation.isOk()) {
       state.putShard(shardId, shard.withTarget(target));
     }
@@ -46,12 +47,16 @@ final class MoveRules {
         });
   }
 
-  /** Checks {@code replicas} as the placement of a shard that is now on {@code currentReplicas}. */
+  /** Checks {@code replicas} as the placement of {@code shard}, or of a new one if that is null. */
   static CommandResult validateReplicas(
-      ControllerState state, List<Integer> replicas, List<Integer> currentReplicas) {
-    int replicationFactor = state.settings.replicationFactor();
-    if (replicas.size() != replicationFactor
-        || new TreeSet<>(replicas).size() != replicationFactor) {
+      ControllerState state, List<Integer> replicas, @Nullable ShardInfo shard) {
+    int replicationFactor = MembershipRules.computeReplicaCount(state);
+    // A shard approaches a changed count one replica at a time.
+    int currentCount = shard == null ? replicationFactor : shard.getTargetReplicas().size();
+    List<Integer> currentReplicas = shard == null ? List.of() : shard.replicas();
+    if (replicas.size() < Math.min(currentCount, replicationFactor)
+        || replicas.size() > Math.max(currentCount, replicationFactor)
+        || new TreeSet<>(replicas).size() != replicas.size()) {
       return CommandResult.createFailure(
           Status.INVALID_CONFIG,
           "expected %d distinct node ids, got %s".formatted(replicationFactor, replicas));

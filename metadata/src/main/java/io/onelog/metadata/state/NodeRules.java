@@ -29,6 +29,7 @@ final class NodeRules {
     if (refusal != null) {
       return CommandResult.createFailure(Status.UNSAFE, refusal);
     }
+    MembershipRules.recordReplicationFactor(state, true);
     VoterRules.updateAddress(state, command.descriptor());
     NodeSession session = state.sessions.get(nodeId);
     boolean isDiskReplaced = session != null && session.diskId() != command.diskId();

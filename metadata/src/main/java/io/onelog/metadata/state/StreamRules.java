@@ -31,7 +31,7 @@ final class StreamRules {
     if (metadata.getNextStreamId() > 0
         || metadata.getNodes().stream().filter(node -> node.hasRole(NodeRole.STORAGE)).count()
             < settings.initialNodeCount()
-        || !ReplicaPlacement.isPossible(metadata, settings.replicationFactor())) {
+        || !ReplicaPlacement.isPossible(metadata, MembershipRules.computeReplicaCount(state))) {
       return;
     }
     addStream(
@@ -154,7 +154,10 @@ final class StreamRules {
       List<ShardInfo> shards = new ArrayList<>(stream.shards());
       ClusterMetadata metadata = state.getMetadataWithoutStreams();
       addedShards.forEach(
-          shard -> shards.add(DataLossRules.prepareAddedShard(metadata, stream.id(), shard)));
+          shard ->
+              shards.add(
+                  DataLossRules.prepareAddedShard(
+                      metadata, stream.id(), shard, state.rulesVersion)));
       state.putStream(
           SealRules.extendBaseOffsets(state, stream, shards.size())
               .withShards(shards)
@@ -180,7 +183,7 @@ final class StreamRules {
         ? ReplicaPlacement.placeShards(
             metadata,
             state.getStreamTotals(),
-            state.settings.replicationFactor(),
+            MembershipRules.computeReplicaCount(state),
             shardCount,
             leaderEpoch)
         : replicas.stream()
@@ -196,7 +199,7 @@ final class StreamRules {
           "expected the replicas of %d shards, got %d".formatted(shardCount, replicas.size()));
     }
     for (List<Integer> nodeIds : replicas) {
-      CommandResult validation = MoveRules.validateReplicas(state, nodeIds, List.of());
+      CommandResult validation = MoveRules.validateReplicas(state, nodeIds, null);
       if (!validation.isOk()) {
         return CommandResult.createFailure(Status.INVALID_REPLICAS, validation.message());
       }
@@ -212,17 +215,17 @@ final class StreamRules {
           "expected shardCount from %d to %d, got %d"
               .formatted(currentCount + 1, ClusterSettings.MAX_SHARDS_PER_STREAM, shardCount));
     }
-    ClusterSettings settings = state.settings;
     ClusterMetadata metadata = state.getMetadataWithoutStreams();
     if (state.getStream(StreamInfo.SESSION_STREAM_ID) == null
         || metadata.getLiveNodes(NodeRole.STORAGE).isEmpty()) {
       return CommandResult.createFailure(
           Status.OVERLOADED, "the cluster is waiting for its storage nodes");
     }
-    if (!ReplicaPlacement.isPossible(metadata, settings.replicationFactor())) {
+    if (!ReplicaPlacement.isPossible(metadata, MembershipRules.computeReplicaCount(state))) {
       return CommandResult.createFailure(
           Status.NOT_ENOUGH_NODES,
-          "too few storage nodes for replicationFactor=" + settings.replicationFactor());
+          "too few storage nodes for replicationFactor="
+              + MembershipRules.computeReplicaCount(state));
     }
     int totalShardCount = shardCount - currentCount + state.getStreamTotals().getShardCount();
     return totalShardCount <= MAX_TOTAL_SHARDS

@@ -127,7 +127,8 @@ class ElectionTest {
             0,
             random.nextInt(-1, isrSize),
             random.nextInt(-1, isrSize),
-            null);
+            null,
+            0);
     int leaderId =
         randomElection.chooseLeader(shard, nodes.build(), random.nextBoolean(), Map.of());
     if (leaderId != NO_NODE) {

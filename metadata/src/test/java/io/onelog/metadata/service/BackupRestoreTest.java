@@ -108,7 +108,7 @@ class BackupRestoreTest extends ClusterTestBase {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 2_000})
-  void shouldIsolateNodeThatWasAddedAfterBackup(int startDelayMillis) {
+  void shouldIsolateNodeThatWasAddedAfterBackupOnlyIfItStartsLater(int startDelayMillis) {
     cluster.startVoters();
     VOTER_NODE_IDS.forEach(this::crashNode);
     List<SimulatedDisk.Image> copies =
@@ -129,7 +129,10 @@ class BackupRestoreTest extends ClusterTestBase {
     cluster.getNode(0).getClient().stopWaitingFor(VOTER_NODE_IDS);
     simulator.runFor(GAP);
 
-    assertThat(cluster.getNode(0).getClient().getDiskStatus().divergedNodeIds()).containsExactly(3);
+    assertThat(cluster.getNode(0).getClient().getDiskStatus().divergedNodeIds())
+        .isEqualTo(startDelayMillis == 0 ? List.of() : List.of(3));
+    assertThat(cluster.getNode(3).getClient().isControllerReachable())
+        .isEqualTo(startDelayMillis == 0);
     VOTER_NODE_IDS.forEach(this::crashNode);
     VOTER_NODE_IDS.forEach(this::startNode);
     simulator.runUntil(() -> cluster.getNode(0).getClient().isControllerReachable(), TIMEOUT);

@@ -29,7 +29,7 @@ class UnreadableReplicaTest extends StateMachineTestBase {
 
   @Test
   void shouldKeepTwoVotesAfterIdentifierSkip() {
-    applyRecord(new ControllerRecord.SkipIdentifiers(1));
+    applyRecord(new ControllerRecord.SkipIdentifiers(1, List.of()));
 
     assertThat(reportAllReplicas()).containsExactly(Status.OK, Status.UNSAFE, Status.UNSAFE);
     assertThat(getShard().damaged()).containsExactly(0);

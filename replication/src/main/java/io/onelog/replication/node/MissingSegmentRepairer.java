@@ -34,9 +34,9 @@ final class MissingSegmentRepairer {
 
   /** Finds the incomplete logs before their replicas are opened, which can take a while. */
   void start() {
-    for (ShardId shardId : context.getStore().getShardIds()) {
-      if (context.getStore().openLog(shardId).findMissingSegment(0) != null) {
-        incompleteShardIds.add(shardId);
+    for (ShardId logId : context.getStore().getShardIds()) {
+      if (context.getStore().openLog(logId).findMissingSegment(0) != null) {
+        incompleteShardIds.add(logId.withoutLogGeneration());
       }
     }
   }

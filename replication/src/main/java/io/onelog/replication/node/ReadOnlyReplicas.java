@@ -62,10 +62,14 @@ final class ReadOnlyReplicas {
       view.publish(image);
       return;
     }
-    ShardId shardId = shardIds.next();
+    ShardId logId = shardIds.next();
+    ShardId shardId = logId.withoutLogGeneration();
     StreamInfo stream = image.getStream(shardId.streamId());
     ShardInfo shard = image.getShard(shardId);
-    if (stream != null && !stream.isInternal() && shard != null) {
+    if (stream != null
+        && !stream.isInternal()
+        && shard != null
+        && logId.equals(shardId.toLogId(shard.logGeneration()))) {
       ShardReplica replica = new ShardReplica(services, stream, shardId);
       replica.getRole().enterEpoch(shard.leaderEpoch());
       table.addReplica(replica);

@@ -69,7 +69,8 @@ final class ReplicaRemover {
   }
 
   /** Closes the replica, if it is open or suspended, and deletes its log. */
-  void deleteReplica(ShardId shardId) {
+  void deleteReplica(ShardId logId) {
+    ShardId shardId = logId.withoutLogGeneration();
     ShardReplica replica =
         isSuspended(shardId) ? suspended.remove(shardId) : replicas.getReplica(shardId);
     if (replica != null) {
@@ -77,14 +78,14 @@ final class ReplicaRemover {
       replicas.removeReplica(shardId);
     }
     uncheckedShardIds.remove(shardId);
-    context.getStore().deleteLog(shardId);
+    context.getStore().deleteLog(logId);
   }
 
-  /** Warns once per boot that the log of {@code shardId} belongs to no stream and is kept. */
+  /** Warns once per boot that the log of {@code shardId} belongs to no shard and is kept. */
   void reportOrphanedLog(ShardId shardId) {
     if (orphanedShardIds.add(shardId)) {
       LOGGER.warn(
-          "Keeping shardId={} with sizeBytes={}, whose stream's creation the controller has lost. Save its records with `onelog log export`; an empty data directory frees the space",
+          "Keeping shardId={} with sizeBytes={}, whose creation the controller has lost. Save its records with `onelog log export`; an empty data directory frees the space",
           shardId,
           context.getStore().openLog(shardId).getSizeBytes());
     }
@@ -98,7 +99,7 @@ final class ReplicaRemover {
         // The next barrier resolves the suspension.
         uncheckedShardIds.remove(shardId);
       } else if (shard.hasLeader()) {
-        ShardLog log = context.getStore().openLog(shardId);
+        ShardLog log = context.getStore().openLog(getLogId(shardId));
         context.send(
             shard.leaderId(),
             Lane.LIVE,
@@ -113,7 +114,7 @@ final class ReplicaRemover {
     if (!uncheckedShardIds.contains(shardId)) {
       return;
     }
-    ShardLog log = context.getStore().openLog(shardId);
+    ShardLog log = context.getStore().openLog(getLogId(shardId));
     if (response.index() != log.getLastIndex() || response.epoch() != log.getLastEpoch()) {
       return;
     }
@@ -170,8 +171,13 @@ final class ReplicaRemover {
   }
 
   private void deleteMovedReplica(ShardId shardId) {
-    deleteReplica(shardId);
+    deleteReplica(getLogId(shardId));
     context.countEvent(ReplicationEvent.REPLICAS_DELETED);
+  }
+
+  private ShardId getLogId(ShardId shardId) {
+    ShardInfo shard = context.getMetadata().getShard(shardId);
+    return shard == null ? shardId : shardId.toLogId(shard.logGeneration());
   }
 
   /** Returns whether no leader has compared the log since a loss was accepted in its shard. */
@@ -179,7 +185,7 @@ final class ReplicaRemover {
     if (!isSuspended(shardId) || suspended.get(shardId) != null) {
       return false;
     }
-    ShardLog log = context.getStore().openLog(shardId);
+    ShardLog log = context.getStore().openLog(getLogId(shardId));
     return log.getEndOffset() > 0 && isLossAcceptedSince(log.getLastEpoch(), shard);
   }
 

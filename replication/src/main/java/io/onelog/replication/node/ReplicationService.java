@@ -244,12 +244,14 @@ public final class ReplicationService implements ReadableReplicas {
 
   /** Deletes only what the metadata proves deleted, never what it merely does not mention. */
   private void removeObsoleteReplicas(ClusterMetadata metadata) {
-    for (ShardId shardId : context.getStore().getShardIds()) {
+    for (ShardId logId : context.getStore().getShardIds()) {
+      ShardId shardId = logId.withoutLogGeneration();
       ShardInfo shard = metadata.getShard(shardId);
-      if (metadata.isStreamIdSkipped(shardId.streamId())) {
-        remover.reportOrphanedLog(shardId);
+      if (metadata.isStreamIdSkipped(shardId.streamId())
+          || (shard != null && !logId.equals(shardId.toLogId(shard.logGeneration())))) {
+        remover.reportOrphanedLog(logId);
       } else if (shard == null && metadata.isStreamDeleted(shardId.streamId())) {
-        remover.deleteReplica(shardId);
+        remover.deleteReplica(logId);
       } else if (shard != null && !shard.replicas().contains(context.getNodeId())) {
         remover.suspendReplica(shardId, shard, appliedImage.getShard(shardId));
       }

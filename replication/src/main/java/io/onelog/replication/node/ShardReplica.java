@@ -47,7 +47,12 @@ final class ShardReplica implements Replica {
     this.stateMachine = services.stateMachineFactory().createStateMachine(this, stream);
     this.log =
         new ReplicaLog(
-            context, context.getStore().openLog(shardId), stateMachine, this::queueProgress);
+            context,
+            context
+                .getStore()
+                .openLog(shardId.toLogId(stream.shards().get(shardId.index()).logGeneration())),
+            stateMachine,
+            this::queueProgress);
     log.getStoredLog().setSegmentBytes(stream.config().segments().sizeBytes());
     this.reader = new CommittedLogReader(context.getLoop(), log);
     this.role = new ReplicaRole(services, log, stream.shards().get(shardId.index()));

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.NodeInfo;
+import io.onelog.metadata.ReplicationFactor;
 import io.onelog.metadata.clock.ClockState;
 import io.onelog.server.admin.QueryResult;
 import java.util.ArrayList;
@@ -80,6 +81,7 @@ public record Health(
       (finding.severity() == Status.HEALTHY ? warnings : problems).add(finding);
     }
     checkVoterRacks(snapshot.getMetadata(), warnings);
+    checkReplicaCount(snapshot.getMetadata(), warnings);
     warnings.addAll(UpgradeFindings.listWarnings(snapshot.getMetadata()));
     UpgradeStatus upgrade = UpgradeStatus.of(snapshot.getMetadata());
     problems.sort(Comparator.comparing(Problem::severity).reversed());
@@ -192,6 +194,19 @@ public record Health(
           "voters_share_rack",
           "the controller would lose its majority with rack",
           List.copyOf(nodeIdsByRack.keySet()));
+    }
+  }
+
+  private static void checkReplicaCount(ClusterMetadata metadata, List<Problem> warnings) {
+    int replicaCount = ReplicationFactor.computeReplicaCount(metadata);
+    int targetCount = metadata.getMembership().replicationFactor().target();
+    if (replicaCount < targetCount) {
+      warnings.add(
+          new Problem(
+              Status.HEALTHY,
+              "too_few_storage_nodes",
+              "each shard has %d of %d replicas until a storage node is added"
+                  .formatted(replicaCount, targetCount)));
     }
   }
 

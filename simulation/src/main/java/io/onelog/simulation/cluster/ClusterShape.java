@@ -137,7 +137,11 @@ public record ClusterShape(
 
   /** {@code seedIds} are the nodes that the configuration names as controllers. */
   public NodeConfig createNodeConfig(int nodeId, List<NodeRole> roles, List<Integer> seedIds) {
-    String host = getHostName(nodeId);
+    return createNodeConfig(nodeId, getHostName(nodeId), roles, seedIds);
+  }
+
+  NodeConfig createNodeConfig(
+      int nodeId, String host, List<NodeRole> roles, List<Integer> seedIds) {
     Map<String, Object> settings = new LinkedHashMap<>();
     settings.put("node_id", nodeId);
     settings.put(

@@ -13,6 +13,7 @@ import io.onelog.metadata.testing.SimulatedConsensus;
 import io.onelog.replication.Replica;
 import io.onelog.replication.ReplicaManager;
 import io.onelog.server.Node;
+import io.onelog.server.config.NodeConfig;
 import io.onelog.simulation.history.Coverage;
 import io.onelog.simulation.history.History;
 import io.onelog.simulation.history.Records;
@@ -69,6 +70,24 @@ public final class SimulatedCluster {
             coverage,
             this::completeStart));
     return nodes.getLast();
+  }
+
+  /**
+   * Returns a stopped node on another host with a copy of the directory of {@code original}. It is
+   * no member.
+   */
+  public SimulatedNode createCopy(SimulatedNode original) {
+    SimulatedHost host = simulator.getHost("copy");
+    host.getDisk().restoreImage(original.getHost().getDisk().copyImage());
+    List<Integer> seedIds =
+        original.getSeedIds().stream().filter(id -> id != original.getId()).toList();
+    NodeConfig config =
+        shape.createNodeConfig(original.getId(), host.getName(), original.getRoles(), seedIds);
+    return new SimulatedNode(config, host, consensus, coverage, _ -> {});
+  }
+
+  public int countFormedClusters() {
+    return consensus.getClusterCount();
   }
 
   /** Stops {@code node}, which the controller has removed, for the rest of the run. */

@@ -45,7 +45,7 @@ final class DiskShardLog implements ShardLog {
 
   @Override
   public ShardId getShardId() {
-    return state.getShardId();
+    return state.getShardId().withoutLogGeneration();
   }
 
   @Override
@@ -273,7 +273,7 @@ final class DiskShardLog implements ShardLog {
 
   private void applyChange(LogChange change) {
     checkInvariant(!state.isDeleted(), "%s on the deleted log of shardId=%s", change, getShardId());
-    journal.applyChange(getShardId(), change);
+    journal.applyChange(state.getShardId(), change);
   }
 
   /** Lets a slow shard's expired entries be deleted before they have filled a whole segment. */

@@ -1,6 +1,5 @@
 package io.onelog.systemtests.admin;
 
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.systemtests.client.KafkaClients;
@@ -27,8 +26,18 @@ class InitialNodeCountIT {
               .replicationFactor("orders")
               .get();
 
-      expectFailure(
-          "initial-nodes-lower-replication", () -> assertThat(replicationFactor).isEqualTo(3));
+      assertThat(replicationFactor).isEqualTo(3);
     }
+  }
+
+  @Test
+  void shouldGiveInitialStreamsTheirThirdReplica() throws Exception {
+    Cli cli = new Cli(Map.of("ONELOG_CLI_SERVER", CLUSTER.getNode(0).getHttpAddress().toString()));
+    cli.readOutput("node", "wait", "0", "1", "2");
+
+    assertThat(
+            new Api(CLUSTER.getNode(0).getHttpAddress()).fetchJson("/v1/cluster").findValues("isr"))
+        .isNotEmpty()
+        .allMatch(isr -> isr.size() == 3);
   }
 }
