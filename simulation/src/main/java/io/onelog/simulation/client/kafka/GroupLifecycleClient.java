@@ -97,7 +97,7 @@ public final class GroupLifecycleClient implements Client {
     for (int count = 0; count < BATCH_COUNT; count++) {
       addStepPerPartition(this::produceBatch);
     }
-    steps.add(() -> commitOffset(LedgerRequests.PARTITIONS.getFirst(), staleOffset));
+    steps.add(() -> commitStalePosition(LedgerRequests.PARTITIONS.getFirst(), staleOffset));
     steps.add(this::stopGroup);
     addStepPerPartition(this::checkLogStart);
     addStepPerPartition(
@@ -213,6 +213,11 @@ public final class GroupLifecycleClient implements Client {
   /** Returns the first acknowledged offset of this round, or else the listed log start. */
   private long getFirstOffset(TopicPartition partition) {
     return requireNonNull(firstOffsets.get(partition));
+  }
+
+  /** A topic starts at 0 if all earlier groups have expired, and their positions with them. */
+  private void commitStalePosition(TopicPartition partition, long offset) {
+    commitOffset(partition, offset <= firstOffsets.getOrDefault(partition, 0L) ? offset : 0);
   }
 
   private void stopGroup() {
