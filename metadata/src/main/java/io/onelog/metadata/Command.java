@@ -73,6 +73,13 @@ public sealed interface Command {
   record ResignLeadership(ShardId shardId, int leaderEpoch, int successorId) implements Command {}
 
   /**
+   * Deletes the records below the committed {@code offset} of a shard that the sender leads in
+   * {@code leaderEpoch}, and that cannot commit a log-start entry.
+   */
+  @TypeId(1252)
+  record RaiseLogStart(ShardId shardId, int leaderEpoch, long offset) implements Command {}
+
+  /**
    * Creates a stream with the cluster's replication factor. The result's value is the stream id.
    *
    * @param validateOnly whether to report the outcome without creating the stream

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param move null unless the replicas are being changed
  * @param logGeneration see {@link io.onelog.core.ShardId#toLogId}; 0 unless the shard was added
  *     after an accepted loss
+ * @param minLogStartOffset a log start that was committed here because the shard could not commit
+ *     it
  */
 public record ShardInfo(
     List<Integer> replicas,
@@ -33,7 +35,8 @@ public record ShardInfo(
     int successorId,
     int resignedLeaderId,
     @Nullable ReplicaMove move,
-    @AddedIn(formatVersion = 6) int logGeneration) {
+    @AddedIn(formatVersion = 6) int logGeneration,
+    @AddedIn(formatVersion = 6) long minLogStartOffset) {
 
   /** The node id that stands for no node. */
   public static final int NO_NODE = -1;
@@ -65,7 +68,7 @@ public record ShardInfo(
       List<Integer> isr,
       List<Integer> damaged,
       int isrVersion) {
-    this(replicas, leaderId, leaderEpoch, isr, damaged, isrVersion, NO_NODE, NO_NODE, null, 0);
+    this(replicas, leaderId, leaderEpoch, isr, damaged, isrVersion, NO_NODE, NO_NODE, null, 0, 0);
   }
 
   public boolean isRemoved() {
@@ -130,10 +133,14 @@ public record ShardInfo(
         favoredId,
         resignedId,
         move,
-        logGeneration);
+        logGeneration,
+        minLogStartOffset);
   }
 
-  /** Returns this shard in an election whose epoch is greater by {@code epochCount}. */
+  /**
+   * Returns this shard in an election whose epoch is greater by {@code epochCount}. It has no
+   * {@code minLogStartOffset}, because offsets may be used again after a loss.
+   */
   public ShardInfo withSkippedEpochs(int epochCount) {
     return new ShardInfo(
         replicas,
@@ -145,7 +152,8 @@ public record ShardInfo(
         successorId,
         resignedLeaderId,
         move,
-        logGeneration);
+        logGeneration,
+        0);
   }
 
   /** Returns this shard led by {@code nodeId} in the same epoch. */
@@ -160,7 +168,8 @@ public record ShardInfo(
         NO_NODE,
         NO_NODE,
         move,
-        logGeneration);
+        logGeneration,
+        minLogStartOffset);
   }
 
   public ShardInfo withLogGeneration(int generation) {
@@ -174,7 +183,23 @@ public record ShardInfo(
         successorId,
         resignedLeaderId,
         move,
-        generation);
+        generation,
+        minLogStartOffset);
+  }
+
+  public ShardInfo withMinLogStartOffset(long offset) {
+    return new ShardInfo(
+        replicas,
+        leaderId,
+        leaderEpoch,
+        isr,
+        damaged,
+        isrVersion,
+        successorId,
+        resignedLeaderId,
+        move,
+        logGeneration,
+        Math.max(minLogStartOffset, offset));
   }
 
   /**
@@ -191,7 +216,8 @@ public record ShardInfo(
             successorId,
             resignedLeaderId,
             move,
-            logGeneration)
+            logGeneration,
+            minLogStartOffset)
         .completeMoveIfDue();
   }
 
@@ -238,6 +264,7 @@ public record ShardInfo(
         successorId,
         resignedLeaderId,
         newMove,
-        logGeneration);
+        logGeneration,
+        minLogStartOffset);
   }
 }

@@ -37,6 +37,13 @@ final class History {
     committedCountsByEpoch.clear();
   }
 
+  /** Also allows the lost offsets to be used again. */
+  void forgetRecords() {
+    acceptLoss();
+    hashesByRecordCount.clear();
+    acknowledgedValues.clear();
+  }
+
   /** Returns the acknowledged values by offset. */
   NavigableMap<Long, Long> getAcknowledgedValues() {
     return acknowledgedValues;

@@ -318,6 +318,32 @@ class LostCommitTest {
         .isZero();
   }
 
+  /** Probes have told the full follower a log start beyond its own end. */
+  @Test
+  void shouldServeNewRecordsAfterLossLeavesOnlyFollowerBehindLogStart() {
+    List<Integer> lostIds = List.of(holderId, damagedId);
+    SimulatedDisk fullDisk = cluster.getHost(laggingId).getDisk();
+    cluster.writeBatches(10);
+    fullDisk.setCapacityBytes(fullDisk.getUsedBytes() + 48 * 1024);
+    cluster.runFor(SETTLE_DURATION);
+    cluster.writeBatches(50);
+    cluster.getReplica(holderId).advanceLogStart(500, _ -> {});
+    cluster.runFor(SETTLE_DURATION);
+    lostIds.forEach(cluster::crashNode);
+    fullDisk.setCapacityBytes(Long.MAX_VALUE);
+    damagedDisk.erase();
+    cluster.getCluster().startNode(damagedId);
+    cluster.runFor(SETTLE_DURATION);
+    cluster.getHistory(SHARD).forgetRecords();
+
+    assertThat(acceptLossOfHolder()).isEqualTo(CommandResult.OK);
+    Replica leader = cluster.waitForWritableLeader();
+    long firstNewOffset = leader.getEndOffset();
+    cluster.writeBatches(1);
+
+    assertThat(leader.getLogStartOffset()).isLessThanOrEqualTo(firstNewOffset);
+  }
+
   @Test
   void shouldNotElectEmptyReplicaAfterControllerHasLostTargetNodes() {
     rollBackController(

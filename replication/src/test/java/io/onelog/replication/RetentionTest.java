@@ -299,14 +299,12 @@ class RetentionTest {
   }
 
   @Test
-  void shouldKeepReserveForSessionsIfBacklogOfFullFollowerExceedsIt() {
+  void shouldResumeWritesIfBacklogOfFullFollowerExceedsItsReserve() {
     List<Integer> survivorIds = releaseGroupAfterDeathOnFullDisks(200);
 
     assertThat(survivorIds)
         .allMatch(nodeId -> cluster.getNode(nodeId).store().getWriteCapacity().admitsWrite(true));
-    expectFailure(
-        "full-follower-blocks-deletion",
-        () -> assertThat(survivorIds).anyMatch(nodeId -> cluster.getReplica(nodeId).isWritable()));
+    assertThat(survivorIds).anyMatch(nodeId -> cluster.getReplica(nodeId).isWritable());
   }
 
   @ParameterizedTest

@@ -48,17 +48,34 @@ final class ShardRules {
     if (shard == null
         || shard.leaderId() != nodeId
         || shard.leaderEpoch() != command.leaderEpoch()) {
-      return CommandResult.createFailure(
-          Status.CONFLICT,
-          "nodeId="
-              + nodeId
-              + " does not lead shardId="
-              + command.shardId()
-              + " in leaderEpoch="
-              + command.leaderEpoch());
+      return createNotLeaderFailure(nodeId, command.shardId(), command.leaderEpoch());
     }
     state.putShard(command.shardId(), shard.withElection(command.successorId(), nodeId));
     return CommandResult.OK;
+  }
+
+  static CommandResult raiseLogStart(
+      ControllerState state, int nodeId, Command.RaiseLogStart command) {
+    ShardInfo shard = state.getShard(command.shardId());
+    if (shard == null
+        || shard.leaderId() != nodeId
+        || shard.leaderEpoch() != command.leaderEpoch()) {
+      return createNotLeaderFailure(nodeId, command.shardId(), command.leaderEpoch());
+    }
+    state.putShard(command.shardId(), shard.withMinLogStartOffset(command.offset()));
+    return CommandResult.OK;
+  }
+
+  private static CommandResult createNotLeaderFailure(
+      int nodeId, ShardId shardId, int leaderEpoch) {
+    return CommandResult.createFailure(
+        Status.CONFLICT,
+        "nodeId="
+            + nodeId
+            + " does not lead shardId="
+            + shardId
+            + " in leaderEpoch="
+            + leaderEpoch);
   }
 
   static CommandResult reportDamage(

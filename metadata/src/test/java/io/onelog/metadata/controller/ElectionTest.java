@@ -128,6 +128,7 @@ class ElectionTest {
             random.nextInt(-1, isrSize),
             random.nextInt(-1, isrSize),
             null,
+            0,
             0);
     int leaderId =
         randomElection.chooseLeader(shard, nodes.build(), random.nextBoolean(), Map.of());

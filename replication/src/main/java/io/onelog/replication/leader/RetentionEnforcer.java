@@ -1,10 +1,13 @@
 package io.onelog.replication.leader;
 
+import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.UnreadRecords;
+import io.onelog.replication.RemovedRecords;
+import io.onelog.replication.ResultCallback;
 import io.onelog.replication.RetentionGuard;
 import io.onelog.replication.RetentionHold;
 import io.onelog.replication.context.ReplicationContext;
@@ -54,7 +57,8 @@ public final class RetentionEnforcer {
 
   /** See {@link io.onelog.replication.Replica#getPendingLogStartOffset}. */
   public long getPendingLogStartOffset() {
-    return pendingLogStartOffset > 0 && leaderState.hasResponsiveMember()
+    return pendingLogStartOffset > 0
+            && (leaderState.hasResponsiveMember() || deletesThroughController())
         ? pendingLogStartOffset
         : 0;
   }
@@ -136,7 +140,22 @@ public final class RetentionEnforcer {
   }
 
   private boolean canDelete() {
-    return leaderState.isReady() && context.getMetadataClient().isControllerReachable();
+    return deletesThroughController()
+        || (leaderState.isReady() && context.getMetadataClient().isControllerReachable());
+  }
+
+  /**
+   * Without a member the shard commits nothing, and a follower with a full disk cannot become one
+   * before a deletion. Compaction changes the shard's state, and so needs the entry.
+   */
+  private boolean deletesThroughController() {
+    StreamInfo stream = context.getMetadata().getStream(log.getShardId().streamId());
+    return !leaderState.hasResponsiveMember()
+        && context.getMetadataClient().isControllerReachable()
+        && stream != null
+        && !stream.config().cleanup().isCompacted()
+        && log.getDriver().isCurrent()
+        && !log.getStateMachine().keepsCompactedRecords();
   }
 
   /** Returns the log start offset that {@code limits} and the groups' current offsets allow. */
@@ -231,7 +250,7 @@ public final class RetentionEnforcer {
     long startOffset = log.getLogStartOffset();
     pendingLogStartOffset = offset > startOffset ? offset : 0;
     if (offset > startOffset) {
-      leaderState.advanceLogStart(
+      commitLogStart(
           offset,
           isCommitted -> {
             pendingLogStartOffset = 0;
@@ -245,5 +264,25 @@ public final class RetentionEnforcer {
             }
           });
     }
+  }
+
+  private void commitLogStart(long offset, ResultCallback callback) {
+    if (!deletesThroughController()) {
+      leaderState.advanceLogStart(offset, callback);
+      return;
+    }
+    long startOffset = log.getLogStartOffset();
+    context
+        .getMetadataClient()
+        .submit(
+            new Command.RaiseLogStart(log.getShardId(), leaderState.getEpoch(), offset),
+            result -> {
+              if (result.isOk()) {
+                leaderState
+                    .getUnreadDeletions()
+                    .countForGroups(startOffset, offset, RemovedRecords.NONE);
+              }
+              callback.onResult(result.isOk());
+            });
   }
 }

@@ -90,9 +90,12 @@ public final class ReplicaLog {
     return Math.clamp(committedStart, storedLog.getStartOffset(), getCommitOffset());
   }
 
-  /** Records that the start offset {@code offset} is committed. */
+  /**
+   * Records that the start offset {@code offset} is committed. It covers only the stored records,
+   * because an accepted loss may give the later offsets to new ones.
+   */
   public void advanceLogStart(long offset) {
-    logStartOffset = Math.max(logStartOffset, offset);
+    logStartOffset = Math.max(logStartOffset, Math.min(offset, storedLog.getEndOffset()));
   }
 
   /** Appends {@code entry} and applies it, unless the state is being replayed. */

@@ -108,6 +108,7 @@ final class ReplicaRole {
   void onShardChanged(ShardInfo newShard) {
     shard = newShard;
     enterEpoch(shard.leaderEpoch());
+    log.advanceLogStart(shard.minLogStartOffset());
     damageReporter.reportDamage(shard);
     if (shard.leaderEpoch() < epoch) {
       return;

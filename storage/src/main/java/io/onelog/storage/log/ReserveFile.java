@@ -9,8 +9,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * An empty, allocated file that is deleted when another program has filled the disk. The remedies
- * need that space: the controller's log records them, and retention writes snapshots.
+ * An empty, allocated file that is deleted when another program has filled the disk. Retention
+ * needs that space for snapshots.
  */
 final class ReserveFile {
   private static final Logger LOG = LoggerFactory.getLogger(ReserveFile.class);
