@@ -3,6 +3,7 @@ package io.onelog.cli;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.cli.membership.ClusterCommand;
+import io.onelog.metadata.NodeRefusedException;
 import io.onelog.server.api.ClusterStatus;
 import io.onelog.server.http.Json;
 import io.onelog.transport.tls.JdkTls;
@@ -80,7 +81,7 @@ final class LocalCluster implements AutoCloseable {
         Json.MAPPER
             .writerWithDefaultPrettyPrinter()
             .writeValueAsString(
-                new LocalLayout.ClusterFile(layout.listNodes(), layout.getSecurity()));
+                new LocalLayout.ClusterFile(cluster.listNodes(), layout.getSecurity()));
     AtomicFiles.writeString(layout.getClusterFile(), json + "\n");
     return cluster;
   }
@@ -101,6 +102,11 @@ final class LocalCluster implements AutoCloseable {
     return requireNonNull(processes.get(nodeId));
   }
 
+  /** Returns the nodes of the layout that have not been removed from the cluster. */
+  List<LocalLayout.Node> listNodes() {
+    return layout.listNodes().stream().filter(node -> processes.containsKey(node.id())).toList();
+  }
+
   ClusterStatus fetchStatus(LocalLayout.Node node) throws IOException, InterruptedException {
     return Json.MAPPER.readValue(fetchPath(node, "/v1/cluster").body(), ClusterStatus.class);
   }
@@ -108,7 +114,7 @@ final class LocalCluster implements AutoCloseable {
   private void awaitReadiness() throws IOException, InterruptedException {
     long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
     for (LocalLayout.Node node : layout.listNodes()) {
-      while (!isReady(node)) {
+      while (processes.containsKey(node.id()) && !isReady(node)) {
         checkProcesses();
         if (System.nanoTime() - deadlineNanos > 0) {
           throw new IOException(
@@ -129,6 +135,10 @@ final class LocalCluster implements AutoCloseable {
                 .filter(line -> !line.startsWith("\t"))
                 .findFirst()
                 .orElse("");
+        if (lastLine.contains(NodeRefusedException.describeRemoval(entry.getKey()))) {
+          processes.remove(entry.getKey());
+          continue;
+        }
         throw new IOException(
             "node %d exited with code %d; %s ends with:%n%s"
                 .formatted(entry.getKey(), entry.getValue().exitValue(), logFile, lastLine));

@@ -47,7 +47,7 @@ final class LocalCommand implements Callable<Integer> {
     LocalLayout layout =
         new LocalLayout(dataDirectory, nodeCount, gatewayCount, shardCount, portOffset, isSecure);
     try (LocalCluster cluster = LocalCluster.start(layout)) {
-      for (LocalLayout.Node node : layout.listNodes()) {
+      for (LocalLayout.Node node : cluster.listNodes()) {
         System.out.printf(
             "node %d  mqtt %s  kafka %s  http %s%n",
             node.id(), node.mqtt(), Objects.requireNonNullElse(node.kafka(), "-"), node.http());
@@ -65,7 +65,7 @@ final class LocalCommand implements Callable<Integer> {
       if (security != null) {
         System.out.printf(
             "For the other commands:%n  %s%n",
-            formatExportCommand(layout.listNodes().getFirst().http(), security));
+            formatExportCommand(cluster.listNodes().getFirst().http(), security));
       }
       System.out.println("Ready: " + layout.getClusterFile() + ". Press Ctrl-C to stop.");
       Thread.currentThread().join();

@@ -34,6 +34,9 @@ final class VoterLagMonitor {
    * Returns whether the voter has not caught up since its start, or is a command timeout behind.
    */
   boolean isLagging() {
+    // An answer that it has caught up must hold at the next commit, which may precede the next
+    // sample.
+    takeSample();
     return appliedVersion.getAsLong() < leaderVersion.getAsLong()
         && (!hasCaughtUp || loop.getMonotonicNanos() - awaitedSinceNanos > maxLagNanos);
   }
@@ -42,6 +45,7 @@ final class VoterLagMonitor {
     if (appliedVersion.getAsLong() >= awaitedVersion) {
       hasCaughtUp = awaitedVersion > 0;
       awaitedVersion = leaderVersion.getAsLong();
+      hasCaughtUp |= awaitedVersion > 0 && appliedVersion.getAsLong() >= awaitedVersion;
       awaitedSinceNanos = loop.getMonotonicNanos();
     }
   }

@@ -21,8 +21,8 @@ public final class NodeAdmission {
   public static @Nullable String findRefusal(ClusterMetadata metadata, NodeDescriptor node) {
     ClusterMembership membership = metadata.getMembership();
     if (membership.isRemoved(node.id())) {
-      return "node %d has been removed from the cluster; to join again, use a new node_id and an empty data directory"
-          .formatted(node.id());
+      return NodeRefusedException.describeRemoval(node.id())
+          + "; to join again, use a new node_id and an empty data directory";
     }
     // Builds without cluster versions have logged registrations in what is now version 1.
     int newestVersion = Math.max(node.build().newestVersion(), ClusterVersion.OLDEST.getNumber());

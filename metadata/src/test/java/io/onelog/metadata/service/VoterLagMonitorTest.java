@@ -32,6 +32,16 @@ class VoterLagMonitorTest {
   }
 
   @Test
+  void shouldNotReportLagAgainAtFirstCommitAfterCatchUp() {
+    appliedVersion = leaderVersion;
+    assertThat(monitor.isLagging()).isFalse();
+
+    leaderVersion++;
+
+    assertThat(monitor.isLagging()).isFalse();
+  }
+
+  @Test
   void shouldAcceptVoterThatTrailsBusyLeaderByOneEntry() {
     for (int round = 0; round < 10; round++) {
       appliedVersion = leaderVersion++;

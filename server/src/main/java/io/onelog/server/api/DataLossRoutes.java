@@ -41,7 +41,7 @@ final class DataLossRoutes {
     ClusterSnapshot snapshot = context.queries().takeSnapshot();
     boolean isRepeated = isRecovering(lostIds);
     if (!selection.accept() || !isRepeated) {
-      lostIds.forEach(nodeId -> requireLostNode(snapshot, nodeId));
+      requireLostNode(snapshot, lostIds);
     }
     DataLossReport report = describeLoss(snapshot, lostIds);
     recordRequest(snapshot.getMetadata(), lostIds, selection.accept(), report.pendingWork());
@@ -148,18 +148,24 @@ final class DataLossRoutes {
         : List.of();
   }
 
-  private static void requireLostNode(ClusterSnapshot snapshot, int nodeId) {
-    if (snapshot.getDiskStatus().outdatedNodeIds().contains(nodeId)
+  /** Some of {@code lostIds} may have recovered since an interrupted command named them. */
+  private static void requireLostNode(ClusterSnapshot snapshot, List<Integer> lostIds) {
+    lostIds.stream()
+        .filter(id -> !isRunning(snapshot, id))
+        .forEach(id -> requireKnownNode(snapshot, id));
+    if (lostIds.stream().noneMatch(id -> isLost(snapshot, id))) {
+      throw new ApiException(
+          ApiException.Code.CONFLICT,
+          "node " + lostIds.getFirst() + " is running, so its data is not lost");
+    }
+  }
+
+  private static boolean isLost(ClusterSnapshot snapshot, int nodeId) {
+    return !isRunning(snapshot, nodeId)
+        || snapshot.getDiskStatus().outdatedNodeIds().contains(nodeId)
         || snapshot.getDiskStatus().logFailures().containsKey(nodeId)
         || !listWaitingShards(snapshot, List.of(nodeId)).isEmpty()
-        || !listLastCopyShards(snapshot, List.of(nodeId)).isEmpty()) {
-      return;
-    }
-    if (isRunning(snapshot, nodeId)) {
-      throw new ApiException(
-          ApiException.Code.CONFLICT, "node " + nodeId + " is running, so its data is not lost");
-    }
-    requireKnownNode(snapshot, nodeId);
+        || !listLastCopyShards(snapshot, List.of(nodeId)).isEmpty();
   }
 
   static void requireKnownNode(ClusterSnapshot snapshot, int nodeId) {

@@ -32,6 +32,8 @@ class DeclarationIT {
       assertSuccess(cluster.runCommand("cluster start-without 2"));
       restartNodes(cluster, 0, 1);
       cluster.waitForProbe(1, "writable");
+      // As when a command is repeated after node 1 has recovered.
+      assertSuccess(cluster.runCommand("node accept-loss 1 2 --yes"));
 
       String address = cluster.changeClusterAddress(2);
       assertSuccess(cluster.runOnNode(2, "node restore"));
