@@ -79,13 +79,13 @@ public final class ApiClient implements AutoCloseable {
     }
   }
 
-  /** Returns whether the node answers {@code method} on {@code /health/PROBE} with 200. */
-  public boolean passesProbe(String address, String method, String probe)
+  /** Returns whether the node answers  {@code /health/PROBE} with 200. */
+  public boolean passesProbe(String address, String probe)
       throws InterruptedException {
     try {
       HttpRequest request =
           createRequest(address, "/health/" + probe)
-              .method(method, HttpRequest.BodyPublishers.noBody())
+              
               .build();
       return sendRequest(request).statusCode() == HttpURLConnection.HTTP_OK;
     } catch (IOException _) {

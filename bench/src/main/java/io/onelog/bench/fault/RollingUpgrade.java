@@ -68,8 +68,8 @@ public final class RollingUpgrade implements FaultPlan {
     BrokerProcesses brokers = context.brokers();
     String address = brokers.getHttpAddress(nodeId);
     BrokerProcesses.waitUntil(
-        "the stop lease of node " + nodeId,
-        () -> context.api().passesProbe(address, "POST", "stop-lease"));
+        "the stop check of node " + nodeId,
+        () -> context.api().passesProbe(address, "stoppable"));
     releasedDeviceCount +=
         Math.round(context.api().fetchMetrics(address).sumMetric("onelog_mqtt_connections"));
     long leaderCount = countLeaderships(context, nodeId);
@@ -78,7 +78,7 @@ public final class RollingUpgrade implements FaultPlan {
     brokers.startNodes(List.of(nodeId));
     BrokerProcesses.waitUntil(
         "node " + nodeId + " to catch up",
-        () -> context.api().passesProbe(address, "GET", "synced"));
+        () -> context.api().passesProbe(address, "synced"));
     context.progress().accept("Node " + nodeId + " is in sync");
     BrokerProcesses.waitUntil(
         "the leaderships of node " + nodeId,
