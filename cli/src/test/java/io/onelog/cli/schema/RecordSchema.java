@@ -65,7 +65,8 @@ final class RecordSchema {
   }
 
   private void addType(Class<?> type) {
-    if (!FormatSchema.existsIn(type, version) || !visitedTypes.add(type)) {
+    // Each cluster version adds a constant to its own enum.
+ if (type == ClusterVersion.class || !FormatSchema.existsIn(type, version) || !visitedTypes.add(type)) {
       return;
     }
     String name = FormatSchema.getName(type);

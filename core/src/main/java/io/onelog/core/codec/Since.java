@@ -14,7 +14,7 @@ import java.lang.annotation.Target;
  *   <li>A <em>record component</em> is omitted in earlier versions, where its value is 0, false,
  *       null, empty or the first enum constant. A component of a record type must be nullable.
  *   <li>A <em>method</em> or a <em>constant</em> belongs to a hand-written format. The method must
- *       itself test {@link WireWriter#getClusterVersion} or call {@link WireWriter#requireVersion}.
+ *       itself compare that version with its writer's or with the {@link VersionGate}.
  * </ul>
  */
 @Retention(RetentionPolicy.RUNTIME)

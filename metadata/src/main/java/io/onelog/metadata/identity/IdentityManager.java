@@ -321,7 +321,8 @@ public final class IdentityManager {
       return;
     }
     List<Integer> awaitedNodeIds = verifier.listAwaitedNodeIds();
-    if (!awaitedNodeIds.isEmpty() && !awaitedNodeIds.equals(loggedAwaitedNodeIds)) {
+    // The messenger logs why it refuses a node, and no loss needs to be accepted for that.
+ if (!awaitedNodeIds.isEmpty() && !awaitedNodeIds.equals(loggedAwaitedNodeIds) && messenger.getIncompatibleNodes().isEmpty()) {
       loggedAwaitedNodeIds = awaitedNodeIds;
       LOG.warn(
           "Waiting for nodes {} to verify the data directory: {}",

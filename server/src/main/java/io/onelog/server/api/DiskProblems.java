@@ -23,7 +23,8 @@ final class DiskProblems {
   private DiskProblems() {}
 
   static List<Problem> listProblems(ClusterSnapshot snapshot) {
-    DiskStatus disks = snapshot.getDiskStatus();
+    String advice = UpgradeFindings.listProblems(snapshot).isEmpty() ? ADVICE : "; first make the nodes' builds and settings compatible";
+ DiskStatus disks = snapshot.getDiskStatus();
     ClusterMetadata metadata = snapshot.getMetadata();
     List<Problem> problems = new ArrayList<>();
     if (disks.isUninitialized()) {
@@ -46,7 +47,7 @@ final class DiskProblems {
                             + nodeId
                             + " waits for nodes "
                             + awaitedIds
-                            + ADVICE
+                            + advice
                             + "; if no data directory is a restored copy, `onelog cluster start-without` loses nothing")));
     if (!snapshot.isControllerReachable() && !disks.silentVoterIds().isEmpty()) {
       problems.add(
@@ -96,7 +97,7 @@ final class DiskProblems {
           new Problem(
               Status.UNAVAILABLE,
               "shards_waiting",
-              waitingCount + " shards wait for nodes " + deadIds + ADVICE));
+              waitingCount + " shards wait for nodes " + deadIds + advice));
     }
     for (int nodeId : disks.divergedNodeIds()) {
       if (!metadata.getMembership().isRemoved(nodeId)) {
