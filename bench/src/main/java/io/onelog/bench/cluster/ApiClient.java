@@ -79,18 +79,23 @@ public final class ApiClient implements AutoCloseable {
     }
   }
 
-  /** Returns whether the node answers  {@code /health/PROBE} with 200. */
-  public boolean passesProbe(String address, String probe)
-      throws InterruptedException {
+  /** Returns whether the node answers {@code /health/PROBE} with 200. */
+  public boolean passesProbe(String address, String probe) throws InterruptedException {
     try {
-      HttpRequest request =
-          createRequest(address, "/health/" + probe)
-              
-              .build();
+      HttpRequest request = createRequest(address, "/health/" + probe).build();
+
       return sendRequest(request).statusCode() == HttpURLConnection.HTTP_OK;
     } catch (IOException _) {
       return false;
     }
+  }
+
+  /** Returns whether every replica is in sync and every shard has its preferred leader. */
+  public boolean isSettled(String address) throws IOException, InterruptedException {
+    return new ObjectMapper()
+        .readTree(fetchResource(address, "/v1/membership"))
+        .required("pending_work")
+        .isEmpty();
   }
 
   @Override

@@ -68,27 +68,17 @@ public final class RollingUpgrade implements FaultPlan {
     BrokerProcesses brokers = context.brokers();
     String address = brokers.getHttpAddress(nodeId);
     BrokerProcesses.waitUntil(
-        "the stop check of node " + nodeId,
-        () -> context.api().passesProbe(address, "stoppable"));
+        "the stop check of node " + nodeId, () -> context.api().passesProbe(address, "stoppable"));
     releasedDeviceCount +=
         Math.round(context.api().fetchMetrics(address).sumMetric("onelog_mqtt_connections"));
-    long leaderCount = countLeaderships(context, nodeId);
     brokers.stopNodeAndAwaitExit(nodeId);
     context.progress().accept("Node " + nodeId + " has stopped");
     brokers.startNodes(List.of(nodeId));
     BrokerProcesses.waitUntil(
-        "node " + nodeId + " to catch up",
-        () -> context.api().passesProbe(address, "synced"));
+        "node " + nodeId + " to catch up", () -> context.api().passesProbe(address, "synced"));
     context.progress().accept("Node " + nodeId + " is in sync");
     BrokerProcesses.waitUntil(
-        "the leaderships of node " + nodeId,
-        () -> countLeaderships(context, nodeId) >= leaderCount);
-  }
-
-  private static long countLeaderships(FaultContext context, int nodeId)
-      throws IOException, InterruptedException {
-    return context.fetchClusterState(nodeId).shards().values().stream()
-        .filter(shard -> shard.leaderId() == nodeId)
-        .count();
+        "the leaderships of node " + nodeId, () -> context.api().isSettled(address));
+    context.progress().accept("Node " + nodeId + " leads its shards again");
   }
 }

@@ -66,7 +66,9 @@ final class RecordSchema {
 
   private void addType(Class<?> type) {
     // Each cluster version adds a constant to its own enum.
- if (type == ClusterVersion.class || !FormatSchema.existsIn(type, version) || !visitedTypes.add(type)) {
+    if (type == ClusterVersion.class
+        || !FormatSchema.existsIn(type, version)
+        || !visitedTypes.add(type)) {
       return;
     }
     String name = FormatSchema.getName(type);

@@ -322,7 +322,9 @@ public final class IdentityManager {
     }
     List<Integer> awaitedNodeIds = verifier.listAwaitedNodeIds();
     // The messenger logs why it refuses a node, and no loss needs to be accepted for that.
- if (!awaitedNodeIds.isEmpty() && !awaitedNodeIds.equals(loggedAwaitedNodeIds) && messenger.getIncompatibleNodes().isEmpty()) {
+    if (!awaitedNodeIds.isEmpty()
+        && !awaitedNodeIds.equals(loggedAwaitedNodeIds)
+        && messenger.getIncompatibleNodes().isEmpty()) {
       loggedAwaitedNodeIds = awaitedNodeIds;
       LOG.warn(
           "Waiting for nodes {} to verify the data directory: {}",

@@ -23,8 +23,11 @@ final class DiskProblems {
   private DiskProblems() {}
 
   static List<Problem> listProblems(ClusterSnapshot snapshot) {
-    String advice = UpgradeFindings.listProblems(snapshot).isEmpty() ? ADVICE : "; first make the nodes' builds and settings compatible";
- DiskStatus disks = snapshot.getDiskStatus();
+    String advice =
+        UpgradeFindings.listProblems(snapshot).isEmpty()
+            ? ADVICE
+            : "; first make the nodes' builds and settings compatible";
+    DiskStatus disks = snapshot.getDiskStatus();
     ClusterMetadata metadata = snapshot.getMetadata();
     List<Problem> problems = new ArrayList<>();
     if (disks.isUninitialized()) {
