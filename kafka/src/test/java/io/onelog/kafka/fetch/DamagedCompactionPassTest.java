@@ -1,7 +1,6 @@
 package io.onelog.kafka.fetch;
 
 import static io.onelog.kafka.testing.Requests.appendValues;
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,7 +14,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.regex.Pattern;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.Test;
@@ -24,9 +22,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** An accepted loss removes an entry of a compaction pass. */
 class DamagedCompactionPassTest extends CompactedTopicFixture {
-  private static final byte CHUNK = 20;
-  private static final byte STAGED_CHUNKS = 23;
-  private static final byte PASS_RESULT = 22;
+  private static final byte CHUNK_HEADER = 24;
+  private static final byte PASS_END = 25;
   private static final int VOTER_ID = 3;
 
   DamagedCompactionPassTest() {
@@ -34,7 +31,7 @@ class DamagedCompactionPassTest extends CompactedTopicFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(bytes = {CHUNK, STAGED_CHUNKS})
+  @ValueSource(bytes = {CHUNK_HEADER, PASS_END})
   void shouldRepeatPassBeforeDeletingItsRecords(byte changeType) {
     createTopic();
     commitOffset(0);
@@ -59,7 +56,7 @@ class DamagedCompactionPassTest extends CompactedTopicFixture {
     commitOffset(history.size());
     cluster.runFor(SEVERAL_CHECKS);
 
-    continueFromDamagedCopy(readLastChange(PASS_RESULT), false);
+    continueFromDamagedCopy(readLastChange(PASS_END), false);
 
     verifyRecordsAcrossNextPass();
   }
@@ -69,7 +66,7 @@ class DamagedCompactionPassTest extends CompactedTopicFixture {
     createTopic();
     runSmallPass();
 
-    continueFromDamagedCopy(readLastChange(PASS_RESULT), false);
+    continueFromDamagedCopy(readLastChange(PASS_END), false);
 
     verifyRecordsAcrossNextPass();
   }
@@ -83,11 +80,26 @@ class DamagedCompactionPassTest extends CompactedTopicFixture {
     assertThat(cluster.getNodes().findLeader(shardId).getLogStartOffset()).isPositive();
     assertThat(listOffset(ListOffsetsRequest.EARLIEST_TIMESTAMP)).isZero();
 
-    continueFromDamagedCopy(readLastChange(PASS_RESULT), true);
+    continueFromDamagedCopy(readLastChange(PASS_END), true);
 
-    long firstOffset = listOffset(ListOffsetsRequest.EARLIEST_TIMESTAMP);
-    NavigableMap<Long, Write> records = readFrom(firstOffset);
-    expectFailure("lost-pass-result-drops-compacted-records", () -> assertConsistent(records));
+    verifyRecordsAcrossNextPass();
+  }
+
+  @Test
+  void shouldKeepCompactedRecordsWithoutServedResultWhileLaterPassIsHeld() {
+    createTopic();
+    writeAndCompactKeys();
+    triggerCheckpoint();
+    cluster.runFor(SEVERAL_CHECKS);
+    String servedResult = readLastChange(PASS_END);
+    commitOffset(cluster.getNodes().findLeader(shardId).getLogStartOffset());
+    writeAndCompactKeys();
+    assertThat(readLastChange(PASS_END)).isNotEqualTo(servedResult);
+    Map<Long, Write> expectedRecords = readAll();
+
+    continueFromDamagedCopy(servedResult, true);
+
+    assertThat(readAll()).isEqualTo(expectedRecords);
   }
 
   @ParameterizedTest

@@ -23,6 +23,7 @@ final class ChunkWriter {
   private final Environment environment;
   private final CompactionConfig config;
   private final CompactionLog log;
+  private final PassIdentity pass;
   private final BatchConverter converter;
   private final SparseBatchWriter writer = new SparseBatchWriter();
   private final List<CompactedChunk> chunks = new ArrayList<>();
@@ -33,11 +34,17 @@ final class ChunkWriter {
       Environment environment,
       CompactionConfig config,
       CompactionLog log,
+      PassIdentity pass,
       BatchConverter converter) {
     this.environment = environment;
     this.config = config;
     this.log = log;
+    this.pass = pass;
     this.converter = converter;
+  }
+
+  PassIdentity getPass() {
+    return pass;
   }
 
   long getWrittenBytes() {
@@ -113,9 +120,7 @@ final class ChunkWriter {
     ByteBuffer contents = times.writeChange(new WireWriter()).writeRaw(batches).getView();
     int sizeBytes = contents.remaining();
     writtenBytes += sizeBytes;
-    chunks.add(
-        new CompactedChunk(
-            log.appendChunk(contents), sizeBytes, writer.getEndOffset(), writer.getMaxTimestamp()));
+    chunks.add(log.appendChunk(contents, pass, writer.getEndOffset(), writer.getMaxTimestamp()));
     environment.metrics().counter("onelog.stream.compaction.copied.bytes").increment(sizeBytes);
     writer.clear();
     times.clear();

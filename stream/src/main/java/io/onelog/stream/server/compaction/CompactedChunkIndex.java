@@ -28,7 +28,9 @@ public record CompactedChunkIndex(
    * timeMillis}. Their retention counts from then, because until then a reader could get the values
    * that they delete.
    */
-  public record TombstoneMark(long offset, long timeMillis) {}
+  public record TombstoneMark(long offset, long timeMillis) {
+    static final TombstoneMark NONE = new TombstoneMark(0, 0);
+  }
 
   /** The {@link ChunkContents} that end the state bytes of an entry. */
   public record CompactedChunk(long entryIndex, int sizeBytes, long endOffset, long maxTimestamp) {
@@ -53,8 +55,7 @@ public record CompactedChunkIndex(
   }
 
   static CompactedChunkIndex createEmpty(long logStartOffset) {
-    return new CompactedChunkIndex(
-        logStartOffset, logStartOffset, new TombstoneMark(0, 0), List.of());
+    return new CompactedChunkIndex(logStartOffset, logStartOffset, TombstoneMark.NONE, List.of());
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.onelog.stream.server.compaction;
 
 import io.onelog.metadata.StreamConfig;
+import io.onelog.stream.server.compaction.CompactedChunkIndex.CompactedChunk;
 import java.nio.ByteBuffer;
 
 /** The part of a leader's shard that compaction writes to. */
@@ -13,9 +14,10 @@ public interface CompactionLog {
   /** See {@link io.onelog.replication.ShardStateMachine#findOffsetAppendedSince}. */
   long findOffsetAppendedSince(long timeMillis);
 
-  /** Appends an entry whose state bytes end with {@code batch}, and returns its index. */
-  long appendChunk(ByteBuffer batch);
+  /** Appends an entry whose state bytes end with {@code batch}. */
+  CompactedChunk appendChunk(
+      ByteBuffer batch, PassIdentity pass, long endOffset, long maxTimestamp);
 
   /** Logs {@code result} and makes it the latest one. */
-  void appendPassResult(PassResult result);
+  void appendPassResult(PassIdentity pass, PassResult result);
 }

@@ -2,13 +2,17 @@ package io.onelog.stream.server.compaction;
 
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
+import io.onelog.stream.server.compaction.CompactedChunkIndex.CompactedChunk;
+import io.onelog.stream.server.compaction.CompactedChunkIndex.TombstoneMark;
 import io.onelog.stream.server.state.ChangeDispatcher;
 import io.onelog.stream.server.state.SnapshotEncoder;
 import io.onelog.stream.server.state.StateChanges;
 import io.onelog.stream.server.state.StatePart;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The part of a shard's state that locates the records which compaction has kept.
@@ -16,9 +20,12 @@ import java.util.List;
  * <pre>
  * 20 CHUNK          length, then record batches that compaction has kept (changes nothing)
  * 21 CHUNK_INDEX    0, then a CompactedChunkIndex
- * 22 PASS_RESULT    logStartOffset, then a PassResult
- * 23 STAGED_CHUNKS  position, then an IndexPart (replaces the chunks from there on that precede
- *                   those of the next PASS_RESULT)
+ * 22 PASS_RESULT    logStartOffset, then a PassResult with its chunks (in snapshots)
+ * 23 STAGED_CHUNKS  position, then an IndexPart (of earlier releases: replaces the chunks from
+ *                   there on that precede those of the next PASS_RESULT)
+ * 24 CHUNK_HEADER   0, then a ChunkHeader
+ * 25 PASS_END       logStartOffset, the pass's startIndex, then a PassResult without chunks
+ * 26 ENTRIES_LOST   logStartOffset
  * </pre>
  */
 public final class CompactionPart implements StatePart {
@@ -26,9 +33,16 @@ public final class CompactionPart implements StatePart {
   private static final byte CHUNK_INDEX = 21;
   private static final byte PASS_RESULT = 22;
   private static final byte STAGED_CHUNKS = 23;
+  private static final byte CHUNK_HEADER = 24;
+  private static final byte PASS_END = 25;
+  private static final byte ENTRIES_LOST = 26;
 
   private final ChangeDispatcher changes;
-  private final List<CompactedChunkIndex.CompactedChunk> stagedChunks = new ArrayList<>();
+  private final List<CompactedChunk> stagedChunks = new ArrayList<>();
+
+  /** The chunks since the last result, oldest pass first. */
+  private final Map<PassIdentity, List<CompactedChunk>> unfinishedPasses = new LinkedHashMap<>();
+
   private CompactionState state = CompactionState.EMPTY;
 
   public CompactionPart(ChangeDispatcher changes) {
@@ -39,32 +53,31 @@ public final class CompactionPart implements StatePart {
     return state;
   }
 
-  /** Keeps the records that the last pass has copied, because its entries may have been lost. */
-  public void invalidateLastPass() {
-    state = state.withInvalidPass();
+  /** Logs that an accepted loss may have removed any entries of the passes. */
+  public void recordLostEntries(long logStartOffset, WireWriter log) {
+    changes.logAndApply(changes.startChange(ENTRIES_LOST, logStartOffset), log);
   }
 
-  public static WireWriter writeChunk(ByteBuffer batch, WireWriter log) {
-    return StateChanges.startChange(CHUNK, batch.remaining(), log).writeRaw(batch.duplicate());
-  }
-
-  public void stageChunks(int position, IndexPart part, WireWriter log) {
+  public void addChunk(ChunkHeader header, ByteBuffer batch, WireWriter log) {
     changes.logAndApply(
         StateChanges.writeRecord(
-            STAGED_CHUNKS, position, IndexPart.CODEC, part, changes.clearScratch()),
+            CHUNK_HEADER, 0, ChunkHeader.CODEC, header, changes.clearScratch()),
         log);
+    StateChanges.startChange(CHUNK, batch.remaining(), log).writeRaw(batch.duplicate());
   }
 
-  public void addPassResult(PassResult result, long logStartOffset, WireWriter log) {
-    changes.logAndApply(
-        StateChanges.writeRecord(
-            PASS_RESULT, logStartOffset, PassResult.CODEC, result, changes.clearScratch()),
-        log);
+  public void endPass(PassIdentity pass, PassResult result, long logStartOffset, WireWriter log) {
+    WireWriter change =
+        changes.startChange(PASS_END, logStartOffset).writeUnsignedVarint(pass.startIndex());
+    PassResult.CODEC.write(change, result.withChunks(List.of()));
+    changes.logAndApply(change, log);
   }
 
   @Override
   public byte[] listChangeTypes() {
-    return new byte[] {CHUNK, CHUNK_INDEX, PASS_RESULT, STAGED_CHUNKS};
+    return new byte[] {
+      CHUNK, CHUNK_INDEX, PASS_RESULT, STAGED_CHUNKS, CHUNK_HEADER, PASS_END, ENTRIES_LOST
+    };
   }
 
   @Override
@@ -83,9 +96,58 @@ public final class CompactionPart implements StatePart {
         stagedChunks.subList((int) Math.min(id, stagedChunks.size()), stagedChunks.size()).clear();
         stagedChunks.addAll(IndexPart.CODEC.read(input).chunks());
       }
+      case CHUNK_HEADER -> {
+        ChunkHeader header = ChunkHeader.CODEC.read(input);
+        unfinishedPasses.computeIfAbsent(header.pass(), _ -> new ArrayList<>()).add(header.chunk());
+      }
+      case PASS_END -> applyPassEnd(id, input.readUnsignedVarint(), PassResult.CODEC.read(input));
+      case ENTRIES_LOST -> {
+        recoverServedIndex(id);
+        state = state.withInvalidPass();
+      }
       default -> throw StateChanges.createUnknownTypeError(type);
     }
     return false;
+  }
+
+  private void applyPassEnd(long logStartOffset, long startIndex, PassResult result) {
+    if (result.chunkIndex().startOffset() < logStartOffset) {
+      recoverServedIndex(logStartOffset);
+    }
+    List<CompactedChunk> chunks =
+        unfinishedPasses.entrySet().stream()
+            .filter(pass -> pass.getKey().startIndex() == startIndex)
+            .flatMap(pass -> pass.getValue().stream())
+            .toList();
+    state = state.withPass(result.withChunks(chunks), logStartOffset);
+    unfinishedPasses.clear();
+  }
+
+  /**
+   * The log start advances only after a result that covers it. If that result is lost, this serves
+   * the oldest of the passes whose chunks cover most of the offsets below {@code logStartOffset}.
+   */
+  private void recoverServedIndex(long logStartOffset) {
+    if (state.getServedIndex(logStartOffset).coversLogStart(logStartOffset)) {
+      return;
+    }
+    long maxCoveredOffset = 0;
+    for (Map.Entry<PassIdentity, List<CompactedChunk>> entry : unfinishedPasses.entrySet()) {
+      PassIdentity pass = entry.getKey();
+      long coveredOffset = Math.min(entry.getValue().getLast().endOffset(), logStartOffset);
+      if (pass.startOffset() < logStartOffset
+          && logStartOffset <= pass.endOffset()
+          && coveredOffset > maxCoveredOffset) {
+        maxCoveredOffset = coveredOffset;
+        state =
+            CompactionState.fromIndex(
+                new CompactedChunkIndex(
+                    pass.startOffset(),
+                    pass.endOffset(),
+                    TombstoneMark.NONE,
+                    List.copyOf(entry.getValue())));
+      }
+    }
   }
 
   @Override
@@ -99,6 +161,12 @@ public final class CompactionPart implements StatePart {
     if (!stagedChunks.isEmpty()) {
       StateChanges.writeRecord(STAGED_CHUNKS, 0, IndexPart.CODEC, new IndexPart(stagedChunks), log);
     }
+    unfinishedPasses.forEach(
+        (pass, chunks) ->
+            chunks.forEach(
+                chunk ->
+                    StateChanges.writeRecord(
+                        CHUNK_HEADER, 0, ChunkHeader.CODEC, new ChunkHeader(pass, chunk), log)));
   }
 
   @Override

@@ -27,9 +27,9 @@ import java.util.function.Consumer;
  *   <li>It appends its {@link PassResult}.
  * </ol>
  *
- * <p>Only the last step changes the state. A pass that loses its leadership, is overtaken by the
- * log start or by a change of settings, or meets an unreadable entry, ends and leaves chunks that
- * nothing refers to. It pauses while the shard refuses writes.
+ * <p>Only the last step changes what is served. A pass that loses its leadership, is overtaken by
+ * the log start or by a change of settings, or meets an unreadable entry, ends and leaves chunks
+ * that the next result discards. It pauses while the shard refuses writes.
  */
 final class CompactionPass {
   private static final Duration WRITABILITY_POLL_INTERVAL = Duration.ofMillis(10);
@@ -291,6 +291,7 @@ final class CompactionPass {
             ? removed.mergeWith(plan.previous().removed())
             : removed;
     log.appendPassResult(
+        writer.getPass(),
         new PassResult(
             new CompactedChunkIndex(previous.startOffset(), endOffset, mark, writer.finishChunks()),
             plan.ages(),

@@ -96,12 +96,18 @@ public final class Compactor {
     Runnable starter =
         () -> {
           if (replica.getLeaderEpoch() == leaderEpoch) {
+            PassIdentity pass =
+                new PassIdentity(replica.getLastIndex(), previous.startOffset(), endOffset);
             new CompactionPass(
                     environment,
                     config,
                     new RecordReader(decompressor),
                     new ChunkWriter(
-                        environment, config, log, new BatchConverter(decompressor, compressor)),
+                        environment,
+                        config,
+                        log,
+                        pass,
+                        new BatchConverter(decompressor, compressor)),
                     replica,
                     log,
                     plan,

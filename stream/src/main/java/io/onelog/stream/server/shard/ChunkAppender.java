@@ -1,16 +1,17 @@
 package io.onelog.stream.server.shard;
 
+import static io.onelog.core.Invariants.checkInvariant;
+
 import io.onelog.core.codec.WireWriter;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.replication.Replica;
+import io.onelog.stream.server.compaction.ChunkHeader;
 import io.onelog.stream.server.compaction.CompactedChunkIndex.CompactedChunk;
 import io.onelog.stream.server.compaction.CompactionLog;
-import io.onelog.stream.server.compaction.CompactionPart;
 import io.onelog.stream.server.compaction.CompactionState;
-import io.onelog.stream.server.compaction.IndexPart;
+import io.onelog.stream.server.compaction.PassIdentity;
 import io.onelog.stream.server.compaction.PassResult;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -34,33 +35,35 @@ record ChunkAppender(
   }
 
   @Override
-  public long appendChunk(ByteBuffer batch) {
-    return appendChange(log -> CompactionPart.writeChunk(batch, log));
+  public CompactedChunk appendChunk(
+      ByteBuffer batch, PassIdentity pass, long endOffset, long maxTimestamp) {
+    appender.flush();
+    CompactedChunk chunk =
+        new CompactedChunk(replica.getLastIndex() + 1, batch.remaining(), endOffset, maxTimestamp);
+    appendChange(
+        log -> state.getCompactionPart().addChunk(new ChunkHeader(pass, chunk), batch, log));
+    checkInvariant(
+        replica.getLastIndex() == chunk.entryIndex(),
+        "a chunk with entryIndex=%d was appended at index=%d",
+        chunk.entryIndex(),
+        replica.getLastIndex());
+    return chunk;
   }
 
   @Override
-  public void appendPassResult(PassResult result) {
-    List<CompactedChunk> chunks = result.chunkIndex().chunks();
-    int position = 0;
-    // The first part, even an empty one, discards what an earlier leader may have staged.
-    do {
-      int endPosition = Math.min(chunks.size(), position + IndexPart.MAX_CHUNK_COUNT);
-      appendIndexPart(position, new IndexPart(chunks.subList(position, endPosition)));
-      position = endPosition;
-    } while (position < chunks.size());
-    PassResult header = result.withChunks(List.of());
+  public void appendPassResult(PassIdentity pass, PassResult result) {
     appendChange(
-        log -> state.getCompactionPart().addPassResult(header, replica.getLogStartOffset(), log));
+        log -> state.getCompactionPart().endPass(pass, result, replica.getLogStartOffset(), log));
   }
 
-  private void appendIndexPart(int position, IndexPart part) {
-    appendChange(log -> state.getCompactionPart().stageChunks(position, part, log));
+  void appendLossRecord() {
+    appendChange(
+        log -> state.getCompactionPart().recordLostEntries(replica.getLogStartOffset(), log));
   }
 
-  private long appendChange(Consumer<WireWriter> change) {
+  private void appendChange(Consumer<WireWriter> change) {
     appender.flush();
     change.accept(appender.getOpenEntry().changes());
     appender.flush();
-    return replica.getLastIndex();
   }
 }

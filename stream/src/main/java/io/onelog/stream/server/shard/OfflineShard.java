@@ -1,5 +1,6 @@
 package io.onelog.stream.server.shard;
 
+import io.onelog.core.codec.WireWriter;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.replication.log.ShardSnapshot;
@@ -50,6 +51,9 @@ public final class OfflineShard {
     appliedIndex = snapshot.getIndex();
     committedLogStartOffset = snapshot.getLogStartOffset();
     problems.addAll(store.scanLog(log.shardId(), snapshot.getEndOffset(), this::applyEntry));
+    if (!problems.isEmpty()) {
+      state.getCompactionPart().recordLostEntries(log.startOffset(), new WireWriter());
+    }
     state.getRetainedTable().commitChanges(log.endOffset());
     for (RetainedMessage message : state.getRetainedTable().listMessages(log.startOffset())) {
       retainedByOffset.put(message.offset(), message);

@@ -277,7 +277,11 @@ final class StreamShard
 
   @Override
   public void onEntriesLost() {
-    state.getCompactionPart().invalidateLastPass();
+    if (leadership == null) {
+      state.getCompactionPart().recordLostEntries(replica.getLogStartOffset(), new WireWriter());
+    } else {
+      new ChunkAppender(replica, state, leadership.appender(), this::getConfig).appendLossRecord();
+    }
   }
 
   @Override

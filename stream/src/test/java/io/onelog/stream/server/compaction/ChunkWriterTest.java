@@ -28,7 +28,8 @@ class ChunkWriterTest {
               (_, _, arguments) -> {
                 ByteBuffer chunk = ((ByteBuffer) arguments[0]).duplicate();
                 chunks.add(ByteBuffer.allocate(chunk.remaining()).put(chunk).flip());
-                return (long) chunks.size();
+                return new CompactedChunkIndex.CompactedChunk(
+                    chunks.size(), chunks.getLast().remaining(), 1, 0);
               });
 
   @ParameterizedTest
@@ -45,6 +46,7 @@ class ChunkWriterTest {
             new Simulator(1).getHost("node").startProcess().getEnvironment(),
             CompactionConfig.DEFAULT,
             log,
+            new PassIdentity(0, 0, 1),
             new BatchConverter(
                 KafkaBatches.DECOMPRESSOR,
                 (compression, _) -> {

@@ -10,6 +10,7 @@ import io.onelog.replication.RemovedRecords;
 import io.onelog.stream.protocol.OperationStatus;
 import io.onelog.stream.protocol.RejectionList;
 import io.onelog.stream.server.compaction.CompactedChunkIndex;
+import io.onelog.stream.server.compaction.PassIdentity;
 import io.onelog.stream.server.compaction.PassResult;
 import io.onelog.stream.server.compaction.RemovalAges;
 import io.onelog.stream.server.producer.ProducerTable;
@@ -39,7 +40,8 @@ class StreamShardStateFuzzTest {
     state.getProducerPart().addProducerBatch(new ProducerTable.Batch(7, 0, 0, 1, 0, -1, 8, 6), log);
     state
         .getCompactionPart()
-        .addPassResult(
+        .endPass(
+            new PassIdentity(0, 0, 1),
             new PassResult(
                 new CompactedChunkIndex(
                     0,
