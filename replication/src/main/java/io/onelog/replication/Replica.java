@@ -162,4 +162,16 @@ public interface Replica extends RecordSource {
    * {@link #getEndOffset}. Returns null if {@code epoch} exceeds {@link #getLeaderEpoch}.
    */
   @Nullable EpochEnd getEndOffsetForEpoch(int epoch);
+
+  /** Returns the committed entries that a read has found damaged, and that no live peer has. */
+  default List<EntrySpan> listUnreadableSpans() {
+    return List.of();
+  }
+
+  /**
+   * Makes this leader, which must be writable, replace the entries that no replica can read with
+   * empty ones, where they overlap or adjoin {@code spans}. It waits for every dead replica but
+   * those on {@code lostNodeIds}. The request ends with the leadership.
+   */
+  default void acceptSpanLoss(List<EntrySpan> spans, List<Integer> lostNodeIds) {}
 }

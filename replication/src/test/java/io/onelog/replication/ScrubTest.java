@@ -1,9 +1,7 @@
 package io.onelog.replication;
 
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.onelog.metadata.Command;
 import io.onelog.replication.context.ReplicationEvent;
 import io.onelog.replication.node.ReplicationService;
 import io.onelog.replication.testing.SimulatedReplicationCluster.Options;
@@ -183,15 +181,55 @@ class ScrubTest {
   void shouldGiveUpSpanThatNoReplicaCanReadAfterAcceptedLoss() throws IOException {
     damageOnlyCopyOfSegment();
     assertThat(listUnreadableOffsets(cluster.getLeaderId())).isNotEmpty();
-    int voterId = 3;
-    Command acceptance = new Command.AcceptLastCopyDamage(cluster.getFollowerIds());
+    Replica leader = cluster.waitForWritableLeader();
+    assertThat(leader.listUnreadableSpans()).hasSize(1);
 
-    assertThat(cluster.getCluster().getMetadataCluster().executeCommand(voterId, acceptance).isOk())
-        .isTrue();
+    leader.acceptSpanLoss(leader.listUnreadableSpans(), List.of());
     cluster.runFor(Duration.ofMinutes(1));
 
-    List<Long> unreadableOffsets = listUnreadableOffsets(cluster.getLeaderId());
-    expectFailure("span-unreadable-on-all-replicas", () -> assertThat(unreadableOffsets).isEmpty());
+    verifyAllReplicasAreReadable();
+    int erasedId = cluster.getFollowerIds().getFirst();
+    cluster.getShard().replicas().forEach(cluster::crashNode);
+    cluster.getHost(erasedId).getDisk().erase();
+    cluster.getShard().replicas().forEach(cluster.getCluster()::startNode);
+    cluster.runFor(Duration.ofMinutes(1));
+    cluster.writeBatches(1);
+    assertThat(cluster.getShard().replicas()).allMatch(cluster.getShard()::isIntactIsrMember);
+    verifyAllReplicasAreReadable();
+  }
+
+  @Test
+  void shouldNotGiveUpSpanThatUnnamedDeadReplicaHolds() throws IOException {
+    cluster.writeBatches(1500);
+    cluster.runFor(Duration.ofSeconds(3));
+    int holderId = cluster.getFollowerIds().getFirst();
+    cluster.crashNode(holderId);
+    cluster.runFor(Duration.ofSeconds(10));
+    for (int nodeId : cluster.getShard().isr()) {
+      cluster.damageFiles(nodeId, ".segment", Integer.MAX_VALUE);
+    }
+    int followerId = cluster.getFollowerIds().getLast();
+    cluster.getHost(followerId).getDisk().failReads((path, _) -> path.endsWith(".segment"));
+    List<Long> damagedOffsets = listUnreadableOffsets(cluster.getLeaderId());
+    assertThat(damagedOffsets).isNotEmpty();
+    Replica leader = cluster.waitForWritableLeader();
+
+    leader.acceptSpanLoss(leader.listUnreadableSpans(), List.of());
+    cluster.runFor(Duration.ofMinutes(1));
+
+    assertThat(listUnreadableOffsets(cluster.getLeaderId())).isEqualTo(damagedOffsets);
+    cluster.getHost(followerId).getDisk().failReads((_, _) -> false);
+    cluster.getCluster().startNode(holderId);
+    cluster.runFor(Duration.ofMinutes(1));
+    verifyAllReplicasAreReadable();
+    cluster.verifyConvergence();
+  }
+
+  private void verifyAllReplicasAreReadable() {
+    for (int nodeId : cluster.getShard().replicas()) {
+      assertThat(cluster.getReplica(nodeId).listUnreadableSpans()).isEmpty();
+      assertThat(listUnreadableOffsets(nodeId)).isEmpty();
+    }
   }
 
   /** Returns the id of the only node that keeps its segment files, one of which is damaged. */

@@ -10,6 +10,7 @@ import io.onelog.replication.testing.SimulatedReplicationCluster;
 import io.onelog.replication.testing.SimulatedReplicationCluster.Options;
 import io.onelog.replication.testing.SimulatedReplicationCluster.StorageNode;
 import io.onelog.storage.Entry;
+import io.onelog.storage.EntryType;
 import io.onelog.storage.IoClass;
 import io.onelog.testkit.SimulatedDisk;
 import io.onelog.testkit.SimulatedHost;
@@ -217,6 +218,9 @@ final class TestCluster {
         new ReadListener() {
           @Override
           public boolean visitEntry(Entry entry) {
+            if (entry.getType() == EntryType.LOST) {
+              return true;
+            }
             long recordOffset = entry.getBaseOffset();
             for (long value : HashingStateMachine.readValues(entry)) {
               values.put(recordOffset++, value);

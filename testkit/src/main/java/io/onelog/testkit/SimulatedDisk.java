@@ -133,6 +133,12 @@ public final class SimulatedDisk {
     requireNonNull(files.get(path), path).flipBit(bitIndex);
   }
 
+  /** Overwrites the start of {@code targetPath} with {@code sourcePath}, and keeps its size. */
+  public void copySectors(String sourcePath, String targetPath) {
+    requireNonNull(files.get(targetPath), targetPath)
+        .copyFrom(requireNonNull(files.get(sourcePath), sourcePath));
+  }
+
   public Image copyImage() {
     Map<String, byte[]> contents = new TreeMap<>();
     syncedFiles.forEach((path, file) -> contents.put(path, file.copySyncedBytes()));

@@ -80,6 +80,10 @@ final class SimulatedFile {
     bytes[index] = (byte) (bytes[index] ^ (1 << (int) (bitIndex % Byte.SIZE)));
   }
 
+  void copyFrom(SimulatedFile source) {
+    System.arraycopy(source.bytes, 0, bytes, 0, Math.min(size, source.size));
+  }
+
   byte[] copySyncedBytes() {
     byte[] copy = bytes.clone();
     syncedSectors.forEach(

@@ -93,6 +93,8 @@ class DamagedCompactionPassTest extends CompactedTopicFixture {
     cluster.runFor(SEVERAL_CHECKS);
     String servedResult = readLastChange(PASS_END);
     commitOffset(cluster.getNodes().findLeader(shardId).getLogStartOffset());
+    // A held pass starts only once as many bytes are new as the chunks take.
+    writeKeys(20_000, () -> "other");
     writeAndCompactKeys();
     assertThat(readLastChange(PASS_END)).isNotEqualTo(servedResult);
     Map<Long, Write> expectedRecords = readAll();

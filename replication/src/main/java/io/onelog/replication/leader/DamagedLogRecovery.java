@@ -1,6 +1,7 @@
 package io.onelog.replication.leader;
 
 import io.onelog.metadata.ShardInfo;
+import io.onelog.replication.EntrySpan;
 import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.log.LogRepairer;
 import io.onelog.replication.log.PlaceholderBuilder;
@@ -18,9 +19,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives up the entries and the snapshot that a leader cannot read and no follower has. It acts only
- * between an accepted loss and the next commit, and only on damage that lasts for {@code
- * transferTimeout}, because a read error may be transient.
+ * Gives up the entries and the snapshot that a leader cannot read and no follower has. On a last
+ * copy it acts between an accepted loss and the next commit, and only on damage that lasts for
+ * {@code transferTimeout}, because a read error may be transient. Otherwise it acts only on {@link
+ * AcceptedSpans}.
  */
 final class DamagedLogRecovery implements LogRepairer.LossHandler {
   private static final Logger LOGGER = LoggerFactory.getLogger(DamagedLogRecovery.class);
@@ -30,6 +32,7 @@ final class DamagedLogRecovery implements LogRepairer.LossHandler {
   private final ReplicaLog log;
   private final List<FollowerLink> links;
   private final InSyncSet inSyncSet;
+  private final AcceptedSpans acceptedSpans;
 
   /** The first entry after the latest accepted loss, or 0. */
   private final long lossIndex;
@@ -46,12 +49,14 @@ final class DamagedLogRecovery implements LogRepairer.LossHandler {
     this.log = log;
     this.links = links;
     this.inSyncSet = inSyncSet;
+    acceptedSpans = new AcceptedSpans(log, links);
     lossIndex = findLossIndex(log.getStoredLog().getEpochHistory());
     stateAvailableAtNanos = context.getTickNanos();
     log.getRepairer().setLossHandler(this);
   }
 
   void onTick() {
+    acceptedSpans.onTick();
     if (!log.getDriver().isStateLost()
         || log.getDriver().isRebuilding()
         || !areAllFollowersAwaitingSnapshot()) {
@@ -64,8 +69,24 @@ final class DamagedLogRecovery implements LogRepairer.LossHandler {
   }
 
   @Override
+  public void acceptSpanLoss(List<EntrySpan> spans, List<Integer> lostNodeIds) {
+    acceptedSpans.addSpans(spans, lostNodeIds);
+  }
+
+  @Override
   public void createReplacement(long firstIndex, long lastIndex, Consumer<ByteBuffer> callback) {
     SegmentSummary segment = findSegment(firstIndex);
+    EntrySpan accepted = acceptedSpans.findReplaceableSpan(firstIndex);
+    if (segment != null && accepted != null) {
+      new PlaceholderBuilder(
+              log.getStoredLog(),
+              log.getStateMachine(),
+              segment,
+              accepted,
+              entries -> callback.accept(isClosed ? NO_ENTRIES : entries))
+          .start(firstIndex, lastIndex);
+      return;
+    }
     if (segment == null
         || !inSyncSet.getIntactMembers().isEmpty()
         || !mayGiveUp(
@@ -90,7 +111,7 @@ final class DamagedLogRecovery implements LogRepairer.LossHandler {
             log.getStoredLog(),
             log.getStateMachine(),
             segment,
-            lossIndex - 1,
+            new EntrySpan(1, lossIndex - 1),
             entries -> callback.accept(isClosed || !isLossAccepted() ? NO_ENTRIES : entries))
         .start(firstIndex, lastIndex);
   }
@@ -104,7 +125,7 @@ final class DamagedLogRecovery implements LogRepairer.LossHandler {
         last.getEndOffset());
     log.clearLostEntry();
     // No follower can replay the replaced entries, so each needs a snapshot from after them.
-    if (!isClosed && !log.getDriver().isRebuilding()) {
+    if (!isClosed && lossIndex > log.getCommitIndex() && !log.getDriver().isRebuilding()) {
       rebuildState();
     }
   }

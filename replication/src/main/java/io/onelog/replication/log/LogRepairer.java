@@ -1,6 +1,9 @@
 package io.onelog.replication.log;
 
+import static java.util.Objects.requireNonNull;
+
 import io.onelog.metadata.ShardInfo;
+import io.onelog.replication.EntrySpan;
 import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.context.ReplicationEvent;
 import io.onelog.replication.protocol.RepairRequest;
@@ -14,8 +17,10 @@ import io.onelog.transport.Lane;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -57,11 +62,17 @@ public final class LogRepairer {
 
     /** The borrowed entries from {@code first} to {@code last} have joined the log. */
     void onReplaced(Entry first, Entry last);
+
+    /** See {@link io.onelog.replication.Replica#acceptSpanLoss}. */
+    void acceptSpanLoss(List<EntrySpan> spans, List<Integer> lostNodeIds);
   }
 
   private final ReplicationContext context;
   private final ShardLog log;
   private final Queue<Integer> remainingPeers = new ArrayDeque<>();
+  private final Set<Integer> askedPeerIds = new HashSet<>();
+  private final EntrySpanSet unreadableSpans = new EntrySpanSet();
+  private final UnreadableSpanProber prober;
   private List<Waiter> waiters = new ArrayList<>();
   private long firstIndex = NO_INDEX;
   private long lastIndex;
@@ -74,6 +85,28 @@ public final class LogRepairer {
   LogRepairer(ReplicationContext context, ShardLog log) {
     this.context = context;
     this.log = log;
+    prober = new UnreadableSpanProber(context, log, this, unreadableSpans);
+  }
+
+  /** See {@link io.onelog.replication.Replica#listUnreadableSpans}. */
+  public List<EntrySpan> listUnreadableSpans() {
+    return unreadableSpans.listSpans();
+  }
+
+  public @Nullable EntrySpan findUnreadableSpan(long index) {
+    return unreadableSpans.findOverlappingSpan(index, index);
+  }
+
+  /** See {@link io.onelog.replication.Replica#acceptSpanLoss}. */
+  public void acceptSpanLoss(List<EntrySpan> spans, List<Integer> lostNodeIds) {
+    requireNonNull(lossHandler).acceptSpanLoss(spans, lostNodeIds);
+    // Another replica may have reported them. The prober drops those that this one can read.
+    spans.forEach(span -> unreadableSpans.addSpan(span.firstIndex(), span.lastIndex()));
+  }
+
+  /** Returns whether the running repair asks {@code nodeId}, which it does not if that was dead. */
+  public boolean isPeerAsked(int nodeId) {
+    return askedPeerIds.contains(nodeId);
   }
 
   public void setLossHandler(@Nullable LossHandler handler) {
@@ -86,7 +119,7 @@ public final class LogRepairer {
     if (firstIndex != NO_INDEX) {
       return;
     }
-    if (fromIndex != lastLoggedIndex) {
+    if (fromIndex != lastLoggedIndex && findUnreadableSpan(fromIndex) == null) {
       lastLoggedIndex = fromIndex;
       LOGGER.warn("Entries {} to {} of shard {} are damaged", fromIndex, toIndex, log.getShardId());
     }
@@ -96,6 +129,7 @@ public final class LogRepairer {
     for (int nodeId : shard == null ? List.<Integer>of() : shard.replicas()) {
       if (nodeId != context.getNodeId() && context.getMetadata().isAlive(nodeId)) {
         remainingPeers.add(nodeId);
+        askedPeerIds.add(nodeId);
       }
     }
     outcomeOnFailure = remainingPeers.isEmpty() ? Outcome.UNAVAILABLE : Outcome.NO_COPY;
@@ -162,8 +196,9 @@ public final class LogRepairer {
             while (cursor.hasNext()) {
               cursor.advance();
             }
-            rangeConsumer.accept(
-                new Entry().wrap(repairedEntries, repairedEntries.position()), cursor.getEntry());
+            Entry first = new Entry().wrap(repairedEntries, repairedEntries.position());
+            unreadableSpans.removeSpan(first.getIndex(), cursor.getEntry().getIndex());
+            rangeConsumer.accept(first, cursor.getEntry());
             endRepair(Outcome.REPAIRED);
           }
 
@@ -175,6 +210,7 @@ public final class LogRepairer {
   }
 
   public void onTick() {
+    prober.onTick();
     if (requestedPeerId != ShardInfo.NO_NODE && context.isResponseOverdue(requestedAtNanos)) {
       outcomeOnFailure = Outcome.UNAVAILABLE;
       requestFromNextPeer();
@@ -182,6 +218,7 @@ public final class LogRepairer {
   }
 
   void close() {
+    prober.close();
     if (requestedPeerId != ShardInfo.NO_NODE) {
       endRepair(Outcome.UNAVAILABLE);
     }
@@ -237,6 +274,9 @@ public final class LogRepairer {
   }
 
   private void onPeersExhausted() {
+    if (outcomeOnFailure == Outcome.NO_COPY && firstIndex <= log.getCommitIndex()) {
+      unreadableSpans.addSpan(firstIndex, Math.min(lastIndex, log.getCommitIndex()));
+    }
     LossHandler handler = lossHandler;
     if (handler == null || outcomeOnFailure != Outcome.NO_COPY) {
       endRepair(outcomeOnFailure);
@@ -264,6 +304,7 @@ public final class LogRepairer {
     firstIndex = NO_INDEX;
     requestedPeerId = ShardInfo.NO_NODE;
     remainingPeers.clear();
+    askedPeerIds.clear();
     for (Waiter waiter : endedWaiters) {
       boolean isOtherRange = outcome == Outcome.NO_COPY && waiter.firstIndex() != attemptedIndex;
       waiter.callback().accept(isOtherRange ? Outcome.UNAVAILABLE : outcome);

@@ -2,6 +2,7 @@ package io.onelog.replication.log;
 
 import io.onelog.core.codec.WireWriter;
 import io.onelog.core.time.AppendTime;
+import io.onelog.replication.EntrySpan;
 import io.onelog.replication.ShardStateMachine;
 import io.onelog.storage.Entry;
 import io.onelog.storage.EntryType;
@@ -22,6 +23,7 @@ public final class PlaceholderBuilder {
   private final ShardLog log;
   private final ShardStateMachine stateMachine;
   private final SegmentSummary segment;
+  private final long minIndex;
   private final long maxIndex;
   private final Consumer<ByteBuffer> callback;
   private long firstIndex;
@@ -30,18 +32,19 @@ public final class PlaceholderBuilder {
   /**
    * {@code callback} gets the entries, or an empty buffer if the offsets cannot be read.
    *
-   * @param maxIndex the last entry that may be replaced
+   * @param bounds the entries that may be replaced
    */
   public PlaceholderBuilder(
       ShardLog log,
       ShardStateMachine stateMachine,
       SegmentSummary segment,
-      long maxIndex,
+      EntrySpan bounds,
       Consumer<ByteBuffer> callback) {
     this.log = log;
     this.stateMachine = stateMachine;
     this.segment = segment;
-    this.maxIndex = Math.min(maxIndex, segment.lastIndex());
+    this.minIndex = bounds.firstIndex();
+    this.maxIndex = Math.min(bounds.lastIndex(), segment.lastIndex());
     this.callback = callback;
   }
 
@@ -74,8 +77,12 @@ public final class PlaceholderBuilder {
         firstIndex - 1,
         previous -> findEndOffset(previous.getEndOffset()),
         (first, _) -> {
-          firstIndex = Math.min(first, firstIndex - 1);
-          findBaseOffset();
+          if (firstIndex == minIndex) {
+            callback.accept(NO_BYTES);
+          } else {
+            firstIndex = Math.clamp(first, minIndex, firstIndex - 1);
+            findBaseOffset();
+          }
         });
   }
 

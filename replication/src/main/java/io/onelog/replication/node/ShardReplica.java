@@ -7,6 +7,7 @@ import io.onelog.core.ShardId;
 import io.onelog.core.time.AppendTime;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.replication.EntrySpan;
 import io.onelog.replication.EntryVisitor;
 import io.onelog.replication.ReadListener;
 import io.onelog.replication.Replica;
@@ -91,6 +92,16 @@ final class ShardReplica implements Replica {
     role.close();
     closed = true;
     log.close();
+  }
+
+  @Override
+  public List<EntrySpan> listUnreadableSpans() {
+    return log.getRepairer().listUnreadableSpans();
+  }
+
+  @Override
+  public void acceptSpanLoss(List<EntrySpan> spans, List<Integer> lostNodeIds) {
+    log.getRepairer().acceptSpanLoss(spans, lostNodeIds);
   }
 
   @Override

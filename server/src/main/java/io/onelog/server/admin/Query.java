@@ -2,6 +2,7 @@ package io.onelog.server.admin;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.TypeId;
+import io.onelog.replication.EntrySpan;
 import io.onelog.session.server.shard.leader.SessionAdministration;
 import io.onelog.transport.Message;
 import java.util.List;
@@ -63,6 +64,11 @@ public sealed interface Query {
   /** Answered with {@link QueryResult.Completed} by the leader of all {@code targets}. */
   @TypeId(40)
   record RemoveRetained(long clientKey, List<RetainedTarget> targets) implements Query {}
+
+  /** Answered with {@link QueryResult.Completed} once the shard's leader has begun. */
+  @TypeId(1300)
+  record AcceptSpanLoss(ShardId shardId, List<EntrySpan> spans, List<Integer> lostNodeIds)
+      implements Query {}
 
   /** A shard, and the topic of the device's own key in its stream, if there is one. */
   record RetainedTarget(ShardId shardId, @Nullable String keyTopic) {}

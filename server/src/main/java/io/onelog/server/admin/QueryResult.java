@@ -5,6 +5,7 @@ import io.onelog.core.codec.TypeId;
 import io.onelog.metadata.DiskStatus;
 import io.onelog.metadata.GroupProtection;
 import io.onelog.metadata.clock.ClockReport;
+import io.onelog.replication.EntrySpan;
 import io.onelog.session.server.shard.leader.SessionAdministration;
 import io.onelog.transport.Message;
 import java.util.List;
@@ -59,7 +60,8 @@ public sealed interface QueryResult {
       long endOffset,
       long firstIndex,
       long lastIndex,
-      long sizeBytes) {}
+      long sizeBytes,
+      List<EntrySpan> unreadableSpans) {}
 
   /** Consumer groups by ascending id. */
   @TypeId(5)

@@ -121,6 +121,9 @@ public final class QueryServer {
       case Query.ApplySessionAction action ->
           storage.executeOnOwner(
               action.shardId(), owner -> applySessionAction(owner, action, loopCallback));
+      case Query.AcceptSpanLoss loss ->
+          storage.executeOnOwner(
+              loss.shardId(), owner -> loopCallback.accept(owner.acceptSpanLoss(loss)));
       case Query.ProbeLog _ -> storage.logProbe().probeLog(callback);
       case Query.RemoveRetained remove -> RetainedRemoval.removeMessages(storage, remove, callback);
       case Query.AppendBatch append

@@ -17,6 +17,15 @@ public record ShardLoopAccess(EventLoop loop, ReplicationService replicas, Batch
     return replica != null && replica.isLeader() ? replica : null;
   }
 
+  QueryResult acceptSpanLoss(Query.AcceptSpanLoss query) {
+    Replica leader = findLeader(query.shardId());
+    if (leader == null || !leader.isWritable()) {
+      return new QueryResult.Unavailable("shard " + query.shardId() + " has no writable leader");
+    }
+    leader.acceptSpanLoss(query.spans(), query.lostNodeIds());
+    return new QueryResult.Completed();
+  }
+
   StorageSample takeSample() {
     return new StorageSample(
         replicas.getReplicas().stream().map(ShardLoopAccess::describeReplica).toList(),
@@ -38,6 +47,7 @@ public record ShardLoopAccess(EventLoop loop, ReplicationService replicas, Batch
         replica.getEndOffset(),
         segments.isEmpty() ? replica.getLastIndex() + 1 : segments.getFirst().firstIndex(),
         replica.getLastIndex(),
-        segments.stream().mapToLong(SegmentSummary::sizeBytes).sum());
+        segments.stream().mapToLong(SegmentSummary::sizeBytes).sum(),
+        replica.listUnreadableSpans());
   }
 }

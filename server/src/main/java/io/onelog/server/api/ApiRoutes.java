@@ -14,6 +14,7 @@ public final class ApiRoutes {
     new UpgradeRoutes(context).addRoutes(routes);
     new DataLossRoutes(context).addRoutes(routes);
     new DeclarationRoutes(context).addRoutes(routes);
+    new UnreadableEntryRoutes(context).addRoutes(routes);
     new AccessRoutes(context).addRoutes(routes);
     new ClusterRoutes(context).addRoutes(routes);
     new CredentialRoutes(context).addRoutes(routes);

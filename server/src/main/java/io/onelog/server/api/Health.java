@@ -72,6 +72,7 @@ public record Health(
     }
     problems.addAll(UpgradeFindings.listProblems(snapshot));
     problems.addAll(DiskProblems.listProblems(snapshot));
+    problems.addAll(UnreadableEntries.fromSnapshot(snapshot).listProblems());
     checkShards(snapshot, problems);
     checkNodes(snapshot, problems);
     checkClocks(snapshot, problems);

@@ -64,6 +64,11 @@ final class ConvergenceChecker extends Checker {
       ShardId shardId = cluster.getShardId(partition);
       for (SimulatedNode node : cluster.getNodes()) {
         Replica replica = node.getReplica(shardId);
+        if (replica != null && !replica.listUnreadableSpans().isEmpty()) {
+          obligation =
+              "node %d reports unreadable entries of %s: %s"
+                  .formatted(node.getId(), partition, replica.listUnreadableSpans());
+        }
         if (replica != null
             && !scans
                 .computeIfAbsent(replica, _ -> new ReplicaScan(node, replica, partition))

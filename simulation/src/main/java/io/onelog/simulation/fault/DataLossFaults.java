@@ -8,7 +8,10 @@ import io.onelog.simulation.cluster.SimulatedCluster;
 import io.onelog.simulation.cluster.SimulatedNode;
 import io.onelog.testkit.SimulatedDisk;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -108,6 +111,33 @@ final class DataLossFaults {
       LOG.info("Flipping bitIndex={} of {}", bitIndex, path);
       disk.flipBit(path, bitIndex);
     }
+    hasLatentDamage = true;
+    target.recordDataLoss();
+    return target;
+  }
+
+  /**
+   * Overwrites a shard's oldest segment file with another shard's, whose entries are likely to have
+   * the same indexes. Returns the node that was struck, or null if the fault is not possible now.
+   */
+  @Nullable SimulatedNode misdirectWrite() {
+    if (target == null) {
+      return null;
+    }
+    SimulatedDisk disk = target.getHost().getDisk();
+    Map<String, String> oldestPathsByShard = new TreeMap<>();
+    disk.listFiles().stream()
+        .filter(path -> path.endsWith(".segment"))
+        .sorted()
+        .forEach(
+            path -> oldestPathsByShard.putIfAbsent(path.substring(0, path.lastIndexOf('-')), path));
+    List<String> paths = new ArrayList<>(oldestPathsByShard.values());
+    if (paths.size() < 2) {
+      return null;
+    }
+    Collections.shuffle(paths, random);
+    LOG.info("Overwriting {} with {}", paths.get(1), paths.get(0));
+    disk.copySectors(paths.get(0), paths.get(1));
     hasLatentDamage = true;
     target.recordDataLoss();
     return target;

@@ -28,6 +28,8 @@ public enum Fault {
   SYNC_ERROR,
   FULL_DISK,
   BIT_FLIP,
+  /** A segment file gets the contents of another shard's. */
+  MISDIRECTED_WRITE,
   ERASED_DISK,
   OLDER_DISK,
   CLOCK_JUMP,

@@ -210,6 +210,9 @@ public final class FaultInjector {
       case BIT_FLIP -> {
         return dataLoss.flipBits();
       }
+      case MISDIRECTED_WRITE -> {
+        return dataLoss.misdirectWrite();
+      }
       case ERASED_DISK -> {
         return dataLoss.eraseDisk();
       }
