@@ -1,0 +1,22 @@
+# Build once, then run every test job concurrently
+
+**Problem.** CI took 27 minutes, and the documented command for one module about 11. Maven starts a module only after the tests of
+its dependencies, so four minutes of Ratis tests in real time delayed ten modules. The first failure also hid all later stages.
+
+**Choice.** `scripts/test` builds once without static checks, and passes a list of jobs to one `xargs` pool: a job per module, per
+system test class and per six kinds of fault. A job is a Maven run with compilation switched off (`-Dtest.job`), which costs 2 to 3 s.
+The static checks compile into another directory. They therefore replace no class of a running test, and no longer skip classes that `-Dquick` has compiled.
+
+**Rejected without a trial.**
+
+| Option | Why not |
+|---|---|
+| The JUnit console launcher | A second copy of each module's JVM options, environment and class path |
+| `mvn install`, then one module at a time | Checkouts share the local repository. |
+| A pool for each kind of job | Each needs its own sizing, and they overlap on a small machine. |
+| A network namespace per job | Maven may need to download. `PortReservation` already excludes other processes. |
+
+**First run.** 87 jobs with 5,529 module tests and 282 system tests took 945 s on 32 cores, of which other builds used 10 to 12.
+Two tests failed while the run queue held 100 to 350 threads: `BenchCommandTest`, with a timeout of 1 s, and `ScaleScenariosIT`, whose follower did not catch up
+within the run. Neither test was changed. `ScaleScenariosIT` no longer starts together with the 14 fault clusters, and modules that
+run in simulated time have the lowest priority. The longest jobs were `simulation` (740 s), `static` (514 s), one fault job (487 s) and `InstallationIT` (471 s).
