@@ -3,11 +3,13 @@ package io.onelog.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.systemtests.client.Device;
+import io.onelog.systemtests.client.KafkaClients;
 import io.onelog.systemtests.client.MqttLibrary;
 import io.onelog.systemtests.client.RawClient;
 import io.onelog.systemtests.cluster.ClusterNode;
 import io.onelog.systemtests.cluster.LocalCluster;
 import java.time.Duration;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -60,6 +62,29 @@ class GatewayFailureIT {
       gateway.kill();
 
       assertThat(watcher.takePayloads(1)).containsExactly("off");
+    }
+  }
+
+  @Test
+  void shouldNotDeliverQos2CommandThatExpiredInKilledGateway() throws Exception {
+    try (Device device = MqttLibrary.HIVEMQ_5.createDevice();
+        var producer = new KafkaClients(CLUSTER).createProducer("none")) {
+      device.connect(gateway);
+      device.subscribe(device.getCommandsTopic(), 2);
+      producer.send(new ProducerRecord<>("commands", device.getId(), "first")).get();
+      assertThat(device.takePayloads(1)).containsExactly("first");
+      var expiring = new ProducerRecord<>("commands", device.getId(), "stale");
+      expiring.headers().add("mqtt.message-expiry", new byte[] {'2'});
+
+      gateway.freeze();
+      producer.send(expiring).get();
+      producer.send(new ProducerRecord<>("commands", device.getId(), "fresh")).get();
+      Thread.sleep(FREEZE_DURATION);
+      gateway.kill();
+      device.awaitConnectionLoss();
+      device.connect(CLUSTER.getNode(0));
+
+      assertThat(device.takePayloads(1)).containsExactly("fresh");
     }
   }
 }

@@ -1,8 +1,7 @@
 package io.onelog.systemtests;
 
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.atIndex;
 
 import io.onelog.systemtests.client.Device;
@@ -65,6 +64,7 @@ class InvalidInputIT {
   @CsvSource({
     "PUBLISH of 256 MiB, 30 ffffff7f,        0x95",
     "invalid UTF-8,      30 05 0002 c080 00, 0x81",
+    "newline in topic,   30 04 0001 0a 00,   0x90",
     "wildcard in topic,  30 04 0001 23 00,   0x90"
   })
   void shouldDisconnectWithReasonCode(String description, String input, int expectedReason)
@@ -101,7 +101,7 @@ class InvalidInputIT {
   }
 
   @Test
-  void shouldDeliverTopicWithEmojiInFormThatPahoDecodes() throws Exception {
+  void shouldDeliverTopicWithEmojiUnchangedAlthoughPahoRejectsIt() throws Exception {
     try (RawClient client = new RawClient(node.getMqttAddress())) {
       client.writeHex("10 0c 0004 4d515454 04 02 003c 0000");
       assertThat(client.readShortPacket()).containsExactly(0x20, 2, 0, 0);
@@ -112,12 +112,9 @@ class InvalidInputIT {
 
       byte[] delivery = client.readShortPacket();
 
-      assertThat(delivery).startsWith(0x30).endsWith(0x31);
-      expectFailure(
-          "paho-stops-at-emoji",
-          () ->
-              assertThatCode(() -> MqttWireMessage.createWireMessage(delivery))
-                  .doesNotThrowAnyException());
+      assertThat(delivery).asHexString().isEqualTo("30090006652FF09F988031");
+      assertThatThrownBy(() -> MqttWireMessage.createWireMessage(delivery))
+          .hasMessageContaining("Invalid UTF-8 char");
     }
   }
 }
