@@ -62,6 +62,7 @@ function describeSession(session) {
     ["Disconnected at", formatTime(session.disconnected_at_ms)],
     ["Session expiry", formatDuration(1000 * session.expiry_seconds)],
     ["Will topic", session.will_topic === null ? UNKNOWN : createCode(session.will_topic)],
+    ["Dropped as expired", formatCount(session.expired_count)],
   ];
   const backlogNote = session.backlog.length > 0 ? ", and more may wait in the log" : "";
   return [

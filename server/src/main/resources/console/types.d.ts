@@ -105,5 +105,6 @@ interface Session {
   subscriptions: { filter: string; qos: number }[];
   pending_count: number;
   pending: PendingMessage[];
+  expired_count: number;
   backlog: object[];
 }

@@ -9,6 +9,7 @@ import io.onelog.session.server.state.SessionDescription.DeliveryState;
 import io.onelog.session.testing.Device;
 import io.onelog.session.testing.InMemoryShard;
 import io.onelog.session.testing.SessionCluster;
+import io.onelog.stream.mapping.MessageProperties;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -45,6 +46,44 @@ class AdministrationTest {
         .map(SessionDescription.PendingDelivery::state)
         .startsWith(DeliveryState.SENT, DeliveryState.QUEUED);
     assertThat(device.closeReason).isNull();
+  }
+
+  @Test
+  void shouldShowExpiredMessageAndCountItsDrop() {
+    device.connect(0).subscribe(TOPIC, 1).disconnect();
+    publishExpiringMessage(5);
+    cluster.publish(TOPIC, 1, "lasting");
+    cluster.settle();
+    assertThat(applyAction(Action.DESCRIBE).pending())
+        .map(SessionDescription.PendingDelivery::state)
+        .containsExactly(DeliveryState.QUEUED, DeliveryState.QUEUED);
+
+    cluster.runForSeconds(6);
+    assertThat(applyAction(Action.DESCRIBE).pending())
+        .map(SessionDescription.PendingDelivery::state)
+        .containsExactly(DeliveryState.EXPIRED, DeliveryState.QUEUED);
+
+    device.connect(0);
+    cluster.runForSeconds(1);
+    for (int count = 0; count < 3; count++) {
+      cluster.failOver(shard, 0);
+      cluster.runForSeconds(1);
+    }
+    SessionDescription session = applyAction(Action.DESCRIBE);
+    assertThat(session.pendingCount()).isZero();
+    assertThat(session.expiredCount()).isOne();
+  }
+
+  @Test
+  void shouldCountMessageThatExpiresOnItsWayToGateway() {
+    device.connect(0).subscribe(TOPIC, 1);
+    cluster.getGateway(0).getProcess().pause();
+    publishExpiringMessage(2);
+    cluster.runForSeconds(3);
+    cluster.getGateway(0).getProcess().resume();
+    cluster.runForSeconds(1);
+
+    assertThat(applyAction(Action.DESCRIBE).expiredCount()).isOne();
   }
 
   @Test
@@ -109,5 +148,11 @@ class AdministrationTest {
         .getAdministration()
         .applyAction("d1", action, report -> answers.add(report.session()), () -> refusalCount++);
     cluster.settle();
+  }
+
+  private void publishExpiringMessage(int expirySeconds) {
+    cluster.publish(
+        SessionCluster.createMessage(TOPIC, 1, "stale")
+            .withProperties(MessageProperties.NONE.withExpirySeconds(expirySeconds)));
   }
 }

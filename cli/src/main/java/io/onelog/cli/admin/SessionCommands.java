@@ -116,7 +116,8 @@ public final class SessionCommands {
             session.pendingCount()
                 + (listedCount < session.pendingCount()
                     ? " (the oldest " + listedCount + " are listed)"
-                    : ""));
+                    : ""))
+        .addRow("Dropped as expired", session.expiredCount());
   }
 
   private static Table createPendingTable(SessionView session) {

@@ -89,6 +89,7 @@ final class SessionRoutes {
         session.subscriptions(),
         session.pendingCount(),
         describePending(request.getCaller(), metadata, session.pending(), action),
+        session.expiredCount(),
         session.backlog().entrySet().stream()
             .map(
                 cursor ->

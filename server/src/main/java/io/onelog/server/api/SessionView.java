@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param disconnectedAtMs null while connected
  * @param pendingCount the unacknowledged messages in the inbox, of which {@code pending} lists the
  *     oldest
+ * @param expiredCount the messages that have left the inbox because they expired
  * @param backlog where further messages wait in the log because the inbox was full
  */
 public record SessionView(
@@ -31,6 +32,7 @@ public record SessionView(
     List<Subscription> subscriptions,
     int pendingCount,
     List<PendingMessage> pending,
+    int expiredCount,
     List<BacklogStart> backlog) {
   /**
    * A message that the device has not acknowledged.

@@ -99,6 +99,7 @@ final class OutboundDeliveries {
     Delivery delivery = deliver.applyDeadline(loop);
     if (delivery == null) {
       channel.countExpiredDelivery();
+      channel.sendDeferredRequest(new SessionRequest.CountExpiredDelivery(connectionId));
       if (qos == 2 && deliver.delivery().duplicate()) {
         // The device may hold the packet id from an earlier connection, and only PUBREL frees it.
         requestRelease(sequence);

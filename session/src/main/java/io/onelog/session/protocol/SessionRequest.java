@@ -108,6 +108,10 @@ public sealed interface SessionRequest {
   @TypeId(8)
   record Complete(long connectionId, long sequence) implements SessionRequest {}
 
+  /** Precedes the report on a delivery that expired in transit. It is not replayed. */
+  @TypeId(1050)
+  record CountExpiredDelivery(long connectionId) implements SessionRequest {}
+
   /** Pauses or resumes deliveries. */
   @TypeId(9)
   record SetWritable(long connectionId, boolean writable) implements SessionRequest {}

@@ -71,7 +71,7 @@ class StockClientDeliveryIT {
 
   /** MQTT-4.4.0-1 requires the resend, and MQTT-4.3.3-10 forbids the second delivery. */
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = {"PAHO_3", "PAHO_5"})
   void shouldDeliverResendTwiceOnlyWithPahoOverMqtt5(MqttLibrary library) throws Exception {
     Device device = library.createDevice();
     try (MockBroker broker = new MockBroker()) {

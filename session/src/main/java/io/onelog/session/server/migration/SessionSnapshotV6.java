@@ -98,7 +98,7 @@ public final class SessionSnapshotV6 {
           subscriptions,
           usedShards,
           new Inbox.Image(
-              inbox.endSequence(), inbox.sequences(), inbox.entries(), new long[0], List.of()),
+              inbox.endSequence(), inbox.sequences(), inbox.entries(), new long[0], List.of(), 0),
           queuePositions,
           willReserveBytes,
           Stream.concat(

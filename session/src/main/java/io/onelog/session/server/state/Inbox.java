@@ -44,6 +44,7 @@ public final class Inbox {
   private int ringSpan;
   private int entryCount;
   private int identifierCount;
+  private int expiredCount;
 
   private static final class Overtaken {
     final NavigableMap<Long, InboxEntry> entries = new TreeMap<>();
@@ -64,6 +65,11 @@ public final class Inbox {
   /** Returns the number of unfinished entries. */
   public int getEntryCount() {
     return entryCount;
+  }
+
+  /** Returns the number of entries that have been dropped as expired. */
+  public int getExpiredCount() {
+    return expiredCount;
   }
 
   /** Returns the memory of the unfinished entries, in entries without subscription identifiers. */
@@ -162,6 +168,10 @@ public final class Inbox {
     return sentSequences == null ? NO_SEQUENCES : sentSequences;
   }
 
+  void countExpiredEntry() {
+    expiredCount = (int) Math.min(Integer.MAX_VALUE, expiredCount + 1L);
+  }
+
   void markReceived(long sequence) {
     InboxEntry entry = getEntry(sequence);
     if (entry == null) {
@@ -226,7 +236,8 @@ public final class Inbox {
     for (long sequence : sequences) {
       unfinished.add(requireNonNull(getEntry(sequence)));
     }
-    return new Image(getEndSequence(), sequences, unfinished, getSentSequences(), formerExpiries);
+    return new Image(
+        getEndSequence(), sequences, unfinished, getSentSequences(), formerExpiries, expiredCount);
   }
 
   /** Fills an unused inbox from {@code image}. */
@@ -236,6 +247,7 @@ public final class Inbox {
       addEntry(image.entries().get(index));
     }
     skipToSequence(image.endSequence());
+    expiredCount = image.expiredCount();
     formerExpiries = List.copyOf(image.formerExpiries());
     sentSequences = image.sentSequences().length == 0 ? null : image.sentSequences();
   }
@@ -294,5 +306,6 @@ public final class Inbox {
       long[] sequences,
       List<InboxEntry> entries,
       long[] sentSequences,
-      List<FormerExpiry> formerExpiries) {}
+      List<FormerExpiry> formerExpiries,
+      int expiredCount) {}
 }

@@ -8,6 +8,7 @@ import io.onelog.transport.Endpoint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param connectedAtMs when the latest connection began
  * @param disconnectedAtMs when it ended; meaningless while {@code isConnected}
  * @param pendingCount the unfinished inbox entries, of which {@code pending} lists the oldest
+ * @param expiredCount the entries that have been dropped from the inbox as expired
  * @param backlog by stream shard, the first record that has yet to enter the inbox, from the log or
  *     from the queue of a filter
  */
@@ -32,16 +34,19 @@ public record SessionDescription(
     List<Subscription> subscriptions,
     int pendingCount,
     List<PendingDelivery> pending,
+    int expiredCount,
     Map<ShardId, Long> backlog) {
-  private static final int MAX_LISTED_DELIVERIES = 20;
+  public static final int MAX_LISTED_DELIVERIES = 20;
 
   /** How far a delivery has come. */
   public enum DeliveryState {
     QUEUED,
     /** It may have reached the device, which has not acknowledged it. */
     SENT,
-    /** The device has sent PUBREC, but not PUBCOMP. */
-    RECEIVED
+    /** Only PUBREL and PUBCOMP remain: PUBREC has arrived, or the entry was dropped in doubt. */
+    RECEIVED,
+    /** It will not be sent, and is dropped at the next connection or retention check. */
+    EXPIRED
   }
 
   /** An unfinished inbox entry. */
@@ -51,23 +56,24 @@ public record SessionDescription(
    * Describes {@code session}.
    *
    * @param sendSequence the inbox sequence below which its current connection was sent entries
+   * @param expiredSequences the entries that can no longer be sent
    */
   public static SessionDescription describeSession(
-      Session session, @Nullable Endpoint gateway, long sendSequence) {
+      Session session, @Nullable Endpoint gateway, long sendSequence, Set<Long> expiredSequences) {
     Inbox inbox = session.getInbox();
     List<PendingDelivery> pending = new ArrayList<>();
     int pendingCount = 0;
     for (long sequence : inbox.listSequences()) {
       InboxEntry entry = inbox.getEntry(sequence);
       if (entry != null && pendingCount++ < MAX_LISTED_DELIVERIES) {
-        boolean isSent = sequence < Math.max(sendSequence, session.getStartedSequence());
-        DeliveryState unreceivedState = isSent ? DeliveryState.SENT : DeliveryState.QUEUED;
         pending.add(
             new PendingDelivery(
                 entry.source(),
                 entry.offset(),
                 entry.options().qos(),
-                entry.received() ? DeliveryState.RECEIVED : unreceivedState));
+                entry.received()
+                    ? DeliveryState.RECEIVED
+                    : getUnreceivedState(session, sequence, sendSequence, expiredSequences)));
       }
     }
     Map<ShardId, Long> backlog = new TreeMap<>();
@@ -86,6 +92,18 @@ public record SessionDescription(
         session.getSubscriptions().stream().map(ActiveSubscription::getOptions).toList(),
         pendingCount,
         pending,
+        inbox.getExpiredCount(),
         backlog);
+  }
+
+  private static DeliveryState getUnreceivedState(
+      Session session, long sequence, long sendSequence, Set<Long> expiredSequences) {
+    if (sequence < sendSequence) {
+      return DeliveryState.SENT;
+    }
+    if (expiredSequences.contains(sequence)) {
+      return DeliveryState.EXPIRED;
+    }
+    return sequence < session.getStartedSequence() ? DeliveryState.SENT : DeliveryState.QUEUED;
   }
 }

@@ -78,6 +78,10 @@ public sealed interface SessionOperation {
   @TypeId(1051)
   record SetDefaultExpiry(int streamId, long seconds) implements SessionOperation {}
 
+  /** Precedes the drop of an expired inbox entry. */
+  @TypeId(1052)
+  record CountExpiredEntry(long sessionId) implements SessionOperation {}
+
   /** Removes a session. Its used shards stay on record until {@link CompleteClose}. */
   @TypeId(3)
   record EndSession(long sessionId) implements SessionOperation {}

@@ -182,6 +182,8 @@ public final class SessionShardState {
       }
       case SessionOperation.MarkSent sent ->
           updateInbox(sent.sessionId(), inbox -> inbox.markSent(sent.sequences()));
+      case SessionOperation.CountExpiredEntry count ->
+          getSession(count.sessionId()).getInbox().countExpiredEntry();
       case SessionOperation.SetDefaultExpiry set -> defaultExpiries.applyChange(set, this);
       case SessionOperation.SaveReceipts save ->
           getSession(save.sessionId()).setReceipts(save.receipts());

@@ -26,6 +26,7 @@ import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -185,6 +186,16 @@ public final class Dispatcher {
     }
   }
 
+  /** Adds an entry that this leader or a gateway drops to the expired count of {@code session}. */
+  public void countExpiredEntry(Session session) {
+    log.bufferOperation(new SessionOperation.CountExpiredEntry(session.getSessionId()));
+  }
+
+  /** See {@link ExpiredEntrySearch#startSearch}. */
+  public void findExpiredEntries(Session session, int maxCount, Consumer<Set<Long>> onResult) {
+    ExpiredEntrySearch.startSearch(context, expiries, session, maxCount, onResult);
+  }
+
   public void setWritable(Receiver receiver, boolean writable) {
     receiver.writable = writable;
     dispatchInbox(receiver);
@@ -294,7 +305,7 @@ public final class Dispatcher {
     return switch (guard.checkDelivery(receiver, sequence, entry, message.message().topic())) {
       case SEND -> {
         if (isDroppedAsExpired(receiver.session, sequence, resolved)) {
-          yield dropEntry(receiver, sequence, context.metrics().expiredMessages);
+          yield dropExpiredEntry(receiver, sequence);
         }
         sendMessage(receiver, sequence, entry.options(), resolved);
         yield true;
@@ -306,7 +317,7 @@ public final class Dispatcher {
           withholder.withholdEntry(receiver, sequence, resolved.getExpiryMs(now));
           yield true;
         }
-        yield dropEntry(receiver, sequence, context.metrics().expiredMessages);
+        yield dropExpiredEntry(receiver, sequence);
       }
       case KEEP -> false;
     };
@@ -338,6 +349,11 @@ public final class Dispatcher {
     return false;
   }
 
+  private boolean dropExpiredEntry(Receiver receiver, long sequence) {
+    countExpiredEntry(receiver.session);
+    return dropEntry(receiver, sequence, context.metrics().expiredMessages);
+  }
+
   /** Lets the consecutive expired exchanges from {@code fromSequence} on share one commit. */
   private void dropCachedStartedEntries(Receiver receiver, long fromSequence) {
     Session session = receiver.session;
@@ -353,6 +369,7 @@ public final class Dispatcher {
       }
       cache.takeMessage(receiver, sequence);
       context.metrics().expiredMessages.increment();
+      countExpiredEntry(session);
       log.appendOperation(new SessionOperation.MarkReceived(session.getSessionId(), sequence));
     }
   }

@@ -7,12 +7,15 @@ import io.onelog.session.server.shard.connection.Attachment;
 import io.onelog.session.server.shard.connection.AttachmentTable;
 import io.onelog.session.server.shard.connection.ConnectHandler;
 import io.onelog.session.server.shard.connection.SessionLifecycle;
+import io.onelog.session.server.shard.delivery.Dispatcher;
 import io.onelog.session.server.shard.delivery.ReceiverTable;
 import io.onelog.session.server.state.Credential;
 import io.onelog.session.server.state.Session;
 import io.onelog.session.server.state.SessionDescription;
 import io.onelog.session.server.state.SessionShardState;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What an operator can ask of the leader of a session shard. */
@@ -41,6 +44,7 @@ public final class SessionAdministration {
   private final OperationLog log;
   private final AttachmentTable attachments;
   private final ReceiverTable receivers;
+  private final Dispatcher dispatcher;
   private final SessionLifecycle lifecycle;
   private final ConnectHandler connects;
 
@@ -50,6 +54,7 @@ public final class SessionAdministration {
       OperationLog log,
       AttachmentTable attachments,
       ReceiverTable receivers,
+      Dispatcher dispatcher,
       SessionLifecycle lifecycle,
       ConnectHandler connects) {
     this.replica = replica;
@@ -57,6 +62,7 @@ public final class SessionAdministration {
     this.log = log;
     this.attachments = attachments;
     this.receivers = receivers;
+    this.dispatcher = dispatcher;
     this.lifecycle = lifecycle;
     this.connects = connects;
   }
@@ -70,6 +76,34 @@ public final class SessionAdministration {
    */
   public void applyAction(
       String clientId, Action action, Consumer<Report> onCommitted, Runnable onRefused) {
+    Session session = state.findSession(clientId);
+    if (action != Action.DESCRIBE || session == null) {
+      confirmAndApply(clientId, action, _ -> Set.of(), onCommitted, onRefused);
+      return;
+    }
+    // The client id may have another session by the end of the search.
+    dispatcher.findExpiredEntries(
+        session,
+        SessionDescription.MAX_LISTED_DELIVERIES,
+        expired ->
+            confirmAndApply(
+                clientId,
+                action,
+                found -> found.equals(session) ? expired : Set.of(),
+                onCommitted,
+                onRefused));
+  }
+
+  private void confirmAndApply(
+      String clientId,
+      Action action,
+      Function<Session, Set<Long>> expiredSequenceLookup,
+      Consumer<Report> onCommitted,
+      Runnable onRefused) {
+    if (log.isClosed()) {
+      onRefused.run();
+      return;
+    }
     replica.confirmLeadership(
         isConfirmed -> {
           if (!isConfirmed || (action != Action.DESCRIBE && !replica.isAvailableForRemovals())) {
@@ -78,7 +112,9 @@ public final class SessionAdministration {
           }
           Session session = state.findSession(clientId);
           SessionDescription description =
-              session == null || session.isShareGroup() ? null : applyToSession(session, action);
+              session == null || session.isShareGroup()
+                  ? null
+                  : applyToSession(session, action, expiredSequenceLookup.apply(session));
           Report report = new Report(description, getCredentialState(clientId));
           log.runAfterCommit(() -> onCommitted.accept(report));
         });
@@ -97,15 +133,17 @@ public final class SessionAdministration {
     return credential.hasPassword() ? CredentialState.PASSWORD : CredentialState.NONE;
   }
 
-  private SessionDescription applyToSession(Session session, Action action) {
+  private SessionDescription applyToSession(
+      Session session, Action action, Set<Long> expiredSequences) {
     Attachment attachment = attachments.findActiveAttachment(session);
     SessionDescription description =
         attachment == null
-            ? SessionDescription.describeSession(session, null, 0)
+            ? SessionDescription.describeSession(session, null, 0, expiredSequences)
             : SessionDescription.describeSession(
                 session,
                 attachment.channel.getGateway(),
-                receivers.getReceiver(attachment).sendSequence);
+                receivers.getReceiver(attachment).sendSequence,
+                expiredSequences);
     if (action != Action.DESCRIBE && session.isConnected()) {
       connects.endConnection(session, EndReason.ADMINISTRATIVE_ACTION);
     }

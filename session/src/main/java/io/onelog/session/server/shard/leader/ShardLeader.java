@@ -183,7 +183,8 @@ public final class ShardLeader implements ShareTransport.Leader {
             deliveries);
     credentials = new CredentialHandler(context, state, memory, log, lifecycle, connects);
     administration =
-        new SessionAdministration(replica, state, log, attachments, receivers, lifecycle, connects);
+        new SessionAdministration(
+            replica, state, log, attachments, receivers, dispatcher, lifecycle, connects);
     subscribes = new SubscribeHandler(context, state, memory, log, cursors, dispatcher, members);
     sweeper = new ExpirySweeper(context, replica, state, log, cursors);
     holds = new HoldReporter(context, state, cursors::isPinned, sweeper::startSweeps);
@@ -444,6 +445,8 @@ public final class ShardLeader implements ShareTransport.Leader {
 
   private void handleSessionRequest(Attachment attachment, SessionRequest request) {
     switch (request) {
+      case SessionRequest.CountExpiredDelivery _ ->
+          dispatcher.countExpiredEntry(attachment.session);
       case SessionRequest.Complete complete ->
           dispatcher.handleComplete(receivers.getReceiver(attachment), complete.sequence());
       case SessionRequest.MarkReceived received ->

@@ -265,6 +265,7 @@ public final class ExpirySweeper {
       if (message == null) {
         PayloadReader.dropEntry(log, session, sequence, context.metrics().deletedMessages);
       } else if (hasExpired(sweep, message) && !session.getInbox().isReportedSent(sequence)) {
+        log.bufferOperation(new SessionOperation.CountExpiredEntry(session.getSessionId()));
         PayloadReader.dropEntry(log, session, sequence, context.metrics().expiredMessages);
       } else {
         sweep.endOffset = Math.min(sweep.endOffset, entry.offset());
