@@ -45,11 +45,14 @@ class CommandLineClientsIT {
         formatSubscribe(1, "escaped", "devices/escaped/commands/#") + " -V mqttv5 -x 60";
     Program.run(subscribe + " -E");
 
-    Program.run(
-        formatKcat("-P -t commands -k escaped -H mqtt.topic=a\u0001b -H note=\u007F"), "stop");
+    Program.run(formatKcat("-P -t commands -k escaped -H note=\u007F"), "stop");
+    assertThat(
+            Program.runFailing(
+                formatKcat("-P -t commands -k escaped -H mqtt.topic=a\u0001b"), "stop"))
+        .contains("failed to validate record");
 
     assertThat(Program.run(subscribe + " -C 1 -F %t,%P,%p"))
-        .containsExactly("devices/escaped/commands/a%01b,note:%7F onelog.escaped:0:26,4:0,stop");
+        .containsExactly("devices/escaped/commands,note:%7F onelog.escaped:4:0,stop");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.onelog.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.onelog.systemtests.client.Device;
 import io.onelog.systemtests.client.Device.Message;
@@ -15,6 +16,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -113,12 +115,15 @@ class JavaClientsIT {
 
   @ParameterizedTest
   @EnumSource
-  void shouldDeliverKeyAndHeaderWithNewlineEscaped(MqttLibrary library) throws Exception {
+  void shouldRefuseNewlineInTopicAndDeliverItEscapedInHeader(MqttLibrary library) throws Exception {
     try (Device device = library.createDevice();
         var producer = kafka.createProducer("none")) {
       device.connect(CLUSTER.getNode(0));
       device.subscribe(device.getId() + "/#", 1);
-      var record = new ProducerRecord<>("mqtt", device.getId() + "/a\nb", "stop");
+      var refused = new ProducerRecord<>("mqtt", device.getId() + "/a\nb", "refused");
+      assertThatThrownBy(() -> producer.send(refused).get())
+          .hasCauseInstanceOf(InvalidRecordException.class);
+      var record = new ProducerRecord<>("mqtt", device.getId() + "/a%0Ab", "stop");
       record.headers().add("note", new byte[] {'\n'});
 
       producer.send(record).get();

@@ -42,6 +42,16 @@ final class MqttStrings {
     return text.getLength() > 0 && isLevelSequence(text);
   }
 
+  /** Returns whether {@code text} has one of the {@link DisallowedCharacters}. */
+  static boolean hasDisallowedCharacter(Slice text) {
+    for (int index = 0; index < text.getLength(); index++) {
+      if (text.getByte(index) < ' ' || text.getByte(index) > '~') {
+        return DisallowedCharacters.containsAny(text.toString());
+      }
+    }
+    return false;
+  }
+
   private static boolean contains(Slice text, char value) {
     return text.findByte(value, 0) < text.getLength();
   }

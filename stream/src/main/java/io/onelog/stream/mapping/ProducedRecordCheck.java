@@ -29,6 +29,8 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
   private boolean isCompacted;
   private int retainedRecordCount;
   private boolean hasWindowedRetain;
+  private boolean hasDisallowedTopic;
+
   private long arrivalMillis;
   private int expiredRecordCount;
   private long fingerprint;
@@ -70,6 +72,7 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
   @Override
   public void accept(RecordReader record) {
     addToFingerprint(record);
+    hasDisallowedTopic = false;
     Slice key = record.getKey();
     if (isCompacted && key.isNull()) {
       throw createError("a record of a compacted topic needs a key");
@@ -84,8 +87,9 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
       throw createError("key '" + key + "' is a topic of another stream");
     }
     if (template.isCatchAll()) {
-      checkLevelCount(key);
+      checkTopicLevels(key);
     }
+
     EffectiveHeaders headers = new EffectiveHeaders(template, record);
     long expirySeconds = MessageProperties.NO_EXPIRY;
     long deadlineMillis = Long.MAX_VALUE;
@@ -107,6 +111,11 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
       deadlineMillis = Math.min(deadlineMillis, record.getTimestamp() + expirySeconds * 1000);
     }
     expiredRecordCount += deadlineMillis < arrivalMillis ? 1 : 0;
+    // A deletion must still reach a retained message that an earlier release accepted.
+    if (hasDisallowedTopic
+        && (record.getValue().getLength() > 0 || !RecordDecoder.isRetained(template, record))) {
+      throw createError("the MQTT topic contains a control character or noncharacter");
+    }
   }
 
   /** Returns how many records of the current batch had expired when it arrived. */
@@ -125,17 +134,18 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
   }
 
   private void checkHeader(MqttHeader header, RecordReader record) {
+    // A stream processor may have copied the header from a record of another stream.
+    if (header == MqttHeader.TOPIC && !template.hasWildcard()) {
+      return;
+    }
     if (!header.isValidValue(record.getHeaderValue())) {
       throw createError("header " + record.getHeaderName() + " has an invalid value");
     }
     if (template.equals(TopicTemplate.NONE)) {
       return;
     }
-    if (header == MqttHeader.TOPIC && !template.hasWildcard()) {
-      throw createError("template '" + template + "' has no levels for header mqtt.topic");
-    }
     if (header == MqttHeader.TOPIC) {
-      checkLevelCount(record.getHeaderValue());
+      checkTopicLevels(record.getHeaderValue());
     }
     if (header == MqttHeader.RETAIN && MqttHeader.parseNumber(record.getHeaderValue()) == 1) {
       if (WindowedKeys.isWindowedKey(record.getKey(), shardIndex, shardCount)) {
@@ -147,6 +157,14 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
       if (hasWindowedRetain && hasRetainedRecord()) {
         throw createError("a batch cannot have mqtt.retain on both windowed and other keys");
       }
+    }
+  }
+
+  /** A key that is not MQTT text has an unambiguous escape. */
+  private void checkTopicLevels(Slice levels) {
+    checkLevelCount(levels);
+    if (MqttStrings.hasDisallowedCharacter(levels) && MqttStrings.isLevelSequence(levels)) {
+      hasDisallowedTopic = true;
     }
   }
 

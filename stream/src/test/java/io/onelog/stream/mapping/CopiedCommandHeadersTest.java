@@ -1,13 +1,12 @@
 package io.onelog.stream.mapping;
 
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.onelog.metadata.MutableMetadataView;
+import io.onelog.metadata.TopicTemplate;
 import io.onelog.metadata.testing.ClusterMetadataBuilder;
 import io.onelog.stream.KafkaBatches;
 import io.onelog.stream.record.Compression;
@@ -66,9 +65,34 @@ class CopiedCommandHeadersTest {
     ProducedRecordCheck check = createCheck("totals/{key}", KEY_SHARD_INDEX);
     RecordReader derived = createRecord(KEY, SUBTOPIC);
 
-    expectFailure(
-        "copied-command-headers-apply",
-        () -> assertThatCode(() -> check.accept(derived)).doesNotThrowAnyException());
+    check.accept(derived);
+
+    assertThat(RecordDecoder.decodeTopic(TopicTemplate.parse("totals/{key}"), derived))
+        .isEqualTo("totals/d42");
+    assertThat(RecordDecoder.decodeTopic(TopicTemplate.CATCH_ALL, derived)).isEqualTo("d42");
+  }
+
+  @Test
+  void shouldRefuseControlCharacterInSubtopicExceptInRetainedDeletion() {
+    ProducedRecordCheck check = createCheck("hourly/{key}/#", KEY_SHARD_INDEX);
+    Header subtopic = new RecordHeader("mqtt.topic", "a\nb".getBytes(UTF_8));
+
+    assertThatThrownBy(() -> check.accept(createRecord(KEY, subtopic, RETAIN)))
+        .hasMessageContaining("control character");
+    assertThatThrownBy(() -> check.accept(createRecord(KEY, new byte[0], subtopic)))
+        .hasMessageContaining("control character");
+    check.startBatch(false, 0);
+    check.accept(createRecord(KEY, new byte[0], subtopic, RETAIN));
+    assertThat(check.hasRetainedRecord()).isTrue();
+  }
+
+  @Test
+  void shouldRefuseControlCharacterInKeyThatIsWholeTopic() {
+    ProducedRecordCheck check = createCheck("mqtt", "none", 0);
+
+    assertThatThrownBy(() -> check.accept(createRecord("a\nb".getBytes(UTF_8))))
+        .hasMessageContaining("control character");
+    check.accept(createRecord(new byte[] {0, '\n'}));
   }
 
   private static byte[] createWindowedKey(int windowIndex, int suffixBytes) {
@@ -79,6 +103,11 @@ class CopiedCommandHeadersTest {
   }
 
   private static ProducedRecordCheck createCheck(String template, int shardIndex) {
+    return createCheck("output", template, shardIndex);
+  }
+
+  private static ProducedRecordCheck createCheck(
+      String streamName, String template, int shardIndex) {
     MutableMetadataView view = new MutableMetadataView();
     view.publish(
         new ClusterMetadataBuilder()
@@ -88,14 +117,18 @@ class CopiedCommandHeadersTest {
             .build());
     return new ProducedRecordCheck(
         new TopicResolver(view),
-        requireNonNull(view.getMetadata().getStreamByName("output")),
+        requireNonNull(view.getMetadata().getStreamByName(streamName)),
         shardIndex);
   }
 
   private static RecordReader createRecord(byte[] key, Header... headers) {
+    return createRecord(key, new byte[1], headers);
+  }
+
+  private static RecordReader createRecord(byte[] key, byte[] value, Header... headers) {
     RecordReader reader = new RecordReader(KafkaBatches.DECOMPRESSOR);
     reader.wrap(
-        KafkaBatches.createBatch(Compression.NONE, new SimpleRecord(0, key, new byte[1], headers)));
+        KafkaBatches.createBatch(Compression.NONE, new SimpleRecord(0, key, value, headers)));
     assertThat(reader.next()).isTrue();
     return reader;
   }

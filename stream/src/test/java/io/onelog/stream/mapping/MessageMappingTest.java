@@ -236,7 +236,6 @@ class MessageMappingTest {
     "commands, d42, mqtt.message-expiry, 4294967296",
     "commands, d42, mqtt.publisher, 99999999999999999999",
     "commands, d42, mqtt.response-topic, ''",
-    "status, d42, mqtt.topic, a",
     "mqtt, devices/d42/commands, name, value",
   })
   void shouldRefuseRecordWithoutFaithfulMqttView(
