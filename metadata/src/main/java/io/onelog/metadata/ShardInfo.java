@@ -1,6 +1,7 @@
 package io.onelog.metadata;
 
 import io.onelog.core.codec.AddedIn;
+import io.onelog.core.codec.ProtocolConstant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,10 +46,10 @@ public record ShardInfo(
   public static final int GREATEST_LOG = -2;
 
   /** How far an accepted loss raises the leader epoch, so that it passes those in lost entries. */
-  public static final int LOSS_EPOCH_STEP = 1 << 16;
+  @ProtocolConstant public static final int LOSS_EPOCH_STEP = 1 << 16;
 
   /** The size below which the recorded ISR never drops. */
-  public static final int MIN_ISR_SIZE = 2;
+  @ProtocolConstant public static final int MIN_ISR_SIZE = 2;
 
   /** Stands for a shard of a sealed stream that no longer exists. */
   public static final ShardInfo REMOVED =

@@ -1,6 +1,7 @@
 package io.onelog.replication;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.time.AppendTime;
 import io.onelog.storage.Entry;
 import io.onelog.storage.SegmentSummary;
@@ -19,6 +20,9 @@ public interface Replica extends RecordSource {
   record EpochEnd(int epoch, long endOffset) {}
 
   ShardId getShardId();
+
+  /** Returns the gate that decides which formats new entries and snapshots may use. */
+  VersionGate getVersionGate();
 
   ShardStateMachine getStateMachine();
 

@@ -1,6 +1,5 @@
 package io.onelog.metadata.state;
 
-import static io.onelog.core.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.ShardId;
@@ -153,14 +152,11 @@ final class ControllerState {
 
   /**
    * Returns an encoder of the current state that any thread may run later. Its bytes depend on the
-   * log alone, although {@code nodeVersion} is ahead if the node's voter lags.
+   * log alone, although the node may know a later version than its voter.
    */
-  Supplier<byte[]> captureSnapshot(ClusterVersion nodeVersion) {
+  Supplier<byte[]> captureSnapshot() {
     ClusterVersion clusterVersion = getClusterVersion();
-    checkInvariant(
-        nodeVersion.isAtLeast(clusterVersion),
-        "clusterVersion=%d of the state is not active on this node",
-        clusterVersion.getNumber());
+
     Snapshot snapshot =
         new Snapshot(
             version,

@@ -78,7 +78,7 @@ public final class ControllerStateMachine {
 
   /** Returns an encoder of the current state that any thread may run later. */
   public Supplier<byte[]> captureSnapshot() {
-    return state.captureSnapshot(versionGate.getActiveVersion());
+    return state.captureSnapshot();
   }
 
   /** Replaces the state, unless it is already more recent than {@code snapshot}. */
@@ -177,6 +177,10 @@ public final class ControllerStateMachine {
     if (getSession(batch) == null && !(command instanceof Command.RegisterNode)) {
       return CommandResult.createFailure(
           Status.CONFLICT, "another process is registered as nodeId=" + nodeId);
+    }
+    CommandResult admission = UpgradeRules.admitCommand(state, command);
+    if (!admission.isOk()) {
+      return admission;
     }
     return switch (command) {
       case Command.Barrier _ -> CommandResult.OK;

@@ -3,6 +3,7 @@ package io.onelog.metadata.state;
 import static io.onelog.metadata.ShardInfo.NO_NODE;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.ProtocolConstant;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.CommandResult.Status;
@@ -20,7 +21,7 @@ public final class DataLossRules {
   private static final long PRODUCER_IDS_PER_SKIPPED_ID = 1L << 24;
 
   /** The lost entries may themselves hold an accepted loss of a shard. */
-  private static final int SKIPPED_EPOCH_COUNT = 2 * ShardInfo.LOSS_EPOCH_STEP;
+  @ProtocolConstant private static final int SKIPPED_EPOCH_COUNT = 2 * ShardInfo.LOSS_EPOCH_STEP;
 
   private DataLossRules() {}
 

@@ -1,6 +1,5 @@
 package io.onelog.metadata.state;
 
-import io.onelog.core.codec.ClusterVersion;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.StopLease;
@@ -11,12 +10,6 @@ final class StopLeaseRules {
   private StopLeaseRules() {}
 
   static CommandResult acquireLease(ControllerState state, Command.AcquireStopLease request) {
-    if (!state.getClusterVersion().isAtLeast(ClusterVersion.V2)) {
-      // The sender has seen a finalization that the controller has since lost.
-      return CommandResult.createFailure(
-          CommandResult.Status.VERSION_INACTIVE,
-          "a stop lease needs cluster version 2; run `onelog upgrade finalize`");
-    }
     int nodeId = request.nodeId();
     if (state.getNode(nodeId) == null) {
       return MembershipRules.createNodeNotFound(state, nodeId);

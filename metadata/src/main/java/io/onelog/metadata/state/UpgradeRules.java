@@ -1,8 +1,13 @@
 package io.onelog.metadata.state;
 
 import static io.onelog.core.Invariants.checkInvariant;
+import static java.util.Objects.requireNonNull;
 
+import io.onelog.core.codec.ClusterVersion;
+import io.onelog.core.codec.InactiveVersionException;
+import io.onelog.core.codec.RecordCodec;
 import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.NodeBuild;
 import io.onelog.metadata.NodeInfo;
@@ -12,6 +17,8 @@ import java.util.List;
 
 /** The two phases of a finalization: every node prepares the version, then it becomes active. */
 public final class UpgradeRules {
+  private static final RecordCodec<Command> COMMAND_CODEC = RecordCodec.of(Command.class);
+
   private UpgradeRules() {}
 
   /** Returns the reasons why the cluster cannot start to use {@code version}, for its operator. */
@@ -29,6 +36,19 @@ public final class UpgradeRules {
       }
     }
     return blockers;
+  }
+
+  /** Refuses a command whose sender has seen a finalization that the controller has since lost. */
+  static CommandResult admitCommand(ControllerState state, Command command) {
+    try {
+      if (state.getClusterVersion() != ClusterVersion.NEWEST) {
+        var _ = COMMAND_CODEC.measureBytes(command, state.getClusterVersion());
+      }
+      return CommandResult.OK;
+    } catch (InactiveVersionException e) {
+      return CommandResult.createFailure(
+          CommandResult.Status.VERSION_INACTIVE, requireNonNull(e.getMessage()));
+    }
   }
 
   static CommandResult finalizeUpgrade(ControllerState state, int version) {

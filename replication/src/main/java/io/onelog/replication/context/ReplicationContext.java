@@ -8,6 +8,7 @@ import io.onelog.core.LoopCounter;
 import io.onelog.core.ShardId;
 import io.onelog.core.Stage;
 import io.onelog.core.StageSampler;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataClient;
@@ -32,6 +33,7 @@ public final class ReplicationContext {
   private static final int SLICES_PER_CHUNK = 64;
 
   private final EventLoop loop;
+  private final VersionGate versionGate;
   private final SliceScheduler slices;
   private final SharedReplicationState sharedState;
   private final ReplicationConfig config;
@@ -57,6 +59,7 @@ public final class ReplicationContext {
       Messenger messenger,
       MetadataClient metadataClient) {
     this.loop = environment.loop();
+    this.versionGate = environment.getVersionGate();
     this.config = config;
     this.sharedState =
         environment.getShared(
@@ -81,6 +84,10 @@ public final class ReplicationContext {
 
   public EventLoop getLoop() {
     return loop;
+  }
+
+  public VersionGate getVersionGate() {
+    return versionGate;
   }
 
   public SliceScheduler getSlices() {

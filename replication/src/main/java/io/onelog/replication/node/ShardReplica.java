@@ -4,6 +4,7 @@ import static io.onelog.core.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.time.AppendTime;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
@@ -102,6 +103,11 @@ final class ShardReplica implements Replica {
   @Override
   public void acceptSpanLoss(List<EntrySpan> spans, List<Integer> lostNodeIds) {
     log.getRepairer().acceptSpanLoss(spans, lostNodeIds);
+  }
+
+  @Override
+  public VersionGate getVersionGate() {
+    return services.context().getVersionGate();
   }
 
   @Override

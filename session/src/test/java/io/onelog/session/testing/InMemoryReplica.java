@@ -1,6 +1,7 @@
 package io.onelog.session.testing;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.time.AppendTime;
 import io.onelog.replication.EntryVisitor;
 import io.onelog.replication.ReadListener;
@@ -21,6 +22,7 @@ import java.util.function.LongConsumer;
 final class InMemoryReplica implements Replica {
   private static final Duration IO_DELAY = Duration.ofMillis(1);
 
+  private final VersionGate versionGate = new VersionGate();
   private final InMemoryShard shard;
   private final ShardLoop owner;
   private final ShardStateMachine stateMachine;
@@ -79,6 +81,11 @@ final class InMemoryReplica implements Replica {
           }
           owner.notifyCommitListeners(this);
         });
+  }
+
+  @Override
+  public VersionGate getVersionGate() {
+    return versionGate;
   }
 
   @Override

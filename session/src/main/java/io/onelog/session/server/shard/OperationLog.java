@@ -1,6 +1,9 @@
 package io.onelog.session.server.shard;
 
+import io.onelog.core.codec.ClusterVersion;
+import io.onelog.core.codec.FormatHeader;
 import io.onelog.core.codec.RecordCodec;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.core.loop.BudgetedJob;
@@ -19,12 +22,12 @@ import java.util.Queue;
  * An entry holds no records, and its state part is:
  *
  * <pre>
- * int8       version, 3
+ * FormatHeader
  * Operation  in RecordCodec encoding, repeated to the end
  * </pre>
  */
 public final class OperationLog {
-  private static final byte VERSION = 3;
+  private static final FormatHeader HEADER = new FormatHeader(3, 3);
   private static final int TARGET_ENTRY_BYTES = 256 << 10;
   private static final RecordCodec<SessionOperation> CODEC = RecordCodec.of(SessionOperation.class);
 
@@ -66,13 +69,8 @@ public final class OperationLog {
   }
 
   /** Applies the operations of {@code entry}, as a follower or in recovery. */
-  public static void applyEntry(Entry entry, SessionShardState state) {
-    WireReader reader = new WireReader(entry.sliceState());
-    int version = reader.readByte();
-    if (version != VERSION) {
-      throw new IllegalStateException(
-          "unsupported session entry version=" + version + " at index=" + entry.getIndex());
-    }
+  public static void applyEntry(Entry entry, SessionShardState state, VersionGate gate) {
+    WireReader reader = HEADER.read(new WireReader(entry.sliceState()), gate);
     while (reader.hasRemaining()) {
       state.apply(CODEC.read(reader));
     }
@@ -96,11 +94,23 @@ public final class OperationLog {
   /** As {@link #appendOperation}, but never ends the entry. */
   public void bufferOperation(SessionOperation operation) {
     state.apply(operation);
+    ClusterVersion version = replica.getVersionGate().getActiveVersion();
     if (buffer.getSize() == 0) {
-      buffer.writeByte(VERSION);
+      HEADER.write(buffer, version);
+    } else if (buffer.getClusterVersion() != version) {
+      convertBuffer(version);
     }
     CODEC.write(buffer, operation);
     workBudget.charge(1);
+  }
+
+  /** An entry has one version, and ending it here could split an atomic group of operations. */
+  private void convertBuffer(ClusterVersion version) {
+    WireReader reader = HEADER.read(new WireReader(buffer.toByteArray()), replica.getVersionGate());
+    HEADER.write(buffer.clear(), version);
+    while (reader.hasRemaining()) {
+      CODEC.write(buffer, CODEC.read(reader));
+    }
   }
 
   private void flushIfLarge() {

@@ -1,6 +1,8 @@
 package io.onelog.session.server.state;
 
+import io.onelog.core.codec.FormatHeader;
 import io.onelog.core.codec.RecordCodec;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.replication.SlicedTask;
@@ -14,14 +16,14 @@ import org.jspecify.annotations.Nullable;
  * The snapshot format of a session shard. Records are in {@link RecordCodec} encoding.
  *
  * <pre>
- * int8           version, 7
+ * FormatHeader
  * Header
  * Session.Image  repeated sessionCount times
  * QueueSnapshot  parts, repeated to the end
  * </pre>
  */
 public final class SessionShardSnapshot {
-  public static final byte VERSION = 7;
+  private static final FormatHeader FORMAT = new FormatHeader(7, 7);
   private static final RecordCodec<Header> HEADER_CODEC = RecordCodec.of(Header.class);
 
   /** Everything except sessions and queues. */
@@ -43,7 +45,7 @@ public final class SessionShardSnapshot {
 
   /** Returns a task that appends {@code state}, as it is during this call, to {@code writer}. */
   public static SlicedTask beginEncoding(SessionShardState state, WireWriter writer) {
-    writer.writeByte(VERSION);
+    FORMAT.write(writer, writer.getClusterVersion());
     HEADER_CODEC.write(
         writer,
         new Header(
@@ -69,13 +71,9 @@ public final class SessionShardSnapshot {
   }
 
   /** Returns a task that fills the empty {@code state} from {@code snapshot}. */
-  public static SlicedTask beginRestore(ByteBuffer snapshot, SessionShardState state) {
-    WireReader reader = new WireReader(snapshot);
-    int version = reader.readByte();
-    if (version != VERSION) {
-      throw new IllegalStateException("unsupported session snapshot version=" + version);
-    }
-    reader.setFormatVersion(version);
+  public static SlicedTask beginRestore(
+      ByteBuffer snapshot, SessionShardState state, VersionGate gate) {
+    WireReader reader = FORMAT.read(new WireReader(snapshot), gate);
     return beginRestore(reader, HEADER_CODEC.read(reader), SessionEncoder.CODEC::read, state);
   }
 

@@ -3,6 +3,7 @@ package io.onelog.session.server.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.replication.SlicedTask;
 import io.onelog.session.Subscription;
@@ -42,7 +43,8 @@ class QueueReplayTest {
       applyRandomOperations(random, 100);
 
       SessionShardState follower = new SessionShardState(0, followerIndex);
-      SessionShardSnapshot.beginRestore(snapshot.getView(), follower).runSlice(Integer.MAX_VALUE);
+      SessionShardSnapshot.beginRestore(snapshot.getView(), follower, new VersionGate())
+          .runSlice(Integer.MAX_VALUE);
       operations.forEach(follower::apply);
 
       assertThat(describeState(follower)).isEqualTo(describeState(leader));

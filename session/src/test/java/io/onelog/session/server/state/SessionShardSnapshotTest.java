@@ -3,6 +3,7 @@ package io.onelog.session.server.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.replication.SlicedTask;
 import io.onelog.security.Principal;
@@ -45,7 +46,8 @@ class SessionShardSnapshotTest {
       }
 
       SessionShardState restored = new SessionShardState(0, new SubscriptionIndex());
-      SlicedTask restore = SessionShardSnapshot.beginRestore(output.getView(), restored);
+      SlicedTask restore =
+          SessionShardSnapshot.beginRestore(output.getView(), restored, new VersionGate());
       int sliceCount = 1;
       while (!restore.runSlice(SLICE_BYTES)) {
         sliceCount++;

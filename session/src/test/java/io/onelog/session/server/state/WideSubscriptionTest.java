@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.security.Principal;
 import io.onelog.session.Subscription;
@@ -51,7 +52,8 @@ class WideSubscriptionTest {
     WireWriter output = new WireWriter();
     SessionShardSnapshot.beginEncoding(state, output).runSlice(Integer.MAX_VALUE);
     SessionShardState restored = new SessionShardState(0, new SubscriptionIndex());
-    SessionShardSnapshot.beginRestore(output.getView(), restored).runSlice(Integer.MAX_VALUE);
+    SessionShardSnapshot.beginRestore(output.getView(), restored, new VersionGate())
+        .runSlice(Integer.MAX_VALUE);
 
     assertThat((long) output.getSize()).isLessThan(state.getSizeBytes());
     assertThat(SessionShardSnapshotTest.describeSessions(restored))

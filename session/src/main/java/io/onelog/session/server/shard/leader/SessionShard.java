@@ -77,7 +77,7 @@ public final class SessionShard implements ShardStateMachine {
       getOrStartMigration().applyEntry(entry.sliceState());
     } else {
       migration = null;
-      OperationLog.applyEntry(entry, state);
+      OperationLog.applyEntry(entry, state, replica.getVersionGate());
     }
     updateAccounts();
   }
@@ -91,6 +91,7 @@ public final class SessionShard implements ShardStateMachine {
 
   @Override
   public SlicedTask beginSnapshot(WireWriter output) {
+    output.setClusterVersion(replica.getVersionGate().getActiveVersion());
     return SessionShardSnapshot.beginEncoding(state, output);
   }
 
@@ -177,7 +178,7 @@ public final class SessionShard implements ShardStateMachine {
   private SlicedTask beginDecoding(ByteBuffer snapshot) {
     return SessionMigration.isEarlierSnapshot(snapshot)
         ? getOrStartMigration().beginRestore(snapshot)
-        : SessionShardSnapshot.beginRestore(snapshot, state);
+        : SessionShardSnapshot.beginRestore(snapshot, state, replica.getVersionGate());
   }
 
   private SessionMigration getOrStartMigration() {
