@@ -4,6 +4,6 @@
 
 **Cause.** The hook only reads whether a stop is safe. Nothing records that a node has been allowed to stop.
 
-**Open** as `two-pods-pass-pre-stop`. No fix was attempted, because worse bugs came first.
+**Fixed** by the [stop lease](2142-planned-restart.md).
 
-**Test.** `VerdictsIT`, expected to fail.
+**Test.** `VerdictsIT`.

@@ -139,6 +139,41 @@ class NetworkMessengerTest {
   }
 
   @Test
+  void shouldFindPeerThatSelectsConnectionWithUnversionedHandshake() {
+    SimulatedProcess oldNode = simulator.getHost("host2").startProcess();
+    HostPort address = oldNode.getHost().getAddress(PORT);
+    byte[] pingAndSelect = HexFormat.of().parseHex("00000006000300000000000000080002000000000202");
+    oldNode
+        .getNetwork()
+        .listen(
+            address,
+            connection -> {
+              connection.write(ByteBuffer.wrap(pingAndSelect));
+              return new ConnectionHandler() {
+                @Override
+                public void onData(ByteBuffer data) {
+                  data.position(data.limit());
+                }
+
+                @Override
+                public void onClosed() {}
+              };
+            });
+    List<OptionalInt> results = new ArrayList<>();
+
+    UnversionedPeerProbe.findUnversionedPeer(
+        second.process,
+        second.process.getNetwork(),
+        1,
+        4,
+        Map.of(0, new HostPort("host0", PORT), 2, address),
+        results::add);
+    simulator.runFor(TIMEOUT);
+
+    assertThat(results).containsExactly(OptionalInt.of(2));
+  }
+
+  @Test
   void shouldNotTakeCurrentBuildForUnversionedPeer() {
     List<OptionalInt> results = new ArrayList<>();
 

@@ -321,7 +321,6 @@ public final class IdentityManager {
       return;
     }
     List<Integer> awaitedNodeIds = verifier.listAwaitedNodeIds();
-    // The messenger logs why it refuses a node, and no loss needs to be accepted for that.
     if (!awaitedNodeIds.isEmpty()
         && !awaitedNodeIds.equals(loggedAwaitedNodeIds)
         && messenger.getIncompatibleNodes().isEmpty()) {
