@@ -27,9 +27,8 @@ class UnsynchronizedClockTest {
     device.expirySeconds = 60;
     device.connect(0).disconnect();
     cluster.runForSeconds(20);
-    long agreedUntilMillis = clock.getHostMillis() + Duration.ofHours(1).toMillis();
     clock.setCalibration(
-        new Calibration(trueOffsetMillis, 0, 0, 0, agreedUntilMillis, 0, true, false));
+        new Calibration(trueOffsetMillis, 0, 0, 0, Long.MAX_VALUE, 0, true, false));
     cluster.runForSeconds(1);
     cluster.failOver(cluster.getSessionShard("d1"), 0);
 

@@ -31,6 +31,7 @@ public abstract class Checker {
         new Qos2ExpiryChecker(),
         new SubscriptionStartChecker(),
         new ResumptionChecker(history),
+        new SessionLifetimeChecker(cluster, coverage),
         new SavedGroupChecker(),
         new DeletionChecker(cluster, coverage),
         new QuorumChecker(history, coverage),

@@ -13,6 +13,7 @@ import io.onelog.simulation.client.mqtt.ExpiryProbe;
 import io.onelog.simulation.client.mqtt.LimitClient;
 import io.onelog.simulation.client.mqtt.MeterClients;
 import io.onelog.simulation.client.mqtt.SessionFloodClient;
+import io.onelog.simulation.client.mqtt.SessionProbe;
 import io.onelog.simulation.client.mqtt.SlowQos2Subscriber;
 import io.onelog.simulation.cluster.ClusterShape;
 import io.onelog.simulation.cluster.Draws;
@@ -102,6 +103,7 @@ public final class Workload {
     }
     if (Draws.drawChance(random, 40)) {
       addClient("expiry", ExpiryProbe::new);
+      addClient("session", SessionProbe::new);
     }
     if (Draws.drawChance(random, 40)) {
       addClient("slow", SlowQos2Subscriber::new);

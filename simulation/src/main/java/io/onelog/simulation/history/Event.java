@@ -115,6 +115,22 @@ public sealed interface Event {
   /** The device's latest CONNECT got a CONNACK, or later a DISCONNECT, that is not retriable. */
   record LoginAnswered(String device, int reasonCode) implements Event {}
 
+  /** A CONNECT is about to create the session of a new client id. */
+  record SessionRequested(String clientId) implements Event {}
+
+  /** The client id is not used again, and its session has no known outcome. */
+  record SessionAbandoned(String clientId) implements Event {}
+
+  /**
+   * The client has returned to a session with {@code expiry}.
+   *
+   * @param wasCleanStartRefused whether a CONNECT with Clean Start got a negative CONNACK in
+   *     between
+   */
+  record SessionProbed(
+      String clientId, Duration expiry, boolean wasCleanStartRefused, boolean isPresent)
+      implements Event {}
+
   /** A response breaks the protocol, or refuses a valid request with an error that is final. */
   record InvalidResponse(String client, String description) implements Event {}
 

@@ -6,13 +6,16 @@ import java.time.Duration;
 
 /**
  * The time for which a session shard has been writable, in milliseconds. Its leader advances it by
- * the monotonic clock, and a new leader continues from the last logged value. It is therefore never
- * ahead of real time, and stops while no device could resume its session. See
+ * the monotonic clock, and a new leader continues from the last logged value. It stops while no
+ * device could resume its session, and while the cluster's clocks do not confirm its rate. See
  * journal/2001-session-clock.md.
  */
 public final class SessionClock {
   /** A longer gap between two ticks is a pause of the process, which is an outage of the shard. */
   private static final long MAX_STEP_MS = 1000;
+
+  /** Bounds the error that one monotonic clock with a wrong rate can cause. */
+  private static final long MAX_LEAD_MS = 1500;
 
   private static final long MIN_LOGGING_PERIOD_MS = 1000;
 
@@ -24,7 +27,11 @@ public final class SessionClock {
   private final long maxStepMs;
   private long tickMs;
   private long tickMonotonicMs;
+  private long tickUptimeMs;
   private boolean isRunning;
+
+  /** How far this clock has run ahead of the uptime that a majority of clocks has confirmed. */
+  private long leadMs;
 
   public SessionClock(
       ClusterClock hostClock, EndedConnections logged, Duration tickInterval, boolean isWritable) {
@@ -33,6 +40,7 @@ public final class SessionClock {
     maxStepMs = Math.max(MAX_STEP_MS, 2 * tickInterval.toMillis());
     tickMs = logged.getClockMillis();
     tickMonotonicMs = hostClock.getMonotonicMillis();
+    tickUptimeMs = hostClock.getAgreedUptimeMillis();
     isRunning = isWritable;
   }
 
@@ -43,7 +51,17 @@ public final class SessionClock {
   /** Must be called at every tick. */
   void setRunning(boolean isWritable) {
     long monotonicMs = hostClock.getMonotonicMillis();
-    tickMs = computeMillis(monotonicMs);
+    long stepMs = computeMillis(monotonicMs) - tickMs;
+    long uptimeMs = hostClock.getAgreedUptimeMillis();
+    long confirmedMs = Math.max(0, uptimeMs - tickUptimeMs);
+    if (confirmedMs > 0) {
+      // The next confirmation is as far away as the previous one.
+      leadMs = Math.max(leadMs + stepMs, 0) - confirmedMs;
+    } else if (hostClock.hasSeenAgreement()) {
+      leadMs += stepMs;
+    }
+    tickMs += stepMs;
+    tickUptimeMs = uptimeMs;
     tickMonotonicMs = monotonicMs;
     isRunning = isWritable;
   }
@@ -63,6 +81,7 @@ public final class SessionClock {
   }
 
   private long computeMillis(long monotonicMs) {
-    return tickMs + (isRunning ? Math.min(monotonicMs - tickMonotonicMs, maxStepMs) : 0);
+    long limitMs = isRunning ? Math.min(maxStepMs, MAX_LEAD_MS - leadMs) : 0;
+    return tickMs + Math.min(monotonicMs - tickMonotonicMs, limitMs);
   }
 }

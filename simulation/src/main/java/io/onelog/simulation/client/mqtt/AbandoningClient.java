@@ -95,7 +95,7 @@ public final class AbandoningClient implements Client {
         .forEach(unorderedNumbers::set);
     int flags = WILL_FLAG | (context.getRandom().nextBoolean() ? CLEAN_START_FLAG : 0);
     WireWriter body =
-        startConnect(context.name(), flags, Draws.drawValue(context.getRandom(), 0, 60));
+        Packets.startConnect(context.name(), flags, Draws.drawValue(context.getRandom(), 0, 60));
     Packets.writeString(body.writeByte(0), TOPIC)
         .writeShort(Integer.BYTES)
         .writeInt(2 * connections.size() + 1);
@@ -141,7 +141,8 @@ public final class AbandoningClient implements Client {
           opened.add(observer);
 
           observer.sendPacket(
-              Packets.encodePacket(Packets.CONNECT, 0, startConnect("", CLEAN_START_FLAG, 0)));
+              Packets.encodePacket(
+                  Packets.CONNECT, 0, Packets.startConnect("", CLEAN_START_FLAG, 0)));
           observer.sendPacket(Packets.encodeSubscribe(true, TOPIC, 0, 1));
         },
         reconnect);
@@ -161,17 +162,5 @@ public final class AbandoningClient implements Client {
       }
       lastReceivedRank = rank;
     }
-  }
-
-  private static WireWriter startConnect(String clientId, int flags, int expirySeconds) {
-    WireWriter properties =
-        new WireWriter().writeByte(Packets.SESSION_EXPIRY_PROPERTY).writeInt(expirySeconds);
-    WireWriter body =
-        Packets.writeString(new WireWriter(), "MQTT")
-            .writeByte(5)
-            .writeByte(flags)
-            .writeShort(10)
-            .writeBytes(properties.getView());
-    return Packets.writeString(body, clientId);
   }
 }

@@ -161,4 +161,17 @@ final class Packets {
         .writeBytes(body.getView())
         .getView();
   }
+
+  /** Returns the body of an MQTT 5 CONNECT, up to its client id. */
+  static WireWriter startConnect(String clientId, int flags, int expirySeconds) {
+    WireWriter properties =
+        new WireWriter().writeByte(Packets.SESSION_EXPIRY_PROPERTY).writeInt(expirySeconds);
+    WireWriter body =
+        Packets.writeString(new WireWriter(), "MQTT")
+            .writeByte(5)
+            .writeByte(flags)
+            .writeShort(10)
+            .writeBytes(properties.getView());
+    return Packets.writeString(body, clientId);
+  }
 }

@@ -1,7 +1,6 @@
 package io.onelog.session.server.shard.connection;
 
-import io.onelog.session.server.shard.SessionClock;
-import java.time.Duration;
+import io.onelog.session.SessionConfig;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Collections;
@@ -12,20 +11,23 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * Checks that wait for one grace period. It is measured by the {@link SessionClock}, because a
- * device can return only while the shard is writable.
+ * Checks that wait for one grace period. Only the ticks at which the shard is writable count,
+ * because only then can a device return.
  */
 final class GracePeriods {
-  private record GracePeriod(long endMs, Supplier<Iterator<Runnable>> checks) {}
+  private record GracePeriod(long endTick, Supplier<Iterator<Runnable>> checks) {}
 
-  private final SessionClock clock;
-  private final long durationMs;
+  private final long durationTickCount;
   private final Queue<GracePeriod> periods = new ArrayDeque<>();
   private Iterator<Runnable> dueChecks = Collections.emptyIterator();
+  private long tickCount;
 
-  GracePeriods(SessionClock clock, Duration duration) {
-    this.clock = clock;
-    durationMs = duration.toMillis();
+  GracePeriods(SessionConfig.Timeouts timeouts) {
+    durationTickCount = timeouts.gatewayGracePeriod().dividedBy(timeouts.tickInterval());
+  }
+
+  void countWritableTick() {
+    tickCount++;
   }
 
   /**
@@ -35,7 +37,7 @@ final class GracePeriods {
   <T> void startPeriod(Collection<T> items, Consumer<T> check) {
     periods.add(
         new GracePeriod(
-            clock.getMillis() + durationMs,
+            tickCount + durationTickCount,
             () ->
                 List.copyOf(items).stream()
                     .<Runnable>map(item -> () -> check.accept(item))
@@ -45,7 +47,7 @@ final class GracePeriods {
   /** Runs one due check, and returns false if there is none. */
   boolean runNextCheck() {
     while (!dueChecks.hasNext()) {
-      if (periods.isEmpty() || periods.element().endMs() > clock.getMillis()) {
+      if (periods.isEmpty() || periods.element().endTick() > tickCount) {
         return false;
       }
       dueChecks = periods.remove().checks().get();

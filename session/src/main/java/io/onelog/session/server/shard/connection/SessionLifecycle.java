@@ -85,7 +85,7 @@ public final class SessionLifecycle {
     Duration gracePeriod = context.config().timeouts().gatewayGracePeriod();
     lostConnections = new LostConnections(context.loop().getClock(), gracePeriod);
     deadlines = new SessionDeadlines(log.getClock(), context.loop().getClock());
-    gracePeriods = new GracePeriods(log.getClock(), gracePeriod);
+    gracePeriods = new GracePeriods(context.config().timeouts());
     gracePeriods.startPeriod(state.getSessions(), this::checkInheritedSession);
   }
 
@@ -218,7 +218,10 @@ public final class SessionLifecycle {
   }
 
   /** Must be called at every tick, even if the shard is not writable. */
-  public void onTick() {
+  public void onTick(boolean isWritable) {
+    if (isWritable) {
+      gracePeriods.countWritableTick();
+    }
     if (context.access().mayRenewLeasesWithoutController()) {
       lostConnections.recordPossibleRenewal();
     }

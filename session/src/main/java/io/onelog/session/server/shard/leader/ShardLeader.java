@@ -308,7 +308,7 @@ public final class ShardLeader implements ShareTransport.Leader {
         .forEach(channel -> closeChannel(channel.getGateway()));
     drains.onTick(silenceTimer);
     arbiter.onTick();
-    lifecycle.onTick();
+    lifecycle.onTick(replica.isWritable());
     if (replica.isWritable()) {
       lifecycleJob.runSteps();
       cursors.onTick();
