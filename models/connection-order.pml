@@ -20,6 +20,10 @@
 #define WILL_EPOCH 12      /* A will consumes an epoch. */
 #define CLOSE_ARRIVES 13   /* An assumption: a close reaches its host before the next CONNECT does. */
 #define CONNECT_ARRIVES 14 /* An assumption: so does the CONNECT itself. */
+#define HELD_CHECK 15      /* A held CONNECT is compared with its limit again in its turn. */
+#define DRAIN_WAIT 16      /* A will and later publishes wait for a connection's drain. */
+#define LOGGED_DRAIN 17    /* A new leader knows the drains. */
+#define SILENT_TIMEOUT 18  /* A gateway sends no negative CONNACK for an unanswered request. */
 
 /* Bounds, from models/checks.txt: CONNECTION_COUNT. */
 
@@ -27,13 +31,14 @@
 /* ClientFences.getExcludingFence lies between two epochs. */
 #define EPOCH_STEP 2
 
-mtype = { IN_NETWORK, IN_SOCKET, READY, SENT, CONFLICT, ACCEPTED, ESTABLISHED, REFUSED };
+mtype = { IN_NETWORK, IN_SOCKET, READY, SENT, HELD, CONFLICT, ACCEPTED, ESTABLISHED, DRAINED, REFUSED };
 
 typedef Connection {
   mtype phase;
   bool is_closed; /* as the gateway's host sees it */
   byte limit;     /* PendingConnect */
   bool is_client_waiting; /* in the request */
+  bool has_refusal; /* the client has a negative CONNACK */
   byte conflict_epoch;
   byte epoch; /* 0 until the session shard accepts it */
   byte ownership_epoch;
@@ -48,16 +53,20 @@ byte opened_count;
 byte last_epoch, client_epoch;
 byte owner = NO_CONNECTION;
 bool has_session;
-byte due_wills;
+byte due_wills, drains;
+
+/* The connections whose drain has ended because their gateway counted as lost. */
+byte abandoned;
 
 /* ClientFences, and the log as the rank of its last record. */
 byte fence, fence_floor, floor_epoch, last_rank;
 
-/* SessionLifecycle.disconnectSession and WillPublisher.triggerWill */
+/* PublishDrains.startDrain, SessionLifecycle.logEnd and WillPublisher.triggerWill */
 inline end_connection() {
   last_epoch = last_epoch + (HAS_RULE(WILL_EPOCH) -> EPOCH_STEP : 0);
   connections[owner].will_epoch = last_epoch;
   due_wills = due_wills | BIT(owner);
+  drains = drains | BIT(owner);
   owner = NO_CONNECTION
 }
 
@@ -72,8 +81,11 @@ inline raise_fence(min_epoch, later_floor) {
 }
 
 #define IS_COMPARED (has_session || HAS_RULE(ENDED_SESSION))
-#define IS_CONFLICT ((HAS_RULE(EPOCH_LIMIT) && IS_COMPARED && client_epoch >= SELF.limit) || \
-  (HAS_RULE(CLOSED_CHECK) && owner != NO_CONNECTION && !SELF.is_client_waiting))
+#define IS_CONFLICT (HAS_RULE(EPOCH_LIMIT) && IS_COMPARED && client_epoch >= SELF.limit)
+#define MAY_DISPLACE (SELF.is_client_waiting || !HAS_RULE(CLOSED_CHECK))
+#define IS_ADMITTED ((SELF.phase == SENT && !IS_CONFLICT && owner == NO_CONNECTION) || \
+  (SELF.phase == HELD && MAY_DISPLACE && !(HAS_RULE(HELD_CHECK) && IS_CONFLICT)))
+#define AWAITS_DRAIN(end) (HAS_RULE(DRAIN_WAIT) && (drains & (BIT(end) - 1)) != 0)
 #define HAS_EARLIER_WILL ((due_wills & (BIT(self) - 1)) != 0)
 
 active [CONNECTION_COUNT] proctype run_connection() {
@@ -105,20 +117,27 @@ end:
        printf("gateway %d sends Connect\n", self);
        SELF.is_client_waiting = !SELF.is_closed;
        SELF.phase = SENT }
-  :: d_step { SELF.phase == SENT ->
-       printf("gateway %d loses its channel\n", self);
+  :: d_step { SELF.phase == SENT && !HAS_RULE(SILENT_TIMEOUT) ->
+       printf("gateway %d answers a timeout with a refusal\n", self);
+       SELF.has_refusal = true }
+  :: d_step { SELF.phase == SENT || SELF.phase == HELD ->
+       printf("gateway %d loses its channel, or is asked to repeat the request\n", self);
        SELF.phase = READY }
   :: d_step { SELF.phase == SENT && SELF.is_client_waiting && !HAS_RULE(RENEWAL_ORDER) ->
        printf("gateway %d reads the limit after the socket\n", self);
        SELF.limit = last_epoch + 1 }
-  /* ConnectOrder.reportConflict */
-  :: d_step { SELF.phase == SENT && IS_CONFLICT ->
+  /* ConnectArbiter.judgeRequest */
+  :: d_step { SELF.phase == SENT && !IS_CONFLICT && owner != NO_CONNECTION ->
+       printf("Connect %d is held\n", self);
+       SELF.phase = HELD }
+  :: d_step { (SELF.phase == SENT || SELF.phase == HELD) && IS_CONFLICT ->
        printf("Connect %d conflicts\n", self);
        SELF.conflict_epoch = client_epoch;
        SELF.phase = CONFLICT }
-  /* ConnectHandler.handleConnect */
-  :: d_step { SELF.phase == SENT && !IS_CONFLICT ->
+  /* ConnectHandler.acceptConnect */
+  :: d_step { IS_ADMITTED ->
        printf("Connect %d is accepted\n", self);
+       assert(!SELF.has_refusal);
        if
        :: owner != NO_CONNECTION -> assert(owner < self && SELF.is_client_waiting); end_connection()
        :: else
@@ -153,9 +172,25 @@ end:
        printf("the session of %d ends\n", self);
        end_connection();
        has_session = false }
+  /* PublishDrains.completeDrain */
+  :: d_step { SELF.phase == ESTABLISHED && CONTAINS(drains, self) ->
+       printf("gateway %d reports that its publishes are committed\n", self);
+       drains = drains & ~BIT(self);
+       SELF.ownership_epoch = 0;
+       SELF.phase = DRAINED }
+  :: d_step { CONTAINS(drains, self) ->
+       printf("gateway %d counts as lost\n", self);
+       drains = drains & ~BIT(self);
+       abandoned = abandoned | BIT(self) }
+  :: d_step { drains != 0 && !HAS_RULE(LOGGED_DRAIN) ->
+       printf("a new leader knows no drain\n");
+       drains = 0 }
+  :: d_step { SELF.phase == ESTABLISHED && fence > SELF.epoch ->
+       printf("a publish of %d is fenced\n", self);
+       assert(CONTAINS(abandoned, self)) }
   /* ConnectionOrderGuard.admitPublish. An older ownership epoch could only be refused sooner. */
   :: d_step { SELF.phase == ESTABLISHED && !(HAS_RULE(WILL_WAIT) && HAS_EARLIER_WILL) &&
-              fence <= SELF.epoch && floor_epoch <= SELF.ownership_epoch ->
+              !AWAITS_DRAIN(self) && fence <= SELF.epoch && floor_epoch <= SELF.ownership_epoch ->
        printf("a publish of %d is appended\n", self);
        append_record(2 * self);
        if
@@ -163,7 +198,7 @@ end:
        :: else
        fi; skip }
   /* ConnectionOrderGuard.admitWill */
-  :: d_step { CONTAINS(due_wills, self) && !HAS_EARLIER_WILL ->
+  :: d_step { CONTAINS(due_wills, self) && !HAS_EARLIER_WILL && !AWAITS_DRAIN(self + 1) ->
        printf("the will of %d is appended\n", self);
        append_record(2 * self + 1);
        if

@@ -2,11 +2,13 @@ package io.onelog.session.testing;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.RecordCodec;
+import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.core.time.AppendTime;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.replication.ShardStateMachine;
+import io.onelog.session.server.state.SessionOperation;
 import io.onelog.storage.Entry;
 import io.onelog.storage.EntryType;
 import io.onelog.stream.server.retained.ReplacedMessages;
@@ -98,6 +100,20 @@ public final class InMemoryShard {
 
   public int getEntryCount() {
     return entries.size();
+  }
+
+  /** Decodes the log of a session shard. */
+  public List<SessionOperation> listOperations() {
+    RecordCodec<SessionOperation> codec = RecordCodec.of(SessionOperation.class);
+    List<SessionOperation> operations = new ArrayList<>();
+    for (Entry entry : entries) {
+      WireReader reader = new WireReader(entry.sliceState());
+      reader.readByte();
+      while (reader.hasRemaining()) {
+        operations.add(codec.read(reader));
+      }
+    }
+    return operations;
   }
 
   public long getStateBytes() {

@@ -26,7 +26,6 @@ public final class ScriptedDevice implements ConnectionHandler {
 
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final int WILL_DELAY_PROPERTY = 0x18;
-  private static final int SESSION_EXPIRY_SECONDS = 3_600;
 
   /** A will whose payload is {@code offline}. */
   public record Will(String topic, int delaySeconds) {}
@@ -37,6 +36,7 @@ public final class ScriptedDevice implements ConnectionHandler {
   private @Nullable Connection socket;
   private int nextPacketId = 1;
   private int releaseCount;
+  private int expirySeconds = 3_600;
   private boolean isSessionPresent;
   private boolean isClosed;
 
@@ -62,7 +62,7 @@ public final class ScriptedDevice implements ConnectionHandler {
     WireWriter body = Packets.writeString(new WireWriter(), "MQTT").writeByte(5);
     body.writeByte(0b1100_0000 | (isCleanStart ? 0b10 : 0) | (will == null ? 0 : 0b1100))
         .writeShort(0);
-    writeProperty(body, Packets.SESSION_EXPIRY_PROPERTY, SESSION_EXPIRY_SECONDS);
+    writeProperty(body, Packets.SESSION_EXPIRY_PROPERTY, expirySeconds);
     Packets.writeString(body, clientId);
     if (will != null) {
       writeProperty(body, WILL_DELAY_PROPERTY, will.delaySeconds());
@@ -107,7 +107,7 @@ public final class ScriptedDevice implements ConnectionHandler {
   /** Sends DISCONNECT, and runs until the gateway has closed the socket. */
   public void disconnect(boolean endsSession) {
     WireWriter body = new WireWriter().writeByte(0);
-    writeProperty(body, Packets.SESSION_EXPIRY_PROPERTY, endsSession ? 0 : SESSION_EXPIRY_SECONDS);
+    writeProperty(body, Packets.SESSION_EXPIRY_PROPERTY, endsSession ? 0 : expirySeconds);
     exchangePacket(Packets.encodePacket(Packets.DISCONNECT, 0, body));
   }
 
@@ -123,6 +123,10 @@ public final class ScriptedDevice implements ConnectionHandler {
 
   public boolean isSessionPresent() {
     return isSessionPresent;
+  }
+
+  public void setExpirySeconds(int expirySeconds) {
+    this.expirySeconds = expirySeconds;
   }
 
   public boolean isClosed() {
