@@ -320,8 +320,6 @@ public final class ProducerTable {
     return loggedTimeMs;
   }
 
-  /** Returns the remembered batches of {@code producerId}, oldest first. */
-
   /** Returns the batches in an order in which adding them rebuilds this table. */
   List<Batch> listBatches() {
     List<Batch> batches = new ArrayList<>(getActiveCount());
