@@ -15,5 +15,7 @@ A header that cannot apply to a stream is ignored.
 | | Delete it | Chosen. It is in commit 0a980aac. `StockClientDeliveryIT` shows Paho's defects against a mock broker. |
 
 **A wrong assumption.** Keys were thought to have an unambiguous escape already. `KeyEncoding` escaped only U+0000 among the control characters.
+A Kafka key with one therefore still gives an ambiguous topic level outside the stream `mqtt`. Escaping it in hexadecimal also needs
+a migration of the retained messages that are stored under the old topic.
 
 **Size.** 172 lines of production code added and 366 deleted.

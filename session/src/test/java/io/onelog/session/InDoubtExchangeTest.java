@@ -179,6 +179,34 @@ class InDoubtExchangeTest {
     assertThat(device.payloads).containsExactly("0", "1", "2");
   }
 
+  /** MQTT-4.8.2-5 forbids another member for a message that may have been sent. */
+  @Test
+  void shouldDropOnlyLeasesInDoubtWhenSharedMemberEnds() {
+    String filter = "$share/workers/devices/d2/commands";
+    Device member = new Device(cluster, "member");
+    member.qos2Maximum = 5;
+    member.acknowledging = false;
+    member.expirySeconds = 1;
+    Device other = new Device(cluster, "other").connect(1).subscribe(filter, 2);
+    other.disconnect();
+    member.connect(0).subscribe(filter, 2);
+    for (int index = 0; index < MESSAGE_COUNT; index++) {
+      cluster.publish("devices/d2/commands", 2, Integer.toString(index));
+    }
+    cluster.runForSeconds(2);
+
+    cluster.restartGateway(0);
+    cluster.failOver(cluster.getSessionShard("member"), 0);
+    cluster.runForSeconds(60);
+    other.connect(1);
+    cluster.runForSeconds(5);
+
+    assertThat(member.payloads).hasSize(5);
+    assertThat(other.payloads)
+        .hasSize(MESSAGE_COUNT - 10)
+        .doesNotContainAnyElementsOf(member.payloads);
+  }
+
   private void publishWithoutExpiry(String payload) {
     cluster.settle();
     cluster.publish(createMessage(TOPIC, 2, payload));

@@ -148,7 +148,7 @@ public final class InMemoryStreams {
 
       @Override
       public PublishClient getPublishClient() {
-        return createPublishClient(loop, () -> cancelled);
+        return new WillPublishClient(loop, () -> cancelled);
       }
 
       @Override
@@ -169,104 +169,110 @@ public final class InMemoryStreams {
     };
   }
 
-  private PublishClient createPublishClient(EventLoop loop, BooleanSupplier isCancelled) {
-    return new PublishClient() {
-      @Override
-      public ShardId resolve(Publication publication) {
-        return resolver.resolve(publication);
-      }
+  private final class WillPublishClient implements PublishClient {
+    private final EventLoop loop;
+    private final BooleanSupplier isCancelled;
 
-      @Override
-      public boolean hasCapacity(ShardId shard) {
-        return !areWillsBlocked;
-      }
+    WillPublishClient(EventLoop loop, BooleanSupplier isCancelled) {
+      this.loop = loop;
+      this.isCancelled = isCancelled;
+    }
 
-      @Override
-      public void awaitCapacity(ShardId shard, Runnable callback) {
-        loop.schedule(WRITE_DELAY, callback);
-      }
+    @Override
+    public ShardId resolve(Publication publication) {
+      return resolver.resolve(publication);
+    }
 
-      @Override
-      public boolean hasSharedCapacity(int sizeBytes) {
-        return true;
-      }
+    @Override
+    public boolean hasCapacity(ShardId shard) {
+      return !areWillsBlocked;
+    }
 
-      @Override
-      public void awaitSharedCapacity(Runnable callback) {
-        loop.execute(callback);
-      }
+    @Override
+    public void awaitCapacity(ShardId shard, Runnable callback) {
+      loop.schedule(WRITE_DELAY, callback);
+    }
 
-      @Override
-      public boolean publish(
-          ShardId shard,
-          Publication publication,
-          long sessionId,
-          long connectionEpoch,
-          int packetId,
-          PublishListener listener,
-          int token) {
-        MqttMessage message = publication.toMessage();
-        loop.schedule(
-            WRITE_DELAY,
-            () -> {
-              if (isCancelled.getAsBoolean()) {
-                return;
-              }
-              listener.onComplete(
-                  token,
-                  storeWill(
-                      new OpenSession(shard, sessionId), loop.getClock().getHostMillis(), message));
-            });
-        return true;
-      }
+    @Override
+    public boolean hasSharedCapacity(int sizeBytes) {
+      return true;
+    }
 
-      @Override
-      public boolean isStreamDeleted(int streamId) {
-        throw new UnsupportedOperationException();
-      }
+    @Override
+    public void awaitSharedCapacity(Runnable callback) {
+      loop.execute(callback);
+    }
 
-      @Override
-      public int getNextStreamId() {
-        throw new UnsupportedOperationException("only a gateway calls getNextStreamId");
-      }
+    @Override
+    public boolean publish(
+        ShardId shard,
+        Publication publication,
+        long sessionId,
+        long connectionEpoch,
+        int packetId,
+        PublishListener listener,
+        int token) {
+      MqttMessage message = publication.toMessage();
+      loop.schedule(
+          WRITE_DELAY,
+          () -> {
+            if (isCancelled.getAsBoolean()) {
+              return;
+            }
+            listener.onComplete(
+                token,
+                storeWill(
+                    new OpenSession(shard, sessionId), loop.getClock().getHostMillis(), message));
+          });
+      return true;
+    }
 
-      @Override
-      public boolean mayShareTopic(ShardId shard, ShardId otherShard) {
-        return false;
-      }
+    @Override
+    public boolean isStreamDeleted(int streamId) {
+      throw new UnsupportedOperationException();
+    }
 
-      @Override
-      public void probe(
-          ShardId shard,
-          Publication publication,
-          long sessionId,
-          long connectionEpoch,
-          int packetId,
-          PublishListener listener,
-          int token) {
-        throw new AssertionError("no shards share a topic");
-      }
+    @Override
+    public int getNextStreamId() {
+      throw new UnsupportedOperationException("only a gateway calls getNextStreamId");
+    }
 
-      @Override
-      public void probeHeldCount(
-          ShardId shard,
-          long sessionId,
-          long connectionEpoch,
-          int knownCount,
-          PublishListener listener) {
-        throw new AssertionError("only a gateway sends probes");
-      }
+    @Override
+    public boolean mayShareTopic(ShardId shard, ShardId otherShard) {
+      return false;
+    }
 
-      @Override
-      public void release(
-          ShardId shard,
-          long sessionId,
-          long connectionEpoch,
-          int packetId,
-          PublishListener listener,
-          int token) {
-        throw new UnsupportedOperationException("a will is released by closing its session");
-      }
-    };
+    @Override
+    public void probe(
+        ShardId shard,
+        Publication publication,
+        long sessionId,
+        long connectionEpoch,
+        int packetId,
+        PublishListener listener,
+        int token) {
+      throw new AssertionError("no shards share a topic");
+    }
+
+    @Override
+    public void probeHeldCount(
+        ShardId shard,
+        long sessionId,
+        long connectionEpoch,
+        int knownCount,
+        PublishListener listener) {
+      throw new AssertionError("only a gateway sends probes");
+    }
+
+    @Override
+    public void release(
+        ShardId shard,
+        long sessionId,
+        long connectionEpoch,
+        int packetId,
+        PublishListener listener,
+        int token) {
+      throw new UnsupportedOperationException("a will is released by closing its session");
+    }
   }
 }

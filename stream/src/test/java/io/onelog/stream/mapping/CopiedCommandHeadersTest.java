@@ -95,6 +95,17 @@ class CopiedCommandHeadersTest {
     check.accept(createRecord(new byte[] {0, '\n'}));
   }
 
+  /** The copy equals, byte for byte, a command that is forwarded on purpose. */
+  @Test
+  void shouldApplyCopiedSubtopicInTemplateWithWildcard() {
+    RecordReader derived = createRecord(KEY, SUBTOPIC);
+
+    createCheck("hourly/{key}/#", KEY_SHARD_INDEX).accept(derived);
+
+    assertThat(RecordDecoder.decodeTopic(TopicTemplate.parse("hourly/{key}/#"), derived))
+        .isEqualTo("hourly/d42/limit");
+  }
+
   private static byte[] createWindowedKey(int windowIndex, int suffixBytes) {
     return ByteBuffer.allocate(KEY.length + suffixBytes)
         .put(KEY)
