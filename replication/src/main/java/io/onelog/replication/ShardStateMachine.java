@@ -121,7 +121,10 @@ public interface ShardStateMachine {
     return false;
   }
 
-  /** Runs before the snapshot that follows an accepted loss of entries or of a snapshot. */
+  /**
+   * Runs before the snapshot that follows an accepted loss of entries or of a snapshot. A state
+   * machine that has acquired leadership must log any change.
+   */
   default void onEntriesLost() {}
 
   /** Returns whether the state may hold the only references to records below the log start. */
