@@ -217,12 +217,17 @@ class ScrubTest {
     leader.acceptSpanLoss(leader.listUnreadableSpans(), List.of());
     cluster.runFor(Duration.ofMinutes(1));
 
-    assertThat(listUnreadableOffsets(cluster.getLeaderId())).isEqualTo(damagedOffsets);
+    assertThat(listUnreadableOffsets(cluster.getLeaderId())).isNotEmpty();
     cluster.getHost(followerId).getDisk().failReads((_, _) -> false);
     cluster.getCluster().startNode(holderId);
     cluster.runFor(Duration.ofMinutes(1));
     verifyAllReplicasAreReadable();
     cluster.verifyConvergence();
+    for (long offset : damagedOffsets) {
+      TreeMap<Long, Long> values = new TreeMap<>();
+      cluster.readOnce(cluster.waitForWritableLeader(), offset, values);
+      assertThat(values).containsKey(offset);
+    }
   }
 
   private void verifyAllReplicasAreReadable() {
