@@ -103,15 +103,7 @@ public final class ShardLeader implements ShareTransport.Leader {
     this.replica = replica;
     this.state = state;
     leaderEpoch = replica.getLeaderEpoch();
-    SessionClock clock =
-        new SessionClock(
-            context.loop().getClock(),
-            state.getEndedConnections(),
-            context.config().timeouts().tickInterval(),
-            replica.isWritable());
-    log =
-        new OperationLog(
-            context.loop(), replica, state, clock, context.router().getSessionShardCount());
+    log = createLog(context, replica, state);
     cache = new MessageCache(services.cacheCapacity());
     receivers = new ReceiverTable(cache);
     InboxPolicy policy = new InboxPolicy(context, state, inboxAccount, memory, receivers);
@@ -475,5 +467,17 @@ public final class ShardLeader implements ShareTransport.Leader {
     } else {
       connects.endConnection(attachment.session, EndReason.MEMORY_LIMIT);
     }
+  }
+
+  private static OperationLog createLog(
+      SessionShardContext context, Replica replica, SessionShardState state) {
+    SessionClock clock =
+        new SessionClock(
+            context.loop().getClock(),
+            state.getEndedConnections(),
+            context.config().timeouts().tickInterval(),
+            replica.isWritable());
+    return new OperationLog(
+        context.loop(), replica, state, clock, context.router().getSessionShardCount());
   }
 }
