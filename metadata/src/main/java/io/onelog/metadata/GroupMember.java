@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param subscription the member's metadata for the group's protocol
  * @param protocolNames every classic protocol that the member supports, in its order of preference
  * @param userName null if the member did not authenticate
+ * @param sessionDeadlineMs the elapsed time at which a silent member expires, if other members wait
+ *     for it. Otherwise {@link #NO_DEADLINE}.
  */
 public record GroupMember(
     String memberId,
@@ -24,7 +26,10 @@ public record GroupMember(
     byte[] assignment,
     @FollowsRemoved(type = int.class, firstVersion = 5, lastVersion = 5) @AddedIn(formatVersion = 5)
         List<String> protocolNames,
-    @AddedIn(formatVersion = 5) @Nullable String userName) {
+    @AddedIn(formatVersion = 5) @Nullable String userName, @AddedIn(formatVersion = 6) long sessionDeadlineMs) {
+public static final long NO_DEADLINE = 0;
+
+
   public GroupMember(
       String memberId,
       @Nullable String instanceId,
@@ -43,7 +48,6 @@ public record GroupMember(
         rebalanceTimeoutMs,
         subscription,
         assignment,
-        List.of(),
-        null);
+        List.of(), null, NO_DEADLINE);
   }
 }

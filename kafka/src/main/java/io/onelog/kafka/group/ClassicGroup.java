@@ -48,8 +48,7 @@ import org.slf4j.LoggerFactory;
  * that is saved.
  */
 final class ClassicGroup implements CoordinatedGroup {
-  /** A client may need a whole session timeout to give up on a silent coordinator. */
-  private static final int TAKEOVER_TIMEOUT_COUNT = 2;
+
 
   private static final int MAX_MEMBER_ID_PREFIX_LENGTH = 128;
 
@@ -70,7 +69,7 @@ final class ClassicGroup implements CoordinatedGroup {
   private long initialDelayEndNanos;
   private boolean assignmentReceived;
 
-  private boolean hasUnsavedLeaves;
+  private boolean hasUnsavedLeaves; private boolean hasUnsavedDeadlines;
 
   ClassicGroup(
       Environment environment,
@@ -94,7 +93,7 @@ final class ClassicGroup implements CoordinatedGroup {
     protocolName = saved.hasMembers() ? membership.protocolName() : null;
     leaderId = membership.leaderMemberId();
     for (GroupMember member : membership.members()) {
-      members.addMember(Member.fromSaved(member, membership));
+      members.addMember(Member.fromSaved(member, membership, environment.loop()));
     }
     state = members.hasMembers() ? STABLE : EMPTY;
     extendSessions();
@@ -150,7 +149,7 @@ final class ClassicGroup implements CoordinatedGroup {
   }
 
   long measureGrowthBytes(JoinAttempt attempt) {
-    return attempt.measureGrowthBytes(members.findSender(attempt.body()));
+    return attempt.measureGrowthBytes(members.findSender(attempt.body()), environment.loop());
   }
 
   void join(JoinAttempt attempt) {
@@ -197,7 +196,8 @@ final class ClassicGroup implements CoordinatedGroup {
     if (error != Errors.NONE || state == COMPLETING_REBALANCE) {
       return error;
     }
-    requireNonNull(members.findMember(body.memberId())).confirmId();
+    // A commit confirms nothing, because it may be a retry under an abandoned id.
+hasUnsavedDeadlines |= requireNonNull(members.findMember(body.memberId())).getSession().confirmMember();
     return state == STABLE ? Errors.NONE : Errors.REBALANCE_IN_PROGRESS;
   }
 
@@ -255,7 +255,7 @@ final class ClassicGroup implements CoordinatedGroup {
   public void checkTimeouts() {
     long nowNanos = getNowNanos();
     members.expireIssuedIds(nowNanos);
-    int expiredCount = members.removeMembers(member -> member.isExpired(nowNanos));
+    int expiredCount = members.removeMembers(Member::isExpired);
     boolean isPhaseOver = nowNanos >= phaseDeadlineNanos;
     if (state == PREPARING_REBALANCE && isPhaseOver) {
       // A static member keeps its share until its session expires.
@@ -265,10 +265,11 @@ final class ClassicGroup implements CoordinatedGroup {
     } else if (state == COMPLETING_REBALANCE && isPhaseOver && !assignmentReceived) {
       expiredCount += members.removeMembers(member -> !member.isAwaitingSync());
     }
-    if (expiredCount > 0) {
+    if (state == PREPARING_REBALANCE) { members.getMembers().forEach(member -> hasUnsavedDeadlines |= member.getSession().fixDeadlineIfUnconfirmed()); }
+if (expiredCount > 0) {
       environment.metrics().counter("onelog.kafka.group.members.expired").increment(expiredCount);
       rebalanceAfterRemoval();
-    } else if (state == STABLE && writer.checkUnsavedTopics()) {
+    } else if (hasUnsavedDeadlines || (state == STABLE && writer.checkUnsavedTopics())) {
       saveMembership(() -> {});
     } else {
       tryStartGeneration();
@@ -278,7 +279,7 @@ final class ClassicGroup implements CoordinatedGroup {
   @Override
   public void extendSessions() {
     long nowNanos = getNowNanos();
-    members.getMembers().forEach(member -> member.renewSession(nowNanos, TAKEOVER_TIMEOUT_COUNT));
+    members.getMembers().forEach(member -> member.restartSession(nowNanos));
   }
 
   @Override
@@ -298,7 +299,7 @@ final class ClassicGroup implements CoordinatedGroup {
           ? Errors.REBALANCE_IN_PROGRESS
           : Errors.ILLEGAL_GENERATION;
     }
-    member.renewSession(getNowNanos(), 1);
+    member.renewSession();
     return Errors.NONE;
   }
 
@@ -323,7 +324,7 @@ final class ClassicGroup implements CoordinatedGroup {
             + "-"
             + new UUID(random.nextLong(), random.nextLong());
     if (replaced != null) {
-      replaceStaticMember(attempt, replaced, attempt.createMember(memberId));
+      replaceStaticMember(attempt, replaced, attempt.createMember(memberId, environment.loop()));
     } else if (members.getIdCount() >= config.maxMembers()) {
       attempt.refuse(Errors.GROUP_MAX_SIZE_REACHED);
     } else if (attempt.requiresIssuedId()) {
@@ -340,7 +341,7 @@ final class ClassicGroup implements CoordinatedGroup {
       initialDelayEndNanos = getNowNanos() + config.initialRebalanceDelay().toNanos();
     }
     protocolType = attempt.body().protocolType();
-    Member member = attempt.createMember(memberId);
+    Member member = attempt.createMember(memberId, environment.loop());
     member.awaitJoin(attempt.callback());
     members.getMembers().forEach(other -> other.limitSessionIfSameClient(member));
     members.addMember(member);
@@ -348,7 +349,7 @@ final class ClassicGroup implements CoordinatedGroup {
   }
 
   private void rejoin(JoinAttempt attempt, Member member) {
-    boolean changed = member.applyJoin(attempt);
+    boolean changed = member.applyJoin(attempt); hasUnsavedDeadlines |= member.getSession().confirmMember();
     member.awaitJoin(attempt.callback());
     // The leader of a stable group rejoins to request a rebalance, such as for a new topic.
     boolean isLeader = member.getId().equals(leaderId);
@@ -417,7 +418,7 @@ final class ClassicGroup implements CoordinatedGroup {
   }
 
   private void saveMembership(Runnable onSaved) {
-    GroupMembership membership = getMembership();
+    hasUnsavedDeadlines = false; GroupMembership membership = getMembership();
     writer.saveMembership(
         () -> membership,
         () -> {
@@ -434,7 +435,7 @@ final class ClassicGroup implements CoordinatedGroup {
       environment.metrics().counter("onelog.kafka.group.rebalances").increment();
       for (Member member : members.getMembers()) {
         if (member.isAwaitingSync()) {
-          member.renewSession(nowNanos, 1);
+          member.renewSession();
           member.failSync(Errors.REBALANCE_IN_PROGRESS);
         }
       }
@@ -516,8 +517,8 @@ final class ClassicGroup implements CoordinatedGroup {
     if (!isGenerationCurrent(response.generationId())) {
       return;
     }
-    member.renewSession(getNowNanos(), 1);
-    member.confirmId();
+    member.renewSession();
+    
     member.completeJoin(response);
   }
 
@@ -541,7 +542,7 @@ final class ClassicGroup implements CoordinatedGroup {
   }
 
   private void sendAssignment(Member member) {
-    member.renewSession(getNowNanos(), 1);
+    member.renewSession();
     member.completeSync(
         new SyncGroupResponseData()
             .setProtocolType(protocolType)

@@ -1,5 +1,6 @@
 package io.onelog.kafka.group;
 
+import io.onelog.metadata.GroupMember;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.Environment;
@@ -84,7 +85,7 @@ final class ConsumerGroup implements CoordinatedGroup {
     saved
         .membership()
         .members()
-        .forEach(member -> members.put(member.memberId(), ConsumerMember.fromSaved(member)));
+        .forEach(member -> members.put(member.memberId(), ConsumerMember.fromSaved(member, environment.loop())));
     patterns = new PatternMatches(environment.loop());
     patterns.update(members.values(), client.getMetadata());
     extendSessions();
@@ -294,8 +295,7 @@ final class ConsumerGroup implements CoordinatedGroup {
   @Override
   public void extendSessions() {
     for (ConsumerMember member : members.values()) {
-      renewSession(member);
-      member.restartRevocationTimeout(getNowNanos());
+      member.session.restartTimeout(config.consumerSessionTimeout()); member.restartRevocationTimeout(getNowNanos());
     }
   }
 
@@ -325,7 +325,8 @@ final class ConsumerGroup implements CoordinatedGroup {
     if (holder != null
         && !holder.id.equals(heartbeat.memberId())
         && holder.epoch != ConsumerMember.DEPARTED_EPOCH) {
-      heartbeat.refuse(Errors.UNRELEASED_INSTANCE_ID);
+      if (holder.session.fixDeadlineIfUnconfirmed()) { writer.saveMembership(this::getMembership, () -> {}); }
+heartbeat.refuse(Errors.UNRELEASED_INSTANCE_ID);
       return;
     }
     ConsumerMember replaced = holder != null ? holder : known;
@@ -335,7 +336,7 @@ final class ConsumerGroup implements CoordinatedGroup {
     }
     ConsumerMember member =
         new ConsumerMember(
-            heartbeat.memberId(), instanceId, heartbeat.clientId(), heartbeat.clientHost());
+            heartbeat.memberId(), instanceId, heartbeat.clientId(), heartbeat.clientHost(), new MemberSession(environment.loop(), GroupMember.NO_DEADLINE));
     if (replaced != null) {
       members.remove(replaced.id);
       member.target.addAll(replaced.target);
@@ -361,12 +362,12 @@ final class ConsumerGroup implements CoordinatedGroup {
   }
 
   private void updateMember(ConsumerHeartbeat heartbeat, ConsumerMember member, boolean isNew) {
-    renewSession(member);
+    member.session.renewTimeout(config.consumerSessionTimeout());
     boolean isNewUser = !Objects.equals(member.userName, heartbeat.userName());
     member.userName = heartbeat.userName();
     boolean hasChanged =
         updateTargets(member.applySubscription(heartbeat.body()) || isNew || isNewUser);
-    hasChanged |= member.applySettings(heartbeat.body());
+    hasChanged |= member.applySettings(heartbeat.body()); hasChanged |= member.session.confirmMember();
     hasChanged |= reconcile(member, heartbeat.owned());
     // A member repeats its subscription after any failed request, which may have had a lost reply.
     boolean needsAssignment =
@@ -500,9 +501,7 @@ final class ConsumerGroup implements CoordinatedGroup {
         .orElse(null);
   }
 
-  private void renewSession(ConsumerMember member) {
-    member.sessionDeadlineNanos = getNowNanos() + config.consumerSessionTimeout().toNanos();
-  }
+
 
   private long getNowNanos() {
     return environment.loop().getMonotonicNanos();

@@ -1,5 +1,6 @@
 package io.onelog.kafka.group;
 
+import io.onelog.core.loop.EventLoop;
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.AddedIn;
 import io.onelog.metadata.GroupMember;
@@ -53,7 +54,7 @@ final class ConsumerMember {
   /** The resolved subscription: shard counts by stream id. It is not saved. */
   SortedMap<Integer, Integer> streams = new TreeMap<>();
 
-  long sessionDeadlineNanos;
+  final MemberSession session;
   long revocationDeadlineNanos;
 
   /** The responses to this member that wait for a save. */
@@ -79,17 +80,17 @@ final class ConsumerMember {
       List<ShardId> target,
       @AddedIn(formatVersion = 2) List<Integer> assignmentEpochs) {}
 
-  ConsumerMember(String id, @Nullable String instanceId, String clientId, String clientHost) {
+  ConsumerMember(String id, @Nullable String instanceId, String clientId, String clientHost, MemberSession session) { this.session = session;
     this.id = id;
     this.instanceId = instanceId;
     this.clientId = clientId;
     this.clientHost = clientHost;
   }
 
-  static ConsumerMember fromSaved(GroupMember saved) {
+  static ConsumerMember fromSaved(GroupMember saved, EventLoop loop) {
     ConsumerMember member =
         new ConsumerMember(
-            saved.memberId(), saved.instanceId(), saved.clientId(), saved.clientHost());
+            saved.memberId(), saved.instanceId(), saved.clientId(), saved.clientHost(), new MemberSession(loop, saved.sessionDeadlineMs()));
     Saved state = CODEC.decode(saved.subscription());
     member.rebalanceTimeoutMs = saved.rebalanceTimeoutMs();
     member.userName = saved.userName();
@@ -132,8 +133,7 @@ final class ConsumerMember {
         rebalanceTimeoutMs,
         CODEC.encode(state),
         new byte[0],
-        List.of(),
-        userName);
+        List.of(), userName, session.getSavedDeadlineMs());
   }
 
   /** Adopts the assignor's input from {@code heartbeat}, and returns whether it changed. */
@@ -193,7 +193,7 @@ final class ConsumerMember {
   }
 
   boolean isExpired(long nowNanos) {
-    return nowNanos > sessionDeadlineNanos
+    return session.isExpired()
         || (!revoking.isEmpty() && nowNanos > revocationDeadlineNanos);
   }
 

@@ -1,5 +1,7 @@
 package io.onelog.kafka.group;
 
+import io.onelog.metadata.GroupMember;
+import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.ControllerSizes;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -31,18 +33,18 @@ record JoinAttempt(
     return version >= FIRST_VERSION_WITH_SKIP_ASSIGNMENT;
   }
 
-  Member createMember(String memberId) {
-    Member member = new Member(memberId, body.groupInstanceId(), clientId, clientHost);
+  Member createMember(String memberId, EventLoop loop) {
+    Member member = new Member(memberId, body.groupInstanceId(), clientId, clientHost, new MemberSession(loop, GroupMember.NO_DEADLINE));
     member.applyJoin(this);
     return member;
   }
 
   /** Returns the estimated heap that this request adds to a group that has {@code known}. */
-  long measureGrowthBytes(@Nullable Member known) {
+  long measureGrowthBytes(@Nullable Member known, EventLoop loop) {
     if (known != null) {
-      return createMember(known.getId()).measureBytes() - known.measureBytes();
+      return createMember(known.getId(), loop).measureBytes() - known.measureBytes();
     }
-    return createMember("").measureBytes()
+    return createMember("", loop).measureBytes()
         + MemberTable.ISSUED_ID_BYTES
         + ControllerSizes.measureEmptyGroup(body.groupId())
         + ControllerSizes.measureString(body.protocolType());

@@ -1,5 +1,6 @@
 package io.onelog.kafka.group;
 
+import io.onelog.core.loop.EventLoop;
 import static io.onelog.metadata.ControllerSizes.measureString;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -46,24 +47,24 @@ final class Member {
   private int rebalanceTimeoutMs;
   private byte[] assignment = NO_BYTES;
 
-  private long sessionDeadlineNanos;
+  private final MemberSession session;
 
-  /** One session timeout after a takeover, until the member sends a heartbeat or joins. */
+  /** One session timeout after the last takeover. */
   private long takeoverDeadlineNanos = Long.MAX_VALUE;
 
   private @Nullable Consumer<JoinGroupResponseData> pendingJoin;
   private @Nullable Consumer<SyncGroupResponseData> pendingSync;
 
-  Member(String id, @Nullable String instanceId, String clientId, String clientHost) {
+  Member(String id, @Nullable String instanceId, String clientId, String clientHost, MemberSession session) { this.session = session;
     this.id = id;
     this.instanceId = instanceId;
     this.clientId = clientId;
     this.clientHost = clientHost;
   }
 
-  static Member fromSaved(GroupMember saved, GroupMembership membership) {
+  static Member fromSaved(GroupMember saved, GroupMembership membership, EventLoop loop) {
     Member member =
-        new Member(saved.memberId(), saved.instanceId(), saved.clientId(), saved.clientHost());
+        new Member(saved.memberId(), saved.instanceId(), saved.clientId(), saved.clientHost(), new MemberSession(loop, saved.sessionDeadlineMs()));
     List<String> names = saved.protocolNames();
     String selectedName = requireNonNull(membership.protocolName());
     names.forEach(name -> member.subscriptions.put(name, null));
@@ -87,8 +88,7 @@ final class Member {
         rebalanceTimeoutMs,
         getSubscription(protocolName),
         assignment,
-        List.copyOf(subscriptions.keySet()),
-        userName);
+        List.copyOf(subscriptions.keySet()), userName, session.getSavedDeadlineMs());
   }
 
   long measureBytes() {
@@ -157,30 +157,29 @@ final class Member {
     return changed;
   }
 
-  /** Keeps the session for {@code timeoutCount} session timeouts from {@code nowNanos}. */
-  void renewSession(long nowNanos, int timeoutCount) {
-    long timeoutNanos = Duration.ofMillis(sessionTimeoutMs).toNanos();
-    sessionDeadlineNanos = nowNanos + timeoutCount * timeoutNanos;
-    if (timeoutCount > 1) {
-      takeoverDeadlineNanos = nowNanos + timeoutNanos;
-    }
-  }
+MemberSession getSession() { return session; }
 
-  /** Records that the client still uses this id. A commit may be a retry under an abandoned id. */
-  void confirmId() {
-    takeoverDeadlineNanos = Long.MAX_VALUE;
-  }
+void renewSession() { session.renewTimeout(Duration.ofMillis(sessionTimeoutMs)); }
+
+/** A client may need a whole session timeout to give up on a silent coordinator, so it gets two. */
+void restartSession(long nowNanos) {
+Duration timeout = Duration.ofMillis(sessionTimeoutMs);
+takeoverDeadlineNanos = nowNanos + timeout.toNanos();
+session.restartTimeout(timeout.multipliedBy(2));
+}
+
+
 
   /** Limits an unconfirmed id to one timeout if {@code joiner} may be the same client. */
   void limitSessionIfSameClient(Member joiner) {
     if (clientId.equals(joiner.clientId) && clientHost.equals(joiner.clientHost)) {
-      sessionDeadlineNanos = Math.min(sessionDeadlineNanos, takeoverDeadlineNanos);
+      session.limitIfUnconfirmed(takeoverDeadlineNanos);
     }
   }
 
   /** A member that waits for a response cannot send heartbeats, so its session does not expire. */
-  boolean isExpired(long nowNanos) {
-    return pendingJoin == null && pendingSync == null && nowNanos > sessionDeadlineNanos;
+  boolean isExpired() {
+    return pendingJoin == null && pendingSync == null && session.isExpired();
   }
 
   boolean isAwaitingJoin() {
@@ -194,7 +193,7 @@ final class Member {
   /** Holds a JoinGroup request. An earlier one, which the client has abandoned, is failed. */
   void awaitJoin(Consumer<JoinGroupResponseData> callback) {
     failJoin(Errors.REBALANCE_IN_PROGRESS);
-    pendingJoin = callback;
+    pendingJoin = callback; 
   }
 
   /** Holds a SyncGroup request. An earlier one, which the client has abandoned, is failed. */

@@ -45,7 +45,7 @@ class TopicRecreationIT {
               new Program(Programs.formatPython("confluent_client.py") + " produce " + arguments)) {
         List<Program> producers = List.of(javaProducer, librdkafkaProducer);
         transferLines(producers, consumer);
-        // Until a commit shows leader epochs, the coordinator restarts the member at offset 0.
+        
         if (awaitsCommit) {
           await()
               .atMost(LocalCluster.TIMEOUT)
