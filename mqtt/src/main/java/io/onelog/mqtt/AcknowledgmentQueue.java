@@ -98,16 +98,7 @@ final class AcknowledgmentQueue {
     }
   }
 
-  /** Passes on the packet id of each PUBREC that waits for a commit or is negative. */
-  void forEachUncommittedPublish(IntConsumer packetIdConsumer) {
-    for (int i = 0; i < size; i++) {
-      int token = headToken + i;
-      if (getType(token) == PacketType.PUBREC
-          && (getEntry(token) >= ONE_COMMIT || getReason(token) != ReasonCode.SUCCESS)) {
-        packetIdConsumer.accept((int) getEntry(token) & 0xFFFF);
-      }
-    }
-  }
+
 
   int getHeadToken() {
     return headToken;

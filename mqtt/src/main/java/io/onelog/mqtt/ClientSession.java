@@ -14,7 +14,6 @@ import io.onelog.session.CloseReason;
 import io.onelog.session.Delivery;
 import io.onelog.session.Login;
 import io.onelog.session.PendingWork;
-import io.onelog.session.PublishReceipts;
 import io.onelog.session.SessionHandle;
 import io.onelog.session.SessionInfo;
 import io.onelog.session.SessionListener;
@@ -223,17 +222,9 @@ final class ClientSession implements SessionListener {
     return connection.watchPendingWork(handle::onProgress);
   }
 
-  @Override
-  public @Nullable PublishReceipts collectReceipts() {
-    return publisher == null ? null : publisher.collectReceipts();
-  }
 
-  @Override
-  public void onReceipts(PublishReceipts receipts) {
-    if (publisher != null) {
-      publisher.inheritReceipts(receipts);
-    }
-  }
+
+
 
   /**
    * Suspends the connection for a call to its session. Returns false if it has lost that, or if the

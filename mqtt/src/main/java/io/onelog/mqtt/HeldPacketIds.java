@@ -66,15 +66,7 @@ sealed class HeldPacketIds permits InboundQos2 {
     return shard.equals(inlineShard);
   }
 
-  void copyFingerprints(Map<Integer, Long> fingerprintsByPacketId) {
-    if (inlinePacketId != NO_PACKET_ID) {
-      fingerprintsByPacketId.put(inlinePacketId, inlineFingerprint);
-    }
-    if (otherFingerprintsByPacketId != null) {
-      otherFingerprintsByPacketId.forEachLong(
-          (packetId, fingerprint) -> fingerprintsByPacketId.put((int) packetId, fingerprint));
-    }
-  }
+
 
   void putPacketId(int packetId, ShardId shard, long fingerprint) {
     // A replaced message may hold the packet id in another shard.

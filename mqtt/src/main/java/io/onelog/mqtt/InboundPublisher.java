@@ -12,7 +12,6 @@ import io.onelog.mqtt.codec.PacketType;
 import io.onelog.mqtt.codec.ProtocolViolationException;
 import io.onelog.mqtt.codec.PublishDecoder;
 import io.onelog.mqtt.codec.ReasonCode;
-import io.onelog.session.PublishReceipts;
 import io.onelog.session.SessionHandle;
 import io.onelog.session.SessionInfo;
 import io.onelog.session.protocol.ClientKeys;
@@ -53,7 +52,7 @@ final class InboundPublisher implements PublishListener {
   /** Null until the session has used QoS 2. */
   private @Nullable InboundQos2 qos2;
 
-  private ReceiptTable receipts;
+
   private @Nullable TopicAliases topicAliases;
 
   /** Null until the first publish that takes a slot. */
@@ -96,16 +95,12 @@ final class InboundPublisher implements PublishListener {
     }
     this.firstUnknownStreamId = context.publishClient.getNextStreamId();
     this.lastPublishNanos = context.loop.getCycleNanos();
-    this.receipts = ReceiptTable.createTable(info.receipts());
+    
   }
 
-  void inheritReceipts(PublishReceipts inherited) {
-    receipts = ReceiptTable.createTable(inherited);
-  }
 
-  @Nullable PublishReceipts collectReceipts() {
-    return isDurable ? receipts.collectReceipts(connectionEpoch, qos2, acknowledgments) : null;
-  }
+
+
 
   /** Returns since when an acknowledgment has been waiting, or {@code nowNanos} if none is. */
   long getWaitStartNanos(long nowNanos) {
@@ -271,9 +266,7 @@ final class InboundPublisher implements PublishListener {
       return probeWait;
     }
     if (held.takeProbeResult()
-        || (publication.isResent()
-            && receipts.isResendAfterDeletion(
-                context, packetId, publication, held.getUsedShards()))) {
+        ) {
       held.holdPacketId(packetId, ANY_USED_SHARD, publication);
       enqueueAcknowledgment(PacketType.PUBREC, packetId, SUCCESS, 0);
     } else {
@@ -305,9 +298,6 @@ final class InboundPublisher implements PublishListener {
     connection.onWriteCompleted(!hasWritesInFlight());
     closeIfFenced(outcome);
     if (connection.isClosed()) {
-      if (outcome == PublishOutcome.COMMITTED) {
-        acknowledgments.complete(token); // For collectReceipts.
-      }
       return;
     }
     // An acknowledgment that is negative already waits only for releases.
@@ -499,7 +489,7 @@ final class InboundPublisher implements PublishListener {
     if (acknowledgments.getSize() == 0) {
       waitStartNanos = context.loop.getCycleNanos();
     }
-    receipts.removeReceipt(packetId);
+    
     acknowledgments.add(type, packetId, reason, commitCount);
     if (commitCount == 0) {
       sendReadyAcknowledgments();

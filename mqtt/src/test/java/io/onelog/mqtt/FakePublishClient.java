@@ -146,10 +146,7 @@ final class FakePublishClient implements PublishClient {
     return olderShards.contains(otherShard);
   }
 
-  @Override
-  public boolean isStreamDeleted(int streamId) {
-    return false;
-  }
+
 
   @Override
   public int getNextStreamId() {

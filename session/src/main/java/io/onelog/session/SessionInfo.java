@@ -12,12 +12,10 @@ import org.jspecify.annotations.Nullable;
  * @param connectionEpoch positive, and greater than that of the session's earlier connections
  * @param expirySeconds the expiry interval in force, which may be less than the one requested
  * @param usedShards the stream shards in which the session's QoS 2 state is open
- * @param receipts those of the previous connection, if it has reported any
  */
 public record SessionInfo(
     boolean sessionPresent,
     long sessionId,
     long connectionEpoch,
     long expirySeconds,
-    List<ShardId> usedShards,
-    @Nullable PublishReceipts receipts) {}
+    List<ShardId> usedShards) {}

@@ -49,9 +49,7 @@ public interface SessionListener {
    */
   PendingWork watchPendingWork();
 
-  /** Returns the receipts of the ended connection, or null if it has none. */
-  @Nullable PublishReceipts collectReceipts();
 
-  /** The previous connection has reported {@code receipts} while this one's publishes are held. */
-  void onReceipts(PublishReceipts receipts);
+
+
 }

@@ -8,7 +8,6 @@ import io.onelog.session.CloseReason;
 import io.onelog.session.ConnectOptions;
 import io.onelog.session.EndReason;
 import io.onelog.session.PendingWork;
-import io.onelog.session.PublishReceipts;
 import io.onelog.session.SessionHandle;
 import io.onelog.session.SessionListener;
 import io.onelog.session.SubscribeResult;
@@ -328,12 +327,6 @@ final class SessionConnection implements SessionHandle {
           channel.sendRequest(new SessionRequest.DelayTakeover(connectionId));
         }
       }
-      case SessionEvent.InheritReceipts inherited -> {
-        // Once it handles packets, this connection may have ended those exchanges.
-        if (arePublishesHeld) {
-          receiver.onReceipts(inherited.receipts());
-        }
-      }
       case SessionEvent.RepeatRequest _ -> repeatRequest();
       case SessionEvent.ConnectConflict conflict -> handleConflict(conflict, receiver);
       case SessionEvent.Subscribed _, SessionEvent.Unsubscribed _, SessionEvent.ShardOpened _ ->
@@ -413,18 +406,10 @@ final class SessionConnection implements SessionHandle {
       channel.setDraining(this, true);
       reportPendingPublishes();
 
-    } else {
-      reportReceipts(receiver);
-    }
+    } 
   }
 
-  private void reportReceipts(SessionListener receiver) {
-    PublishReceipts receipts = receiver.collectReceipts();
-    if (receipts != null) {
-      channel.sendRequest(
-          new SessionRequest.ReportReceipts(connectionId, options.clientId(), receipts));
-    }
-  }
+
 
   private void finishDrainIfDue(Drain current) {
     PendingWork work = current.listener().watchPendingWork();
@@ -433,7 +418,7 @@ final class SessionConnection implements SessionHandle {
         && (mayDiscardWill || loop.getMonotonicNanos() < current.deadlineNanos())) {
       return;
     }
-    reportReceipts(current.listener());
+    
     current.timer().cancel();
     drain = null;
     channel.setDraining(this, false);

@@ -46,8 +46,6 @@ public final class MessageSizes {
           case SessionRequest.Disconnect disconnect ->
               disconnect.clientId().length() + estimateBytes(disconnect.position());
           case SessionRequest.AllowTakeover allow -> estimateBytes(allow.position());
-          case SessionRequest.ReportReceipts report ->
-              report.clientId().length() + report.receipts().estimateBytes();
           case SessionRequest.Subscribe subscribe ->
               subscribe.subscriptions().stream()
                   .mapToInt(subscription -> OVERHEAD_BYTES + subscription.filter().length())

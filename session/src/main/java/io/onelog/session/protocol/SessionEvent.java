@@ -4,7 +4,6 @@ import io.onelog.core.codec.TypeId;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.session.CloseReason;
 import io.onelog.session.Delivery;
-import io.onelog.session.PublishReceipts;
 import io.onelog.session.SessionInfo;
 import io.onelog.session.SubscribeResult;
 import java.util.List;
@@ -121,9 +120,7 @@ public sealed interface SessionEvent {
   @TypeId(40)
   record ResumePublishes(long connectionId, List<String> dueWillTopics) implements SessionEvent {}
 
-  /** The receipts that the previous connection has reported after this one's {@link Connected}. */
-  @TypeId(70)
-  record InheritReceipts(long connectionId, PublishReceipts receipts) implements SessionEvent {}
+
 
   /**
    * Every connection of the channel that has had no {@link Closed} owned its session at {@code

@@ -6,7 +6,6 @@ import io.onelog.session.ClientState;
 import io.onelog.session.ConnectOptions;
 import io.onelog.session.EndReason;
 import io.onelog.session.InFlightLimits;
-import io.onelog.session.PublishReceipts;
 import io.onelog.session.Subscription;
 import java.time.Duration;
 import java.util.List;
@@ -123,10 +122,7 @@ public sealed interface SessionRequest {
   @TypeId(40)
   record Drain(long connectionId, String clientId, boolean isComplete) implements SessionRequest {}
 
-  /** Precedes the last report of an ended connection. It is neither answered nor replayed. */
-  @TypeId(70)
-  record ReportReceipts(long connectionId, String clientId, PublishReceipts receipts)
-      implements SessionRequest {}
+
 
   /**
    * Follows the {@link Attach} of a connection whose publishes are held. Answered by {@link

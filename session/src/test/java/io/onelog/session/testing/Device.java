@@ -12,7 +12,6 @@ import io.onelog.session.EndReason;
 import io.onelog.session.InFlightLimits;
 import io.onelog.session.Login;
 import io.onelog.session.PendingWork;
-import io.onelog.session.PublishReceipts;
 import io.onelog.session.SessionHandle;
 import io.onelog.session.SessionInfo;
 import io.onelog.session.SessionListener;
@@ -59,11 +58,9 @@ public final class Device {
   public boolean hasPendingPublishes;
   public boolean hasUnhandledSessionPackets;
 
-  /** What the connection reports at its end. */
-  public PublishReceipts receipts;
 
-  /** What the latest connection has got from its predecessor. */
-  public PublishReceipts inheritedReceipts;
+
+
 
   public SessionHandle handle;
   public SessionInfo session;
@@ -174,15 +171,9 @@ public final class Device {
       return work;
     }
 
-    @Override
-    public PublishReceipts collectReceipts() {
-      return receipts;
-    }
 
-    @Override
-    public void onReceipts(PublishReceipts inherited) {
-      inheritedReceipts = inherited;
-    }
+
+
 
     /** Tests read {@link SessionHandle#arePublishesHeld}. */
     @Override
@@ -203,7 +194,7 @@ public final class Device {
     public void onConnected(SessionInfo info) {
       if (connection == this) {
         session = info;
-        inheritedReceipts = info.receipts();
+        
         if (!info.sessionPresent()) {
           heldPacketIds.clear();
         }

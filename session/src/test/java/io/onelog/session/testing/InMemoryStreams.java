@@ -227,10 +227,7 @@ public final class InMemoryStreams {
       return true;
     }
 
-    @Override
-    public boolean isStreamDeleted(int streamId) {
-      throw new UnsupportedOperationException();
-    }
+
 
     @Override
     public int getNextStreamId() {

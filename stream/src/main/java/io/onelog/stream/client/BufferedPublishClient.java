@@ -140,10 +140,7 @@ final class BufferedPublishClient implements PublishClient {
     return resolver.mayShareTopic(shard.streamId(), otherShard.streamId());
   }
 
-  @Override
-  public boolean isStreamDeleted(int streamId) {
-    return view.getMetadata().isStreamDeleted(streamId);
-  }
+
 
   @Override
   public int getNextStreamId() {

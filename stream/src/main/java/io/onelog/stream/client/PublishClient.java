@@ -93,8 +93,7 @@ public interface PublishClient {
    */
   boolean mayShareTopic(ShardId shard, ShardId otherShard);
 
-  /** Returns whether the metadata of {@link #resolve} has the deletion of {@code streamId}. */
-  boolean isStreamDeleted(int streamId);
+
 
   /** Returns the lowest stream id that is newer than the metadata of {@link #resolve}. */
   int getNextStreamId();

@@ -32,7 +32,11 @@ public sealed interface RetiredOperation {
   @TypeId(212)
   record MarkSocket(long sessionId, boolean isPossiblyOpen) implements RetiredOperation {}
 
-  /** Kept the will that a CONNECT had canceled. */
+  /** Kept the unreleased QoS 2 packet ids of an ended connection for the next one. */
+@TypeId(213)
+record SaveReceipts(long sessionId, Receipts receipts) implements RetiredOperation {}
+
+/** Kept the will that a CONNECT had canceled. */
   @TypeId(214)
   record SetSuspendedWill(
       long sessionId, @Nullable SuspendedWill will, @Nullable SuspendedWill fallback)
@@ -67,4 +71,7 @@ public sealed interface RetiredOperation {
 
   /** The latest commit offset of a stream shard that was known before a SUBACK. */
   record StartPosition(int leaderEpoch, long commitOffset) {}
+
+/** Packet ids, and the fingerprints of their messages. */
+record Receipts(long connectionEpoch, int[] packetIds, long[] fingerprints) {}
 }

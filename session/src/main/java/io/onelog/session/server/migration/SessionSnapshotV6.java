@@ -3,7 +3,6 @@ package io.onelog.session.server.migration;
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.AddedIn;
 import io.onelog.session.EndReason;
-import io.onelog.session.PublishReceipts;
 import io.onelog.session.Subscription;
 import io.onelog.session.server.state.ConnectionState;
 import io.onelog.session.server.state.CursorImage;
@@ -78,7 +77,7 @@ public final class SessionSnapshotV6 {
       @AddedIn(formatVersion = 5) SessionOperation.@Nullable RecordUnsubscribe lastUnsubscribe,
       @AddedIn(formatVersion = 5) long sendLimit,
       @AddedIn(formatVersion = 5) boolean isSocketPossiblyOpen,
-      @AddedIn(formatVersion = 6) @Nullable PublishReceipts receipts,
+      @AddedIn(formatVersion = 6) RetiredOperation.@Nullable Receipts receipts,
       @AddedIn(formatVersion = 6) List<FirstSendBound> firstSendBounds,
       @AddedIn(formatVersion = 6) RetiredOperation.@Nullable SuspendedWill suspendedWill,
       @AddedIn(formatVersion = 6) long startedSequenceIncrease,
@@ -107,8 +106,7 @@ public final class SessionSnapshotV6 {
               .map(cursor -> cursor.toCurrent(connect.sessionId(), filters, deferredStarts))
               .toList(),
           replacedOptions,
-          lastUnsubscribe,
-          receipts);
+          lastUnsubscribe);
     }
   }
 

@@ -3,7 +3,6 @@ package io.onelog.session.server.shard;
 import io.onelog.core.ShardId;
 import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.session.ConnectOptions;
-import io.onelog.session.PublishReceipts;
 import io.onelog.session.SharedFilter;
 import io.onelog.session.server.routing.CursorReserve;
 import io.onelog.session.server.state.Backlog;
@@ -156,10 +155,7 @@ public final class MemoryAdmission {
         || admitGrowth(StateSize.USED_SHARD_BYTES, ESSENTIAL_PERCENT);
   }
 
-  /** Receipts leave the room above the limit for new sessions to more important state. */
-  public boolean hasRoomForReceipts(PublishReceipts receipts) {
-    return account.hasRoom(receipts.estimateBytes(), NEW_SESSION_PERCENT);
-  }
+
 
   /** Decides on the first credential of a client id. */
   public boolean admitCredential(boolean isRevocation) {

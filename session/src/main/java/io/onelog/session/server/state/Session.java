@@ -2,7 +2,6 @@ package io.onelog.session.server.state;
 
 import io.onelog.core.ShardId;
 import io.onelog.security.Principal;
-import io.onelog.session.PublishReceipts;
 import io.onelog.session.SharedFilter;
 import io.onelog.session.Subscription;
 import io.onelog.session.Will;
@@ -47,7 +46,7 @@ public final class Session {
 
   private long retainedCallNumber;
   private @Nullable Will will;
-  private @Nullable PublishReceipts receipts;
+
 
   /** The connection's latest UNSUBSCRIBE that removed a subscription. */
   private SessionOperation.@Nullable RecordUnsubscribe lastUnsubscribe;
@@ -154,15 +153,9 @@ public final class Session {
     return retainedCallNumber;
   }
 
-  public @Nullable PublishReceipts getReceipts() {
-    return receipts;
-  }
 
-  void setReceipts(@Nullable PublishReceipts newReceipts) {
-    long previousBytes = StateSize.estimateConnectionBytes(this);
-    receipts = newReceipts;
-    addBytes(StateSize.estimateConnectionBytes(this) - previousBytes);
-  }
+
+
 
   public SessionOperation.@Nullable RecordUnsubscribe getLastUnsubscribe() {
     return lastUnsubscribe;
@@ -261,7 +254,7 @@ public final class Session {
     earlierEndSequence = getStartedSequence();
     latestEndSequence = Long.MAX_VALUE;
     connectionState = ConnectionState.CONNECTED;
-    receipts = null;
+    
     willReserveBytes = StateSize.estimateWillBytes(will);
     addBytes(StateSize.estimateConnectionBytes(this) - previousBytes);
   }
@@ -420,8 +413,7 @@ public final class Session {
         willReserveBytes,
         backlog == null ? List.of() : CursorImage.listImages(backlog, subscriptions),
         replacedOptions,
-        lastUnsubscribe,
-        receipts);
+        lastUnsubscribe);
   }
 
   static Session restoreImage(Image image) {
@@ -432,7 +424,7 @@ public final class Session {
       session.connectionState = ended;
     }
     session.lastUnsubscribe = image.lastUnsubscribe();
-    session.receipts = image.receipts();
+    
     session.earlierEndSequence = image.earlierEndSequence();
     session.latestEndSequence = image.latestEndSequence();
     session.retainedCallNumber = image.retainedCallNumber();
@@ -471,6 +463,5 @@ public final class Session {
       int willReserveBytes,
       List<CursorImage> cursors,
       Map<Integer, ReplacedOptions> replacedOptions,
-      SessionOperation.@Nullable RecordUnsubscribe lastUnsubscribe,
-      @Nullable PublishReceipts receipts) {}
+      SessionOperation.@Nullable RecordUnsubscribe lastUnsubscribe) {}
 }

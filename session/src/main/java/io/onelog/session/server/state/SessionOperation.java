@@ -3,7 +3,6 @@ package io.onelog.session.server.state;
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.TypeId;
 import io.onelog.security.Principal;
-import io.onelog.session.PublishReceipts;
 import io.onelog.session.Subscription;
 import io.onelog.session.Will;
 import java.util.List;
@@ -58,9 +57,7 @@ public sealed interface SessionOperation {
   @TypeId(1005)
   record CompleteDrain(long connectionEpoch) implements SessionOperation {}
 
-  /** Keeps the receipts of a session's latest connection until the next {@link Connect}. */
-  @TypeId(213)
-  record SaveReceipts(long sessionId, PublishReceipts receipts) implements SessionOperation {}
+
 
   /**
    * Records a gateway's report that the latest connection got no entry from {@code endSequence} on.

@@ -185,8 +185,6 @@ public final class SessionShardState {
       case SessionOperation.CountExpiredEntry count ->
           getSession(count.sessionId()).getInbox().countExpiredEntry();
       case SessionOperation.SetDefaultExpiry set -> defaultExpiries.applyChange(set, this);
-      case SessionOperation.SaveReceipts save ->
-          getSession(save.sessionId()).setReceipts(save.receipts());
       case SessionOperation.EndSession end -> endSession(getDisconnectedSession(end.sessionId()));
       case SessionOperation.TriggerWill trigger ->
           endedConnections.triggerWill(getSession(trigger.sessionId()));

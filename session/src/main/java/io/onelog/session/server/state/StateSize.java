@@ -1,6 +1,5 @@
 package io.onelog.session.server.state;
 
-import io.onelog.session.PublishReceipts;
 import io.onelog.session.SharedFilter;
 import io.onelog.session.Will;
 import io.onelog.session.protocol.MessageSizes;
@@ -124,9 +123,9 @@ public final class StateSize {
 
   /** Estimates the parts of {@code session} that a connect or a newly used shard changes. */
   static long estimateConnectionBytes(Session session) {
-    PublishReceipts receipts = session.getReceipts();
+    
     return session.getWillReserveBytes()
-        + (receipts == null ? 0 : receipts.estimateBytes())
+        
         + (session.hasPrincipalObject() ? PRINCIPAL_BYTES : 0)
         + (long) USED_SHARD_BYTES * Math.max(0, session.getUsedShardCount() - 1);
   }

@@ -43,7 +43,10 @@ final class ShardBatchHandler {
   private final RetainedTransfers transfers;
   private final PendingResults pendingResults = new PendingResults();
 
-  // Empty between shard batches.
+  /** Whether the stream was deleted when the current shard batch arrived. */
+private boolean isSealed;
+
+// Empty between shard batches.
   private final List<Rejection> newRejections = new ArrayList<>();
   private final LongHashSet newlyRefusedEpochs = new LongHashSet();
 
@@ -93,7 +96,8 @@ final class ShardBatchHandler {
       context.refuseShardBatch(response, batch, ShardBatchRefusal.STALE_METADATA);
     } else {
       transfers.logStreamChanges(context.view().getMetadata());
-      RejectionList rejections = isNewEpoch ? RejectionList.EMPTY : writers.getRejections(row);
+      isSealed = context.view().getMetadata().isStreamDeleted(batch.getStreamId());
+RejectionList rejections = isNewEpoch ? RejectionList.EMPTY : writers.getRejections(row);
       executeShardBatch(response, batch, maxDelayNanos, endSequence, rejections);
     }
   }
@@ -170,7 +174,8 @@ final class ShardBatchHandler {
     if (!type.isPublish()) {
       return ACCEPTED;
     }
-    OperationStatus status = checkClientFence(operation, entry, batch);
+    if (isSealed) { return OperationStatus.STREAM_DELETED; }
+OperationStatus status = checkClientFence(operation, entry, batch);
     return status == ACCEPTED ? admitPacketId(operation, entry) : status;
   }
 

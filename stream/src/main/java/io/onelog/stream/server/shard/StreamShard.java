@@ -117,7 +117,7 @@ final class StreamShard
       return;
     }
     deferredChanges.applyTo(state);
-    state.apply(changes);
+    state.apply(changes); state = state.reduceIfSealed(template);
     if (state.getRetainedPart().hasRetainedRecords()) {
       AppendTime appendTime = RecordTimes.fromEntry(entry).getAppendTime(entry.getBaseOffset());
       state
@@ -187,6 +187,11 @@ final class StreamShard
   @Override
   public void onLeadershipAcquired() {
     deferredChanges.applyTo(state);
+if (context.view().getMetadata().isStreamDeleted(replica.getShardId().streamId()) && replica.isAvailableForRemovals()) {
+replica.appendState(SealChange.encodeChange());
+state.apply(SealChange.encodeChange());
+state = state.reduceIfSealed(template);
+}
     EntryAppender appender = new EntryAppender(context, replica, state, this::getConfig);
     RetainedQuota quota =
         new RetainedQuota(
@@ -331,6 +336,9 @@ final class StreamShard
   }
 
   @Override
+public boolean holdsPacketIds() { return state.getSessions().holdsPacketIds(); }
+
+@Override
   public void close() {
     if (leadership != null) {
       leadershipListener.accept(null);

@@ -38,12 +38,12 @@ final class StreamShardState {
   private final LegacyAppendRanges legacyRanges = new LegacyAppendRanges();
   private final CompactionPart compaction = new CompactionPart(changes);
   private final RetainedPart retained;
-  private final List<StatePart> parts;
+  private final List<StatePart> parts; private final SealChange seal = new SealChange();
 
   StreamShardState(TopicTemplate template) {
     retained = new RetainedPart(changes, template);
     parts = List.of(writers, sessions, clientFences, producers, legacyRanges, compaction, retained);
-    parts.forEach(changes::addHandler);
+    parts.forEach(changes::addHandler); changes.addHandler(seal);
     changes.addHandler(new LegacyChanges(changes, retained));
     changes.addHandler(new LegacyProducerChanges(producers));
   }
@@ -106,7 +106,17 @@ final class StreamShardState {
     changes.applyChanges(StateChanges.openChanges(encodedChanges), Integer.MAX_VALUE);
   }
 
-  /** Returns a task that fills this empty state from {@code snapshot}. */
+  /** Returns this state or, once it has applied a {@link SealChange}, the state that replaces it. */
+StreamShardState reduceIfSealed(TopicTemplate template) {
+if (!seal.isApplied()) { return this; }
+WireWriter log = new WireWriter();
+beginSnapshot(List.of(writers, sessions), log, true).runSlice(Integer.MAX_VALUE);
+StreamShardState reduced = new StreamShardState(template);
+reduced.apply(log.getView());
+return reduced;
+}
+
+/** Returns a task that fills this empty state from {@code snapshot}. */
   SlicedTask beginRestore(ByteBuffer snapshot) {
     WireReader input = StateChanges.openChanges(snapshot);
     return sliceBytes -> changes.applyChanges(input, sliceBytes);
@@ -115,7 +125,7 @@ final class StreamShardState {
   /** Encodes the state at once, and so that equal states give equal bytes. */
   byte[] takeSnapshot() {
     WireWriter log = new WireWriter();
-    beginSnapshot(log, true).runSlice(Integer.MAX_VALUE);
+    beginSnapshot(parts, log, true).runSlice(Integer.MAX_VALUE);
     return log.toByteArray();
   }
 
@@ -123,13 +133,13 @@ final class StreamShardState {
    * Returns a task that appends the state as of this call, which copies only ids and references.
    */
   SlicedTask beginSnapshot(WireWriter log) {
-    return beginSnapshot(log, false);
+    return beginSnapshot(parts, log, false);
   }
 
-  private SlicedTask beginSnapshot(WireWriter log, boolean sortsKeys) {
+  private static SlicedTask beginSnapshot(List<StatePart> includedParts, WireWriter log, boolean sortsKeys) {
     log.writeByte(StateChanges.FORMAT_VERSION);
     SnapshotEncoder snapshot = new SnapshotEncoder(log, sortsKeys);
-    parts.forEach(part -> part.addToSnapshot(snapshot, log));
+    includedParts.forEach(part -> part.addToSnapshot(snapshot, log));
     return snapshot;
   }
 }

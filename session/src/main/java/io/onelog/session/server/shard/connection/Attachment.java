@@ -13,8 +13,7 @@ public final class Attachment {
   public final GatewayChannel channel;
   public final long connectionId;
 
-  /** The epoch of the session's previous connection, or 0 if this leader has not replaced it. */
-  long previousConnectionEpoch;
+
 
   private AttachmentPhase phase = AttachmentPhase.ACCEPTED;
 

@@ -6,7 +6,6 @@ import io.onelog.replication.Replica;
 import io.onelog.session.CloseReason;
 import io.onelog.session.ConnectOptions;
 import io.onelog.session.EndReason;
-import io.onelog.session.PublishReceipts;
 import io.onelog.session.SessionHandle;
 import io.onelog.session.SessionInfo;
 import io.onelog.session.Will;
@@ -130,24 +129,7 @@ public final class ConnectHandler {
     sendClosed(channel, request.connectionId(), CloseReason.CONNECTION_LOST);
   }
 
-  /** Passes the receipts of an ended connection to its direct successor, now or at its connect. */
-  public void handleReceipts(SessionRequest.ReportReceipts request) {
-    Session session = state.findSession(request.clientId());
-    if (session == null) {
-      return;
-    }
-    PublishReceipts receipts = request.receipts();
-    Attachment successor = attachments.findActiveAttachment(session);
-    if (session.getConnectionEpoch() == receipts.connectionEpoch()) {
-      if (memory.hasRoomForReceipts(receipts)) {
-        log.appendOperation(new SessionOperation.SaveReceipts(session.getSessionId(), receipts));
-      }
-    } else if (successor != null
-        && successor.previousConnectionEpoch == receipts.connectionEpoch()) {
-      SessionEvent event = new SessionEvent.InheritReceipts(successor.connectionId, receipts);
-      log.runAfterCommit(() -> successor.channel.sendEvent(event));
-    }
-  }
+
 
   /**
    * Ends the connection of the connected {@code session}. A gateway out of contact learns later.
@@ -204,8 +186,6 @@ public final class ConnectHandler {
     arbiter.removeRequest(channel, request.connectionId(), options.clientId());
     Session resumed =
         existing != null && takeOverSession(existing, channel, request) ? existing : null;
-    long previousEpoch = resumed == null ? 0 : resumed.getConnectionEpoch();
-    PublishReceipts receipts = resumed == null ? null : resumed.getReceipts();
     long epoch = state.getNextConnectionEpoch();
     long sessionId = resumed == null ? epoch : resumed.getSessionId();
     log.appendOperation(
@@ -222,7 +202,7 @@ public final class ConnectHandler {
     SessionMetrics metrics = context.metrics();
     (resumed == null ? metrics.createdSessions : metrics.resumedSessions).increment();
     answerConnect(
-        requireNonNull(state.findSession(sessionId)), channel, request, previousEpoch, receipts);
+        requireNonNull(state.findSession(sessionId)), channel, request);
   }
 
   /** Frees {@code session} for {@code request}, and returns whether the session still exists. */
@@ -262,11 +242,9 @@ public final class ConnectHandler {
   private void answerConnect(
       Session session,
       GatewayChannel channel,
-      SessionRequest.Connect request,
-      long previousEpoch,
-      @Nullable PublishReceipts receipts) {
+      SessionRequest.Connect request) {
     Attachment attachment = attachments.attachSession(session, channel, request.connectionId());
-    attachment.previousConnectionEpoch = previousEpoch;
+    
     deliveries.onAccepted(attachment, request.options().limits());
     SessionInfo info =
         new SessionInfo(
@@ -274,8 +252,7 @@ public final class ConnectHandler {
             session.getSessionId(),
             session.getConnectionEpoch(),
             session.getExpirySeconds(),
-            session.getOpenShards(),
-            receipts);
+            session.getOpenShards());
     log.runAfterCommit(
         () -> {
           if (predecessors.getConnectionCount(session.getClientId()) == 0) {
