@@ -26,9 +26,9 @@ public record GroupMember(
     byte[] assignment,
     @FollowsRemoved(type = int.class, firstVersion = 5, lastVersion = 5) @AddedIn(formatVersion = 5)
         List<String> protocolNames,
-    @AddedIn(formatVersion = 5) @Nullable String userName, @AddedIn(formatVersion = 6) long sessionDeadlineMs) {
-public static final long NO_DEADLINE = 0;
-
+    @AddedIn(formatVersion = 5) @Nullable String userName,
+    @AddedIn(formatVersion = 6) long sessionDeadlineMs) {
+  public static final long NO_DEADLINE = 0;
 
   public GroupMember(
       String memberId,
@@ -48,6 +48,8 @@ public static final long NO_DEADLINE = 0;
         rebalanceTimeoutMs,
         subscription,
         assignment,
-        List.of(), null, NO_DEADLINE);
+        List.of(),
+        null,
+        NO_DEADLINE);
   }
 }

@@ -5,7 +5,6 @@ import static io.onelog.core.Invariants.checkInvariant;
 import io.onelog.mqtt.codec.PacketType;
 import io.onelog.mqtt.codec.ProtocolViolationException;
 import io.onelog.mqtt.codec.ReasonCode;
-import java.util.function.IntConsumer;
 
 /**
  * The acknowledgments that a connection owes, in the order of its packets. Shards commit in any
@@ -97,8 +96,6 @@ final class AcknowledgmentQueue {
       }
     }
   }
-
-
 
   int getHeadToken() {
     return headToken;

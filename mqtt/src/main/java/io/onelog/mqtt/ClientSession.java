@@ -222,10 +222,6 @@ final class ClientSession implements SessionListener {
     return connection.watchPendingWork(handle::onProgress);
   }
 
-
-
-
-
   /**
    * Suspends the connection for a call to its session. Returns false if it has lost that, or if the
    * buffer budget has closed it.

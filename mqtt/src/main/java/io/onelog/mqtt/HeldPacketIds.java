@@ -3,7 +3,6 @@ package io.onelog.mqtt;
 import io.onelog.core.ShardId;
 import io.onelog.stream.mapping.MessageFingerprint;
 import java.util.Collections;
-import java.util.Map;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
@@ -65,8 +64,6 @@ sealed class HeldPacketIds permits InboundQos2 {
   boolean wasRecentlyAdded(ShardId shard) {
     return shard.equals(inlineShard);
   }
-
-
 
   void putPacketId(int packetId, ShardId shard, long fingerprint) {
     // A replaced message may hold the packet id in another shard.

@@ -52,7 +52,6 @@ final class InboundPublisher implements PublishListener {
   /** Null until the session has used QoS 2. */
   private @Nullable InboundQos2 qos2;
 
-
   private @Nullable TopicAliases topicAliases;
 
   /** Null until the first publish that takes a slot. */
@@ -95,12 +94,7 @@ final class InboundPublisher implements PublishListener {
     }
     this.firstUnknownStreamId = context.publishClient.getNextStreamId();
     this.lastPublishNanos = context.loop.getCycleNanos();
-    
   }
-
-
-
-
 
   /** Returns since when an acknowledgment has been waiting, or {@code nowNanos} if none is. */
   long getWaitStartNanos(long nowNanos) {
@@ -265,8 +259,7 @@ final class InboundPublisher implements PublishListener {
     if (probeWait != WaitReason.NONE) {
       return probeWait;
     }
-    if (held.takeProbeResult()
-        ) {
+    if (held.takeProbeResult()) {
       held.holdPacketId(packetId, ANY_USED_SHARD, publication);
       enqueueAcknowledgment(PacketType.PUBREC, packetId, SUCCESS, 0);
     } else {
@@ -489,7 +482,7 @@ final class InboundPublisher implements PublishListener {
     if (acknowledgments.getSize() == 0) {
       waitStartNanos = context.loop.getCycleNanos();
     }
-    
+
     acknowledgments.add(type, packetId, reason, commitCount);
     if (commitCount == 0) {
       sendReadyAcknowledgments();

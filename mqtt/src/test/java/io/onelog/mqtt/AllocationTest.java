@@ -156,7 +156,7 @@ class AllocationTest {
     sessions
         .getLast()
         .listener
-        .onConnected(new SessionInfo(true, sessionId, epoch, 3600, List.of(shard), null));
+        .onConnected(new SessionInfo(true, sessionId, epoch, 3600, List.of(shard)));
   }
 
   /** Gives each connection its packet, and waits for all acknowledgments. */

@@ -146,8 +146,6 @@ final class FakePublishClient implements PublishClient {
     return olderShards.contains(otherShard);
   }
 
-
-
   @Override
   public int getNextStreamId() {
     return streamId + 1;

@@ -53,8 +53,7 @@ final class FakeSession implements SessionHandle {
             SESSION_ID,
             CONNECTION_EPOCH,
             Math.min(options.expirySeconds(), 3600),
-            List.of(usedShards),
-            null));
+            List.of(usedShards)));
   }
 
   void deliver(int packetId, int qos, int payloadBytes) {

@@ -2,7 +2,6 @@ package io.onelog.session;
 
 import io.onelog.core.ShardId;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The outcome of a successful connect.

@@ -1,7 +1,5 @@
 package io.onelog.session;
 
-import org.jspecify.annotations.Nullable;
-
 /** Receives the events of one connection. A callback may call the connection's handle. */
 public interface SessionListener {
   /**
@@ -48,8 +46,4 @@ public interface SessionListener {
    * calls {@link SessionHandle#onProgress} once, after the next event that may change it.
    */
   PendingWork watchPendingWork();
-
-
-
-
 }

@@ -1,13 +1,12 @@
 package io.onelog.simulation;
 
-import io.onelog.stream.server.retained.RetainedSource;
-import io.onelog.replication.Replica;
 import static io.onelog.simulation.ScriptedScenario.GATEWAY_ID;
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.onelog.replication.Replica;
 import io.onelog.simulation.client.mqtt.ScriptedDevice;
 import io.onelog.simulation.cluster.ClusterShape;
+import io.onelog.stream.server.retained.RetainedSource;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -74,44 +73,50 @@ class DeletedStreamResendTest {
 
     List<String> payloads = resendMessage("first");
 
-    assertThat(payloads).containsExactly("first"); }
+    assertThat(payloads).containsExactly("first");
+  }
 
-@Test
-void shouldNotStoreResendWithoutDupInRecreatedStream() {
-publisher.abort();
-deleteStream();
-scenario.kafka.createTopic(STREAM, 0, Map.of("mqtt.topic.template", "orders/{key}/#"));
+  @Test
+  void shouldNotStoreResendWithoutDupInRecreatedStream() {
+    publisher.abort();
+    deleteStream();
+    scenario.kafka.createTopic(STREAM, 0, Map.of("mqtt.topic.template", "orders/{key}/#"));
 
-ScriptedDevice resumed = scenario.resumeSession(GATEWAY_ID, "publisher");
-assertThat(resumed.startExchange(TOPIC, "first", 1, false)).isZero();
+    ScriptedDevice resumed = scenario.resumeSession(GATEWAY_ID, "publisher");
+    assertThat(resumed.startExchange(TOPIC, "first", 1, false)).isZero();
 
-assertThat(scenario.collectPayloads(subscriber)).containsExactly("first");
-assertThat(scenario.kafka.readEndOffset(STREAM)).isZero();
-}
+    assertThat(scenario.collectPayloads(subscriber)).containsExactly("first");
+    assertThat(scenario.kafka.readEndOffset(STREAM)).isZero();
+  }
 
-@Test
-void shouldKeepShardWithoutRecordsUntilItsPacketIdIsReleased() {
-assertThat(subscriber.publish(TOPIC, "retained", true)).isZero();
-deleteStream();
-scenario.simulator.runFor(Duration.ofSeconds(30));
+  @Test
+  void shouldKeepShardWithoutRecordsUntilItsPacketIdIsReleased() {
+    assertThat(subscriber.publish(TOPIC, "retained", true)).isZero();
+    deleteStream();
+    scenario.simulator.runFor(Duration.ofSeconds(30));
 
-List<Replica> replicas = listSealedReplicas();
-assertThat(replicas).hasSize(3);
-for (Replica replica : replicas) {
-assertThat(replica.getSegments()).allMatch(segment -> segment.baseOffset() == 2);
-assertThat(((RetainedSource) replica.getStateMachine()).getRetainedTable().isUnused()).isTrue();
-}
+    List<Replica> replicas = listSealedReplicas();
+    assertThat(replicas).hasSize(3);
+    for (Replica replica : replicas) {
+      assertThat(replica.getSegments()).allMatch(segment -> segment.baseOffset() == 2);
+      assertThat(((RetainedSource) replica.getStateMachine()).getRetainedTable().isUnused())
+          .isTrue();
+    }
 
-assertThat(publisher.finishExchange(1)).isZero();
-scenario.simulator.runFor(Duration.ofSeconds(1));
-assertThat(listSealedReplicas()).isEmpty();
-}
+    assertThat(publisher.finishExchange(1)).isZero();
+    scenario.simulator.runFor(Duration.ofSeconds(1));
+    assertThat(listSealedReplicas()).isEmpty();
+  }
 
-private List<Replica> listSealedReplicas() {
-return scenario.cluster.getNodes().stream().flatMap(node -> node.listReplicaManagers().stream())
-.flatMap(manager -> manager.getReplicas().stream())
-.filter(replica -> scenario.cluster.getMetadata().isStreamDeleted(replica.getShardId().streamId())).toList();
-}
+  private List<Replica> listSealedReplicas() {
+    return scenario.cluster.getNodes().stream()
+        .flatMap(node -> node.listReplicaManagers().stream())
+        .flatMap(manager -> manager.getReplicas().stream())
+        .filter(
+            replica ->
+                scenario.cluster.getMetadata().isStreamDeleted(replica.getShardId().streamId()))
+        .toList();
+  }
 
   @Test
   void shouldDeliverResentMessageWhoseFirstAttemptWasLost() {

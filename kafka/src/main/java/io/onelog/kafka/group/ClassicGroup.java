@@ -49,7 +49,6 @@ import org.slf4j.LoggerFactory;
  */
 final class ClassicGroup implements CoordinatedGroup {
 
-
   private static final int MAX_MEMBER_ID_PREFIX_LENGTH = 128;
 
   private static final Logger LOG = LoggerFactory.getLogger(ClassicGroup.class);
@@ -69,7 +68,8 @@ final class ClassicGroup implements CoordinatedGroup {
   private long initialDelayEndNanos;
   private boolean assignmentReceived;
 
-  private boolean hasUnsavedLeaves; private boolean hasUnsavedDeadlines;
+  private boolean hasUnsavedLeaves;
+  private boolean hasUnsavedDeadlines;
 
   ClassicGroup(
       Environment environment,
@@ -197,7 +197,8 @@ final class ClassicGroup implements CoordinatedGroup {
       return error;
     }
     // A commit confirms nothing, because it may be a retry under an abandoned id.
-hasUnsavedDeadlines |= requireNonNull(members.findMember(body.memberId())).getSession().confirmMember();
+    hasUnsavedDeadlines |=
+        requireNonNull(members.findMember(body.memberId())).getSession().confirmMember();
     return state == STABLE ? Errors.NONE : Errors.REBALANCE_IN_PROGRESS;
   }
 
@@ -265,8 +266,12 @@ hasUnsavedDeadlines |= requireNonNull(members.findMember(body.memberId())).getSe
     } else if (state == COMPLETING_REBALANCE && isPhaseOver && !assignmentReceived) {
       expiredCount += members.removeMembers(member -> !member.isAwaitingSync());
     }
-    if (state == PREPARING_REBALANCE) { members.getMembers().forEach(member -> hasUnsavedDeadlines |= member.getSession().fixDeadlineIfUnconfirmed()); }
-if (expiredCount > 0) {
+    if (state == PREPARING_REBALANCE) {
+      members
+          .getMembers()
+          .forEach(member -> hasUnsavedDeadlines |= member.getSession().fixDeadlineIfUnconfirmed());
+    }
+    if (expiredCount > 0) {
       environment.metrics().counter("onelog.kafka.group.members.expired").increment(expiredCount);
       rebalanceAfterRemoval();
     } else if (hasUnsavedDeadlines || (state == STABLE && writer.checkUnsavedTopics())) {
@@ -349,7 +354,8 @@ if (expiredCount > 0) {
   }
 
   private void rejoin(JoinAttempt attempt, Member member) {
-    boolean changed = member.applyJoin(attempt); hasUnsavedDeadlines |= member.getSession().confirmMember();
+    boolean changed = member.applyJoin(attempt);
+    hasUnsavedDeadlines |= member.getSession().confirmMember();
     member.awaitJoin(attempt.callback());
     // The leader of a stable group rejoins to request a rebalance, such as for a new topic.
     boolean isLeader = member.getId().equals(leaderId);
@@ -418,7 +424,8 @@ if (expiredCount > 0) {
   }
 
   private void saveMembership(Runnable onSaved) {
-    hasUnsavedDeadlines = false; GroupMembership membership = getMembership();
+    hasUnsavedDeadlines = false;
+    GroupMembership membership = getMembership();
     writer.saveMembership(
         () -> membership,
         () -> {
@@ -518,7 +525,7 @@ if (expiredCount > 0) {
       return;
     }
     member.renewSession();
-    
+
     member.completeJoin(response);
   }
 

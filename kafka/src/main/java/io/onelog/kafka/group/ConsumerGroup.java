@@ -1,6 +1,5 @@
 package io.onelog.kafka.group;
 
-import io.onelog.metadata.GroupMember;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.Environment;
@@ -8,6 +7,7 @@ import io.onelog.core.ShardId;
 import io.onelog.core.loop.WorkBudget;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.GroupInfo;
+import io.onelog.metadata.GroupMember;
 import io.onelog.metadata.GroupMembership;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.StreamInfo;
@@ -85,7 +85,10 @@ final class ConsumerGroup implements CoordinatedGroup {
     saved
         .membership()
         .members()
-        .forEach(member -> members.put(member.memberId(), ConsumerMember.fromSaved(member, environment.loop())));
+        .forEach(
+            member ->
+                members.put(
+                    member.memberId(), ConsumerMember.fromSaved(member, environment.loop())));
     patterns = new PatternMatches(environment.loop());
     patterns.update(members.values(), client.getMetadata());
     extendSessions();
@@ -295,7 +298,8 @@ final class ConsumerGroup implements CoordinatedGroup {
   @Override
   public void extendSessions() {
     for (ConsumerMember member : members.values()) {
-      member.session.restartTimeout(config.consumerSessionTimeout()); member.restartRevocationTimeout(getNowNanos());
+      member.session.restartTimeout(config.consumerSessionTimeout());
+      member.restartRevocationTimeout(getNowNanos());
     }
   }
 
@@ -325,8 +329,10 @@ final class ConsumerGroup implements CoordinatedGroup {
     if (holder != null
         && !holder.id.equals(heartbeat.memberId())
         && holder.epoch != ConsumerMember.DEPARTED_EPOCH) {
-      if (holder.session.fixDeadlineIfUnconfirmed()) { writer.saveMembership(this::getMembership, () -> {}); }
-heartbeat.refuse(Errors.UNRELEASED_INSTANCE_ID);
+      if (holder.session.fixDeadlineIfUnconfirmed()) {
+        writer.saveMembership(this::getMembership, () -> {});
+      }
+      heartbeat.refuse(Errors.UNRELEASED_INSTANCE_ID);
       return;
     }
     ConsumerMember replaced = holder != null ? holder : known;
@@ -336,7 +342,11 @@ heartbeat.refuse(Errors.UNRELEASED_INSTANCE_ID);
     }
     ConsumerMember member =
         new ConsumerMember(
-            heartbeat.memberId(), instanceId, heartbeat.clientId(), heartbeat.clientHost(), new MemberSession(environment.loop(), GroupMember.NO_DEADLINE));
+            heartbeat.memberId(),
+            instanceId,
+            heartbeat.clientId(),
+            heartbeat.clientHost(),
+            new MemberSession(environment.loop(), GroupMember.NO_DEADLINE));
     if (replaced != null) {
       members.remove(replaced.id);
       member.target.addAll(replaced.target);
@@ -367,7 +377,8 @@ heartbeat.refuse(Errors.UNRELEASED_INSTANCE_ID);
     member.userName = heartbeat.userName();
     boolean hasChanged =
         updateTargets(member.applySubscription(heartbeat.body()) || isNew || isNewUser);
-    hasChanged |= member.applySettings(heartbeat.body()); hasChanged |= member.session.confirmMember();
+    hasChanged |= member.applySettings(heartbeat.body());
+    hasChanged |= member.session.confirmMember();
     hasChanged |= reconcile(member, heartbeat.owned());
     // A member repeats its subscription after any failed request, which may have had a lost reply.
     boolean needsAssignment =
@@ -500,8 +511,6 @@ heartbeat.refuse(Errors.UNRELEASED_INSTANCE_ID);
         .findFirst()
         .orElse(null);
   }
-
-
 
   private long getNowNanos() {
     return environment.loop().getMonotonicNanos();

@@ -1,8 +1,8 @@
 package io.onelog.kafka.group;
 
-import io.onelog.core.loop.EventLoop;
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.AddedIn;
+import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.GroupMember;
 import io.onelog.metadata.state.VersionedCodec;
 import java.time.Duration;
@@ -80,7 +80,13 @@ final class ConsumerMember {
       List<ShardId> target,
       @AddedIn(formatVersion = 2) List<Integer> assignmentEpochs) {}
 
-  ConsumerMember(String id, @Nullable String instanceId, String clientId, String clientHost, MemberSession session) { this.session = session;
+  ConsumerMember(
+      String id,
+      @Nullable String instanceId,
+      String clientId,
+      String clientHost,
+      MemberSession session) {
+    this.session = session;
     this.id = id;
     this.instanceId = instanceId;
     this.clientId = clientId;
@@ -90,7 +96,11 @@ final class ConsumerMember {
   static ConsumerMember fromSaved(GroupMember saved, EventLoop loop) {
     ConsumerMember member =
         new ConsumerMember(
-            saved.memberId(), saved.instanceId(), saved.clientId(), saved.clientHost(), new MemberSession(loop, saved.sessionDeadlineMs()));
+            saved.memberId(),
+            saved.instanceId(),
+            saved.clientId(),
+            saved.clientHost(),
+            new MemberSession(loop, saved.sessionDeadlineMs()));
     Saved state = CODEC.decode(saved.subscription());
     member.rebalanceTimeoutMs = saved.rebalanceTimeoutMs();
     member.userName = saved.userName();
@@ -133,7 +143,9 @@ final class ConsumerMember {
         rebalanceTimeoutMs,
         CODEC.encode(state),
         new byte[0],
-        List.of(), userName, session.getSavedDeadlineMs());
+        List.of(),
+        userName,
+        session.getSavedDeadlineMs());
   }
 
   /** Adopts the assignor's input from {@code heartbeat}, and returns whether it changed. */
@@ -193,8 +205,7 @@ final class ConsumerMember {
   }
 
   boolean isExpired(long nowNanos) {
-    return session.isExpired()
-        || (!revoking.isEmpty() && nowNanos > revocationDeadlineNanos);
+    return session.isExpired() || (!revoking.isEmpty() && nowNanos > revocationDeadlineNanos);
   }
 
   void restartRevocationTimeout(long nowNanos) {

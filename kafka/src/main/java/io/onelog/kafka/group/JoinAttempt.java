@@ -1,8 +1,8 @@
 package io.onelog.kafka.group;
 
-import io.onelog.metadata.GroupMember;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.ControllerSizes;
+import io.onelog.metadata.GroupMember;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
@@ -34,7 +34,13 @@ record JoinAttempt(
   }
 
   Member createMember(String memberId, EventLoop loop) {
-    Member member = new Member(memberId, body.groupInstanceId(), clientId, clientHost, new MemberSession(loop, GroupMember.NO_DEADLINE));
+    Member member =
+        new Member(
+            memberId,
+            body.groupInstanceId(),
+            clientId,
+            clientHost,
+            new MemberSession(loop, GroupMember.NO_DEADLINE));
     member.applyJoin(this);
     return member;
   }

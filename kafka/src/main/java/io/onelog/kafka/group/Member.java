@@ -1,10 +1,10 @@
 package io.onelog.kafka.group;
 
-import io.onelog.core.loop.EventLoop;
 import static io.onelog.metadata.ControllerSizes.measureString;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.GroupMember;
 import io.onelog.metadata.GroupMembership;
 import java.time.Duration;
@@ -55,7 +55,13 @@ final class Member {
   private @Nullable Consumer<JoinGroupResponseData> pendingJoin;
   private @Nullable Consumer<SyncGroupResponseData> pendingSync;
 
-  Member(String id, @Nullable String instanceId, String clientId, String clientHost, MemberSession session) { this.session = session;
+  Member(
+      String id,
+      @Nullable String instanceId,
+      String clientId,
+      String clientHost,
+      MemberSession session) {
+    this.session = session;
     this.id = id;
     this.instanceId = instanceId;
     this.clientId = clientId;
@@ -64,7 +70,12 @@ final class Member {
 
   static Member fromSaved(GroupMember saved, GroupMembership membership, EventLoop loop) {
     Member member =
-        new Member(saved.memberId(), saved.instanceId(), saved.clientId(), saved.clientHost(), new MemberSession(loop, saved.sessionDeadlineMs()));
+        new Member(
+            saved.memberId(),
+            saved.instanceId(),
+            saved.clientId(),
+            saved.clientHost(),
+            new MemberSession(loop, saved.sessionDeadlineMs()));
     List<String> names = saved.protocolNames();
     String selectedName = requireNonNull(membership.protocolName());
     names.forEach(name -> member.subscriptions.put(name, null));
@@ -88,7 +99,9 @@ final class Member {
         rebalanceTimeoutMs,
         getSubscription(protocolName),
         assignment,
-        List.copyOf(subscriptions.keySet()), userName, session.getSavedDeadlineMs());
+        List.copyOf(subscriptions.keySet()),
+        userName,
+        session.getSavedDeadlineMs());
   }
 
   long measureBytes() {
@@ -157,18 +170,22 @@ final class Member {
     return changed;
   }
 
-MemberSession getSession() { return session; }
+  MemberSession getSession() {
+    return session;
+  }
 
-void renewSession() { session.renewTimeout(Duration.ofMillis(sessionTimeoutMs)); }
+  void renewSession() {
+    session.renewTimeout(Duration.ofMillis(sessionTimeoutMs));
+  }
 
-/** A client may need a whole session timeout to give up on a silent coordinator, so it gets two. */
-void restartSession(long nowNanos) {
-Duration timeout = Duration.ofMillis(sessionTimeoutMs);
-takeoverDeadlineNanos = nowNanos + timeout.toNanos();
-session.restartTimeout(timeout.multipliedBy(2));
-}
-
-
+  /**
+   * A client may need a whole session timeout to give up on a silent coordinator, so it gets two.
+   */
+  void restartSession(long nowNanos) {
+    Duration timeout = Duration.ofMillis(sessionTimeoutMs);
+    takeoverDeadlineNanos = nowNanos + timeout.toNanos();
+    session.restartTimeout(timeout.multipliedBy(2));
+  }
 
   /** Limits an unconfirmed id to one timeout if {@code joiner} may be the same client. */
   void limitSessionIfSameClient(Member joiner) {
@@ -193,7 +210,7 @@ session.restartTimeout(timeout.multipliedBy(2));
   /** Holds a JoinGroup request. An earlier one, which the client has abandoned, is failed. */
   void awaitJoin(Consumer<JoinGroupResponseData> callback) {
     failJoin(Errors.REBALANCE_IN_PROGRESS);
-    pendingJoin = callback; 
+    pendingJoin = callback;
   }
 
   /** Holds a SyncGroup request. An earlier one, which the client has abandoned, is failed. */

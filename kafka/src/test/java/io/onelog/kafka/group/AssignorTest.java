@@ -1,10 +1,10 @@
 package io.onelog.kafka.group;
 
-import io.onelog.metadata.GroupMember;
-import io.onelog.testkit.Simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
+import io.onelog.metadata.GroupMember;
+import io.onelog.testkit.Simulator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -63,7 +63,14 @@ class AssignorTest {
   }
 
   private static ConsumerMember createMember(String id, Map<Integer, Integer> streams) {
-    ConsumerMember member = new ConsumerMember(id, null, "client", "host", new MemberSession(new Simulator(1).getHost("node").startProcess(), GroupMember.NO_DEADLINE));
+    ConsumerMember member =
+        new ConsumerMember(
+            id,
+            null,
+            "client",
+            "host",
+            new MemberSession(
+                new Simulator(1).getHost("node").startProcess(), GroupMember.NO_DEADLINE));
     member.streams.putAll(streams);
     return member;
   }

@@ -397,21 +397,22 @@ class ConsumerProtocolTest {
   }
 
   @Test
-void shouldReleaseInstanceIdOneSessionTimeoutAfterLostLeave() {
-assertThat(new Client("old", "instance").sendHeartbeat()).isEqualTo(Errors.NONE);
-int firstCoordinatorId = coordinatorId;
-replaceCoordinator();
-assertThat(new Client("new", "instance").sendHeartbeat()).isEqualTo(Errors.UNRELEASED_INSTANCE_ID);
-cluster.runFor(Duration.ofSeconds(15));
+  void shouldReleaseInstanceIdOneSessionTimeoutAfterLostLeave() {
+    assertThat(new Client("old", "instance").sendHeartbeat()).isEqualTo(Errors.NONE);
+    int firstCoordinatorId = coordinatorId;
+    replaceCoordinator();
+    assertThat(new Client("new", "instance").sendHeartbeat())
+        .isEqualTo(Errors.UNRELEASED_INSTANCE_ID);
+    cluster.runFor(Duration.ofSeconds(15));
 
-cluster.restartNode(firstCoordinatorId);
-coordinatorId = firstCoordinatorId;
-cluster.runFor(GroupConfig.DEFAULT.consumerSessionTimeout().minusSeconds(15));
+    cluster.restartNode(firstCoordinatorId);
+    coordinatorId = firstCoordinatorId;
+    cluster.runFor(GroupConfig.DEFAULT.consumerSessionTimeout().minusSeconds(15));
 
-assertThat(new Client("new", "instance").sendHeartbeat()).isEqualTo(Errors.NONE);
-}
+    assertThat(new Client("new", "instance").sendHeartbeat()).isEqualTo(Errors.NONE);
+  }
 
-@Test
+  @Test
   void shouldJoinEmptyGroupAfterAbandonedClassicJoin() {
     JoinGroupResponseData refused = callCoordinator(new GroupClient(cluster, null).createJoin(), 9);
     assertError(refused.errorCode(), Errors.MEMBER_ID_REQUIRED);

@@ -3,7 +3,6 @@ package io.onelog.kafka.group;
 import static io.onelog.kafka.testing.GroupClient.SESSION_TIMEOUT;
 import static io.onelog.kafka.testing.GroupClient.formGroup;
 import static io.onelog.kafka.testing.Requests.assertError;
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.Counter;
@@ -203,28 +202,31 @@ class CoordinatorFailoverTest {
     assertThat(join.isDone()).isTrue();
   }
 
-  /** The first member's LeaveGroup has gone to the paused coordinator, which returns too early to expire it. */
-@Test
-void shouldNotRestartTimeoutOfAwaitedMemberWhenCoordinatorReturns() {
-cluster.getProcess(coordinatorId).pause();
-cluster.runFor(Duration.ofSeconds(3));
-second.connectVia(otherId);
-second.setSubscription(new byte[1]);
-second.startJoin();
-cluster.runFor(SESSION_TIMEOUT.plusSeconds(2));
+  /**
+   * The first member's LeaveGroup has gone to the paused coordinator, which returns too early to
+   * expire it.
+   */
+  @Test
+  void shouldNotRestartTimeoutOfAwaitedMemberWhenCoordinatorReturns() {
+    cluster.getProcess(coordinatorId).pause();
+    cluster.runFor(Duration.ofSeconds(3));
+    second.connectVia(otherId);
+    second.setSubscription(new byte[1]);
+    second.startJoin();
+    cluster.runFor(SESSION_TIMEOUT.plusSeconds(2));
 
-cluster.getProcess(coordinatorId).resume();
-assertError(second.awaitJoin().errorCode(), Errors.NOT_COORDINATOR);
-cluster.runFor(Duration.ofSeconds(1));
-second.connectTo(coordinatorId);
-var join = second.getConnection().<JoinGroupResponseData>send(second.createJoin(), 9);
-cluster.runFor(SESSION_TIMEOUT.minusSeconds(2));
+    cluster.getProcess(coordinatorId).resume();
+    assertError(second.awaitJoin().errorCode(), Errors.NOT_COORDINATOR);
+    cluster.runFor(Duration.ofSeconds(1));
+    second.connectTo(coordinatorId);
+    var join = second.getConnection().<JoinGroupResponseData>send(second.createJoin(), 9);
+    cluster.runFor(SESSION_TIMEOUT.minusSeconds(2));
 
-assertThat(join.isDone()).isTrue();
-assertThat(join.awaitResponse().members()).hasSize(1);
-}
+    assertThat(join.isDone()).isTrue();
+    assertThat(join.awaitResponse().members()).hasSize(1);
+  }
 
-@Test
+  @Test
   void shouldRecoverFromFailoverDuringRebalance() {
     first.startJoin();
     second.join();
@@ -288,7 +290,8 @@ assertThat(join.awaitResponse().members()).hasSize(1);
     Errors error = first.heartbeatFor(SESSION_TIMEOUT.plusSeconds(1));
 
     assertThat(error).isEqualTo(Errors.NONE);
-assertThat(first.heartbeatFor(SESSION_TIMEOUT)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);}
+    assertThat(first.heartbeatFor(SESSION_TIMEOUT)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+  }
 
   @Test
   void shouldNotFenceRestartedStaticMemberOnCutOffCoordinator() {

@@ -405,11 +405,8 @@ final class SessionConnection implements SessionHandle {
               loop.schedule(MAX_DRAIN_TIME, this::onProgress));
       channel.setDraining(this, true);
       reportPendingPublishes();
-
-    } 
+    }
   }
-
-
 
   private void finishDrainIfDue(Drain current) {
     PendingWork work = current.listener().watchPendingWork();
@@ -418,7 +415,7 @@ final class SessionConnection implements SessionHandle {
         && (mayDiscardWill || loop.getMonotonicNanos() < current.deadlineNanos())) {
       return;
     }
-    
+
     current.timer().cancel();
     drain = null;
     channel.setDraining(this, false);

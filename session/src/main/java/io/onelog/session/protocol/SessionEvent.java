@@ -120,8 +120,6 @@ public sealed interface SessionEvent {
   @TypeId(40)
   record ResumePublishes(long connectionId, List<String> dueWillTopics) implements SessionEvent {}
 
-
-
   /**
    * Every connection of the channel that has had no {@link Closed} owned its session at {@code
    * epoch}.

@@ -122,8 +122,6 @@ public sealed interface SessionRequest {
   @TypeId(40)
   record Drain(long connectionId, String clientId, boolean isComplete) implements SessionRequest {}
 
-
-
   /**
    * Follows the {@link Attach} of a connection whose publishes are held. Answered by {@link
    * SessionEvent.ResumePublishes}.

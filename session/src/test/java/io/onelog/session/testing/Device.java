@@ -58,10 +58,6 @@ public final class Device {
   public boolean hasPendingPublishes;
   public boolean hasUnhandledSessionPackets;
 
-
-
-
-
   public SessionHandle handle;
   public SessionInfo session;
   public CloseReason closeReason;
@@ -171,10 +167,6 @@ public final class Device {
       return work;
     }
 
-
-
-
-
     /** Tests read {@link SessionHandle#arePublishesHeld}. */
     @Override
     public void onTakeoverRequested() {}
@@ -194,7 +186,7 @@ public final class Device {
     public void onConnected(SessionInfo info) {
       if (connection == this) {
         session = info;
-        
+
         if (!info.sessionPresent()) {
           heldPacketIds.clear();
         }

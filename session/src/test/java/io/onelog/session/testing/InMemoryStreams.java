@@ -227,8 +227,6 @@ public final class InMemoryStreams {
       return true;
     }
 
-
-
     @Override
     public int getNextStreamId() {
       throw new UnsupportedOperationException("only a gateway calls getNextStreamId");

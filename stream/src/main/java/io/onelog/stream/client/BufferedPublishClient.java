@@ -140,8 +140,6 @@ final class BufferedPublishClient implements PublishClient {
     return resolver.mayShareTopic(shard.streamId(), otherShard.streamId());
   }
 
-
-
   @Override
   public int getNextStreamId() {
     return view.getMetadata().getNextStreamId();

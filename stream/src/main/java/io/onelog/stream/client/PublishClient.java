@@ -93,8 +93,6 @@ public interface PublishClient {
    */
   boolean mayShareTopic(ShardId shard, ShardId otherShard);
 
-
-
   /** Returns the lowest stream id that is newer than the metadata of {@link #resolve}. */
   int getNextStreamId();
 

@@ -45,7 +45,7 @@ class TopicRecreationIT {
               new Program(Programs.formatPython("confluent_client.py") + " produce " + arguments)) {
         List<Program> producers = List.of(javaProducer, librdkafkaProducer);
         transferLines(producers, consumer);
-        
+
         if (awaitsCommit) {
           await()
               .atMost(LocalCluster.TIMEOUT)

@@ -33,10 +33,10 @@ public sealed interface RetiredOperation {
   record MarkSocket(long sessionId, boolean isPossiblyOpen) implements RetiredOperation {}
 
   /** Kept the unreleased QoS 2 packet ids of an ended connection for the next one. */
-@TypeId(213)
-record SaveReceipts(long sessionId, Receipts receipts) implements RetiredOperation {}
+  @TypeId(213)
+  record SaveReceipts(long sessionId, Receipts receipts) implements RetiredOperation {}
 
-/** Kept the will that a CONNECT had canceled. */
+  /** Kept the will that a CONNECT had canceled. */
   @TypeId(214)
   record SetSuspendedWill(
       long sessionId, @Nullable SuspendedWill will, @Nullable SuspendedWill fallback)
@@ -72,6 +72,6 @@ record SaveReceipts(long sessionId, Receipts receipts) implements RetiredOperati
   /** The latest commit offset of a stream shard that was known before a SUBACK. */
   record StartPosition(int leaderEpoch, long commitOffset) {}
 
-/** Packet ids, and the fingerprints of their messages. */
-record Receipts(long connectionEpoch, int[] packetIds, long[] fingerprints) {}
+  /** Packet ids, and the fingerprints of their messages. */
+  record Receipts(long connectionEpoch, int[] packetIds, long[] fingerprints) {}
 }

@@ -148,7 +148,9 @@ public final class SessionMigration {
               getSession(extend.sessionId()).getConnectionEpoch(), extend.extensionSeconds());
       case RetiredOperation.Heartbeat heartbeat -> heartbeats = heartbeats.withHeartbeat(heartbeat);
       case RetiredOperation.SuspendHeartbeats _ -> heartbeats = HeartbeatHistory.EMPTY;
-      case RetiredOperation.SetSendLimit _, RetiredOperation.MarkSocket _, RetiredOperation.SaveReceipts _ -> {}
+      case RetiredOperation.SetSendLimit _,
+          RetiredOperation.MarkSocket _,
+          RetiredOperation.SaveReceipts _ -> {}
     }
   }
 

@@ -155,8 +155,6 @@ public final class MemoryAdmission {
         || admitGrowth(StateSize.USED_SHARD_BYTES, ESSENTIAL_PERCENT);
   }
 
-
-
   /** Decides on the first credential of a client id. */
   public boolean admitCredential(boolean isRevocation) {
     return admitGrowth(1, isRevocation ? ESSENTIAL_PERCENT : PREFERRED_PERCENT);

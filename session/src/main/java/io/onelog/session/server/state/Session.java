@@ -47,7 +47,6 @@ public final class Session {
   private long retainedCallNumber;
   private @Nullable Will will;
 
-
   /** The connection's latest UNSUBSCRIBE that removed a subscription. */
   private SessionOperation.@Nullable RecordUnsubscribe lastUnsubscribe;
 
@@ -153,10 +152,6 @@ public final class Session {
     return retainedCallNumber;
   }
 
-
-
-
-
   public SessionOperation.@Nullable RecordUnsubscribe getLastUnsubscribe() {
     return lastUnsubscribe;
   }
@@ -254,7 +249,7 @@ public final class Session {
     earlierEndSequence = getStartedSequence();
     latestEndSequence = Long.MAX_VALUE;
     connectionState = ConnectionState.CONNECTED;
-    
+
     willReserveBytes = StateSize.estimateWillBytes(will);
     addBytes(StateSize.estimateConnectionBytes(this) - previousBytes);
   }
@@ -424,7 +419,7 @@ public final class Session {
       session.connectionState = ended;
     }
     session.lastUnsubscribe = image.lastUnsubscribe();
-    
+
     session.earlierEndSequence = image.earlierEndSequence();
     session.latestEndSequence = image.latestEndSequence();
     session.retainedCallNumber = image.retainedCallNumber();

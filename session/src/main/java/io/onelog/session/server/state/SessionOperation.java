@@ -57,8 +57,6 @@ public sealed interface SessionOperation {
   @TypeId(1005)
   record CompleteDrain(long connectionEpoch) implements SessionOperation {}
 
-
-
   /**
    * Records a gateway's report that the latest connection got no entry from {@code endSequence} on.
    */

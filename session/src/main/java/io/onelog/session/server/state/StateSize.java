@@ -123,9 +123,8 @@ public final class StateSize {
 
   /** Estimates the parts of {@code session} that a connect or a newly used shard changes. */
   static long estimateConnectionBytes(Session session) {
-    
+
     return session.getWillReserveBytes()
-        
         + (session.hasPrincipalObject() ? PRINCIPAL_BYTES : 0)
         + (long) USED_SHARD_BYTES * Math.max(0, session.getUsedShardCount() - 1);
   }

@@ -106,7 +106,8 @@ public final class GroupLifecycleClient implements Client {
         partition -> commitOffset(partition, getFirstOffset(partition) + REWOUND_OFFSET));
     addStepPerPartition(this::checkRewind);
     steps.add(() -> publisher.publishMessage(roundCount, this::completeStep));
-    steps.add(this::deleteTopic); steps.add(() -> publisher.publishMessage(roundCount, this::completeStep));
+    steps.add(this::deleteTopic);
+    steps.add(() -> publisher.publishMessage(roundCount, this::completeStep));
     steps.add(() -> publisher.releaseMessage(this::completeStep));
     progressNanos = context.getNowNanos();
     steps.element().run();

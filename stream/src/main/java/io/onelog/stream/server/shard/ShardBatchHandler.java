@@ -44,9 +44,9 @@ final class ShardBatchHandler {
   private final PendingResults pendingResults = new PendingResults();
 
   /** Whether the stream was deleted when the current shard batch arrived. */
-private boolean isSealed;
+  private boolean isSealed;
 
-// Empty between shard batches.
+  // Empty between shard batches.
   private final List<Rejection> newRejections = new ArrayList<>();
   private final LongHashSet newlyRefusedEpochs = new LongHashSet();
 
@@ -97,7 +97,7 @@ private boolean isSealed;
     } else {
       transfers.logStreamChanges(context.view().getMetadata());
       isSealed = context.view().getMetadata().isStreamDeleted(batch.getStreamId());
-RejectionList rejections = isNewEpoch ? RejectionList.EMPTY : writers.getRejections(row);
+      RejectionList rejections = isNewEpoch ? RejectionList.EMPTY : writers.getRejections(row);
       executeShardBatch(response, batch, maxDelayNanos, endSequence, rejections);
     }
   }
@@ -174,8 +174,10 @@ RejectionList rejections = isNewEpoch ? RejectionList.EMPTY : writers.getRejecti
     if (!type.isPublish()) {
       return ACCEPTED;
     }
-    if (isSealed) { return OperationStatus.STREAM_DELETED; }
-OperationStatus status = checkClientFence(operation, entry, batch);
+    if (isSealed) {
+      return OperationStatus.STREAM_DELETED;
+    }
+    OperationStatus status = checkClientFence(operation, entry, batch);
     return status == ACCEPTED ? admitPacketId(operation, entry) : status;
   }
 

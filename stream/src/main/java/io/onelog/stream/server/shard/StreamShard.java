@@ -117,7 +117,8 @@ final class StreamShard
       return;
     }
     deferredChanges.applyTo(state);
-    state.apply(changes); state = state.reduceIfSealed(template);
+    state.apply(changes);
+    state = state.reduceIfSealed(template);
     if (state.getRetainedPart().hasRetainedRecords()) {
       AppendTime appendTime = RecordTimes.fromEntry(entry).getAppendTime(entry.getBaseOffset());
       state
@@ -187,11 +188,12 @@ final class StreamShard
   @Override
   public void onLeadershipAcquired() {
     deferredChanges.applyTo(state);
-if (context.view().getMetadata().isStreamDeleted(replica.getShardId().streamId()) && replica.isAvailableForRemovals()) {
-replica.appendState(SealChange.encodeChange());
-state.apply(SealChange.encodeChange());
-state = state.reduceIfSealed(template);
-}
+    if (context.view().getMetadata().isStreamDeleted(replica.getShardId().streamId())
+        && replica.isAvailableForRemovals()) {
+      replica.appendState(SealChange.encodeChange());
+      state.apply(SealChange.encodeChange());
+      state = state.reduceIfSealed(template);
+    }
     EntryAppender appender = new EntryAppender(context, replica, state, this::getConfig);
     RetainedQuota quota =
         new RetainedQuota(
@@ -336,9 +338,11 @@ state = state.reduceIfSealed(template);
   }
 
   @Override
-public boolean holdsPacketIds() { return state.getSessions().holdsPacketIds(); }
+  public boolean holdsPacketIds() {
+    return state.getSessions().holdsPacketIds();
+  }
 
-@Override
+  @Override
   public void close() {
     if (leadership != null) {
       leadershipListener.accept(null);

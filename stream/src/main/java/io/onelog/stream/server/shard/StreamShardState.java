@@ -38,12 +38,14 @@ final class StreamShardState {
   private final LegacyAppendRanges legacyRanges = new LegacyAppendRanges();
   private final CompactionPart compaction = new CompactionPart(changes);
   private final RetainedPart retained;
-  private final List<StatePart> parts; private final SealChange seal = new SealChange();
+  private final List<StatePart> parts;
+  private final SealChange seal = new SealChange();
 
   StreamShardState(TopicTemplate template) {
     retained = new RetainedPart(changes, template);
     parts = List.of(writers, sessions, clientFences, producers, legacyRanges, compaction, retained);
-    parts.forEach(changes::addHandler); changes.addHandler(seal);
+    parts.forEach(changes::addHandler);
+    changes.addHandler(seal);
     changes.addHandler(new LegacyChanges(changes, retained));
     changes.addHandler(new LegacyProducerChanges(producers));
   }
@@ -106,17 +108,21 @@ final class StreamShardState {
     changes.applyChanges(StateChanges.openChanges(encodedChanges), Integer.MAX_VALUE);
   }
 
-  /** Returns this state or, once it has applied a {@link SealChange}, the state that replaces it. */
-StreamShardState reduceIfSealed(TopicTemplate template) {
-if (!seal.isApplied()) { return this; }
-WireWriter log = new WireWriter();
-beginSnapshot(List.of(writers, sessions), log, true).runSlice(Integer.MAX_VALUE);
-StreamShardState reduced = new StreamShardState(template);
-reduced.apply(log.getView());
-return reduced;
-}
+  /**
+   * Returns this state or, once it has applied a {@link SealChange}, the state that replaces it.
+   */
+  StreamShardState reduceIfSealed(TopicTemplate template) {
+    if (!seal.isApplied()) {
+      return this;
+    }
+    WireWriter log = new WireWriter();
+    beginSnapshot(List.of(writers, sessions), log, true).runSlice(Integer.MAX_VALUE);
+    StreamShardState reduced = new StreamShardState(template);
+    reduced.apply(log.getView());
+    return reduced;
+  }
 
-/** Returns a task that fills this empty state from {@code snapshot}. */
+  /** Returns a task that fills this empty state from {@code snapshot}. */
   SlicedTask beginRestore(ByteBuffer snapshot) {
     WireReader input = StateChanges.openChanges(snapshot);
     return sliceBytes -> changes.applyChanges(input, sliceBytes);
@@ -136,7 +142,8 @@ return reduced;
     return beginSnapshot(parts, log, false);
   }
 
-  private static SlicedTask beginSnapshot(List<StatePart> includedParts, WireWriter log, boolean sortsKeys) {
+  private static SlicedTask beginSnapshot(
+      List<StatePart> includedParts, WireWriter log, boolean sortsKeys) {
     log.writeByte(StateChanges.FORMAT_VERSION);
     SnapshotEncoder snapshot = new SnapshotEncoder(log, sortsKeys);
     includedParts.forEach(part -> part.addToSnapshot(snapshot, log));

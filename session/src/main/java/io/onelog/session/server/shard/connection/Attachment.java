@@ -13,8 +13,6 @@ public final class Attachment {
   public final GatewayChannel channel;
   public final long connectionId;
 
-
-
   private AttachmentPhase phase = AttachmentPhase.ACCEPTED;
 
   /** When the leader last asked the gateway to prepare for a takeover. */

@@ -74,7 +74,7 @@ public final class ConnectHandler {
   public void handleConnect(GatewayChannel channel, SessionRequest.Connect request) {
     Session session = state.findSession(request.options().clientId());
     if (session != null && session.isOwnedBy(channel.getGatewayId(), request.connectionId())) {
-      answerConnect(session, channel, request, 0, null);
+      answerConnect(session, channel, request);
       return;
     }
     CloseReason refusal = findRefusal(request.options(), session);
@@ -128,8 +128,6 @@ public final class ConnectHandler {
     }
     sendClosed(channel, request.connectionId(), CloseReason.CONNECTION_LOST);
   }
-
-
 
   /**
    * Ends the connection of the connected {@code session}. A gateway out of contact learns later.
@@ -201,8 +199,7 @@ public final class ConnectHandler {
             options.login().principal()));
     SessionMetrics metrics = context.metrics();
     (resumed == null ? metrics.createdSessions : metrics.resumedSessions).increment();
-    answerConnect(
-        requireNonNull(state.findSession(sessionId)), channel, request);
+    answerConnect(requireNonNull(state.findSession(sessionId)), channel, request);
   }
 
   /** Frees {@code session} for {@code request}, and returns whether the session still exists. */
@@ -240,11 +237,9 @@ public final class ConnectHandler {
   }
 
   private void answerConnect(
-      Session session,
-      GatewayChannel channel,
-      SessionRequest.Connect request) {
+      Session session, GatewayChannel channel, SessionRequest.Connect request) {
     Attachment attachment = attachments.attachSession(session, channel, request.connectionId());
-    
+
     deliveries.onAccepted(attachment, request.options().limits());
     SessionInfo info =
         new SessionInfo(

@@ -423,7 +423,7 @@ public final class ShardLeader implements ShareTransport.Leader {
       case SessionRequest.Attach attach -> connects.handleAttach(channel, attach);
       case SessionRequest.Disconnect disconnect -> connects.handleDisconnect(channel, disconnect);
       case SessionRequest.Drain drain -> drains.handleReport(channel, drain);
-      
+
       case SessionRequest.ConfirmOwnership _ -> ownership.addRequest(channel);
       default -> {
         // Without an attachment the connection has lost its session, and is about to be told.
