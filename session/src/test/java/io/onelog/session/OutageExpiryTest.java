@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.time.Calibration;
 import io.onelog.core.time.ClusterClock;
-import io.onelog.core.time.TimeGaps;
+import io.onelog.core.time.ElapsedTimeline;
 import io.onelog.session.testing.Device;
 import io.onelog.session.testing.InMemoryShard;
 import io.onelog.session.testing.SessionCluster;
@@ -279,9 +279,9 @@ class OutageExpiryTest {
     disconnectBeforeOutage(70);
     endOutage();
     cluster.runForSeconds(5);
-    calibrateLeaderClock(-3_600_000, TimeGaps.NONE);
+    calibrateLeaderClock(-3_600_000, ElapsedTimeline.INITIAL.withStep(-3_600_000));
     cluster.runForSeconds(12);
-    calibrateLeaderClock(0, TimeGaps.NONE);
+    calibrateLeaderClock(0, ElapsedTimeline.INITIAL);
     cluster.runForSeconds(5);
 
     assertSessionResumes(device);
@@ -320,8 +320,7 @@ class OutageExpiryTest {
     long startMs = cluster.getClock(shard.getLeaderId()).getTimeMillis() + 1000;
     disconnectBeforeOutage(28);
     endOutage();
-    calibrateLeaderClock(
-        0, TimeGaps.NONE.withGap(startMs, startMs + 68_000, TimeGaps.Cause.OUTAGE));
+    calibrateLeaderClock(0, ElapsedTimeline.INITIAL.withDowntime(startMs, startMs + 68_000));
     cluster.runForSeconds(offlineSeconds);
 
     assertResumeOutcome(offlineSeconds < 59);
@@ -368,12 +367,12 @@ class OutageExpiryTest {
     assertThat(device.session.sessionPresent()).isTrue();
   }
 
-  private void calibrateLeaderClock(long errorMs, TimeGaps gaps) {
+  private void calibrateLeaderClock(long errorMs, ElapsedTimeline timeline) {
     ClusterClock clock = cluster.getClock(shard.getLeaderId());
     long offsetMs = clock.getHostMillis() - clock.getMonotonicMillis() + errorMs;
     clock.setCalibration(
         new Calibration(
-            offsetMs, 0, 0, 0, Long.MAX_VALUE, 0, true, false, Long.MAX_VALUE, gaps, false));
+            offsetMs, 0, 0, 0, Long.MAX_VALUE, 0, true, false, Long.MAX_VALUE, timeline, 0, false));
   }
 
   private void reconnectWithDelayedWill() {

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.time.Calibration;
 import io.onelog.core.time.ClusterClock;
-import io.onelog.core.time.TimeGaps;
+import io.onelog.core.time.ElapsedTimeline;
 import io.onelog.session.testing.Device;
 import io.onelog.session.testing.SessionCluster;
 import java.time.Duration;
@@ -74,8 +74,6 @@ class UnsynchronizedClockTest {
     device.expirySeconds = 60;
     device.connect(0).disconnect();
     long stepMillis = Duration.ofDays(1).toMillis();
-    long nowMillis = clock.getTimeMillis();
-    TimeGaps gaps = TimeGaps.NONE.withGap(nowMillis, nowMillis + stepMillis, TimeGaps.Cause.STEP);
 
     clock.setCalibration(
         new Calibration(
@@ -88,7 +86,8 @@ class UnsynchronizedClockTest {
             true,
             false,
             Long.MAX_VALUE,
-            gaps,
+            ElapsedTimeline.INITIAL.withStep(stepMillis),
+            stepMillis,
             false));
     cluster.runForSeconds(10);
 

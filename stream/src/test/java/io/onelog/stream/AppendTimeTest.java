@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.time.Calibration;
 import io.onelog.core.time.ClusterClock;
-import io.onelog.core.time.TimeGaps;
+import io.onelog.core.time.ElapsedTimeline;
 import io.onelog.stream.client.PublishClient;
 import io.onelog.stream.client.PublishOutcome;
 import io.onelog.stream.mapping.MessageProperties;
@@ -112,6 +112,22 @@ class AppendTimeTest {
     assertThat(getPublishTime(0)).isBetween(trueMillis - 100, trueMillis + 100);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, 3600000", "true, -3600000", "false, 3600000", "false, -3600000"})
+  void shouldAgePublishFromItsReceiptIfOnlyOneNodeHasSeenStep(boolean isLeader, long stepMillis) {
+    long readMillis = clock.getElapsedMillis() - 20_000;
+    ClusterClock stepped =
+        isLeader ? clock : cluster.getProcess(StreamCluster.FIRST_GATEWAY).getClock();
+    long offsetMillis = stepped.getTimeMillis() + stepMillis - stepped.getMonotonicMillis();
+    ElapsedTimeline timeline = ElapsedTimeline.INITIAL.withStep(stepMillis);
+    stepped.setCalibration(
+        new Calibration(offsetMillis, 0, 0, 0, 1, 0, true, false, 1, timeline, stepMillis, false));
+
+    assertThat(publishRetained(Duration.ofSeconds(20))).isEqualTo(PublishOutcome.COMMITTED);
+
+    assertThat(getPublishTime(0)).isBetween(readMillis - 100, readMillis + 100);
+  }
+
   @Test
   void shouldStampNothingWhileTimeIsAmbiguous() {
     long trueMillis = clock.getTimeMillis();
@@ -129,7 +145,8 @@ class AppendTimeTest {
               true,
               false,
               0,
-              TimeGaps.NONE,
+              ElapsedTimeline.INITIAL,
+              0,
               true));
       cluster.simulator.schedule(
           Duration.ofSeconds(5),

@@ -74,8 +74,12 @@ public final class SimulatedHost {
     clockOffsetMillis += getTrueTimeMillis() - getWallClockMillis();
   }
 
+  public long getClockErrorMillis() {
+    return getWallClockMillis() - getTrueTimeMillis();
+  }
+
   public boolean isClockWrong() {
-    return clockRate != 1 || Math.abs(getWallClockMillis() - getTrueTimeMillis()) > 1;
+    return clockRate != 1 || Math.abs(getClockErrorMillis()) > 1;
   }
 
   /** Returns whether the monotonic clock behind cluster time has ever run at a wrong rate. */
@@ -97,7 +101,7 @@ public final class SimulatedHost {
     return getOscillatorNanos() - bootOscillatorNanos;
   }
 
-  String getBootId() {
+  public String getBootId() {
     return getName() + "@" + bootOscillatorNanos;
   }
 

@@ -13,7 +13,7 @@ package io.onelog.core.time;
  * @param hasBounds whether {@code maxLeadMillis} and {@code maxLagMillis} are known
  * @param isInHoldover whether the time continues from an agreement that no majority confirms now
  * @param reachedMillis a time that a majority of clocks has reached, even if they disagree
- * @param gaps the intervals of cluster time that ages exclude
+ * @param observedStepMillis the sum of the steps of cluster time since this process has followed it
  * @param isAmbiguous see {@link ClusterClock#isAmbiguous}
  */
 public record Calibration(
@@ -26,10 +26,11 @@ public record Calibration(
     boolean hasBounds,
     boolean isInHoldover,
     long reachedMillis,
-    TimeGaps gaps,
+    ElapsedTimeline timeline,
+    long observedStepMillis,
     boolean isAmbiguous) {
   /**
-   * Creates a calibration without gaps, whose {@code reachedMillis} is {@code agreedUntilMillis}.
+   * Creates a calibration without steps, whose {@code reachedMillis} is {@code agreedUntilMillis}.
    */
   public Calibration(
       long offsetMillis,
@@ -50,7 +51,8 @@ public record Calibration(
         hasBounds,
         isInHoldover,
         agreedUntilMillis,
-        TimeGaps.NONE,
+        ElapsedTimeline.INITIAL,
+        0,
         false);
   }
 }

@@ -3,10 +3,10 @@ package io.onelog.core.time;
 import java.util.function.LongSupplier;
 
 /**
- * A process's view of cluster time, in milliseconds since the Unix epoch. It advances with the
- * monotonic clock, so a step of the host's wall clock does not move it. Until the first {@link
- * #setCalibration} it counts from the wall clock at its creation, which suits a process outside a
- * cluster. Any thread may read it.
+ * A process's view of cluster time, in milliseconds since the Unix epoch, and of elapsed time.
+ * Cluster time advances with the monotonic clock, so a step of the host's wall clock does not move
+ * it. Until the first {@link #setCalibration} it counts from the wall clock at its creation, which
+ * suits a process outside a cluster. Any thread may read it.
  */
 public final class ClusterClock {
   private static final long NANOS_PER_MILLI = 1_000_000;
@@ -71,22 +71,29 @@ public final class ClusterClock {
    * counts outages and downtime. Every age is a difference of two such times.
    */
   public long getElapsedMillis() {
-    return getTimeMillis();
+    return computeElapsedMillis(calibration);
   }
 
   /** Returns a lower bound of {@link #getElapsedMillis}, for the end of an age. */
   public long getEarliestElapsedMillis() {
-    return getEarliestMillis();
+    Calibration current = calibration;
+    return computeElapsedMillis(current) - current.maxLeadMillis();
   }
 
   /** Returns an upper bound of {@link #getElapsedMillis}, for the start of an age. */
   public long getLatestElapsedMillis() {
-    return getLatestMillis();
+    Calibration current = calibration;
+    return computeElapsedMillis(current) + current.maxLagMillis();
   }
 
   /** Returns cluster time minus elapsed time, which is the sum of all steps of cluster time. */
   public long getStepOffsetMillis() {
-    return 0;
+    return calibration.timeline().stepOffsetMillis();
+  }
+
+  /** Returns the part of {@link #getStepOffsetMillis} that this process has seen happen. */
+  public long getObservedStepMillis() {
+    return calibration.observedStepMillis();
   }
 
   /**
@@ -94,35 +101,32 @@ public final class ClusterClock {
    * this host's monotonic clock may be slow.
    */
   public AppendTime getAppendTime() {
-    return AppendTime.fromTimestamp(isInHoldover() ? getLatestMillis() : getTimeMillis());
+    Calibration current = calibration;
+    long elapsedMillis =
+        computeElapsedMillis(current) + (current.isInHoldover() ? current.maxLagMillis() : 0);
+    return new AppendTime(
+        elapsedMillis + current.timeline().stepOffsetMillis(), elapsedMillis, false);
   }
 
   /** Returns the reference for the age of a message that is about to be delivered. */
   public AgeReference getDeliveryReference() {
     Calibration current = calibration;
     return new AgeReference(
-        computeTimeMillis(current) - current.maxLeadMillis(), current.gaps(), TimeGaps.Cause.STEP);
+        computeElapsedMillis(current) - current.maxLeadMillis(),
+        current.timeline().downtimes(),
+        false);
   }
 
-  /**
-   * Returns the reference for the removal of expired messages, which stops without agreement. It
-   * excludes a restart, whose length may be an error of the clocks that is corrected later.
-   */
+  /** Returns the reference for the removal of expired messages, which stops without agreement. */
   public AgeReference getMessageRemovalReference() {
     Calibration current = calibration;
-    return createReference(current, current.agreedUntilMillis(), TimeGaps.Cause.RESTART);
+    return createDeletionReference(current, current.agreedUntilMillis());
   }
 
   /** Returns the reference for retention and compaction, which stops without a majority. */
   public AgeReference getRetentionReference() {
     Calibration current = calibration;
-    return createReference(current, current.reachedMillis(), TimeGaps.Cause.RESTART);
-  }
-
-  /** Returns the reference for session expiry, which counts only the time under an agreement. */
-  public AgeReference getSessionReference() {
-    Calibration current = calibration;
-    return createReference(current, current.agreedUntilMillis(), TimeGaps.Cause.OUTAGE);
+    return createDeletionReference(current, current.reachedMillis());
   }
 
   /**
@@ -178,10 +182,16 @@ public final class ClusterClock {
     this.calibration = calibration;
   }
 
-  private AgeReference createReference(
-      Calibration current, long maxMillis, TimeGaps.Cause maxCause) {
+  /** {@code maxMillis} is a cluster time, and 0 before the first agreement. */
+  private AgeReference createDeletionReference(Calibration current, long maxMillis) {
+    ElapsedTimeline timeline = current.timeline();
+    long nowMillis = Math.min(computeTimeMillis(current), maxMillis) - timeline.stepOffsetMillis();
     return new AgeReference(
-        Math.min(computeTimeMillis(current), maxMillis), current.gaps(), maxCause);
+        maxMillis == 0 ? 0 : Math.max(0, nowMillis), timeline.downtimes(), true);
+  }
+
+  private long computeElapsedMillis(Calibration current) {
+    return computeTimeMillis(current) - current.timeline().stepOffsetMillis();
   }
 
   private long computeTimeMillis(Calibration current) {

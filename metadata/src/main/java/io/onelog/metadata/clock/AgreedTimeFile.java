@@ -4,18 +4,17 @@ import io.onelog.core.codec.DecodeException;
 import io.onelog.core.codec.RecordCodec;
 import io.onelog.core.disk.FileSystem;
 import io.onelog.core.disk.IoExecutor;
-import io.onelog.core.time.TimeGaps;
 import io.onelog.metadata.consensus.ChecksumFrame;
+import io.onelog.metadata.migration.AgreedTimeV1;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a recent {@link AgreementHistory} on disk, for a restart of every node. Each node has a
- * copy, so a missing, damaged or unwritable file is tolerated.
+ * Keeps a recent agreement on disk, for a restart of every node. Each node has a copy, so a
+ * missing, damaged or unwritable file is tolerated.
  */
 final class AgreedTimeFile {
   private static final Logger LOGGER = LoggerFactory.getLogger(AgreedTimeFile.class);
@@ -23,20 +22,18 @@ final class AgreedTimeFile {
   private static final long SAVE_INTERVAL_MILLIS = 60_000;
   private static final RecordCodec<Contents> CODEC = RecordCodec.of(Contents.class);
 
-  /**
-   * The first byte. Version 0 is two longs: an agreed time, whose first byte is 0, and the
-   * monotonic time.
-   */
-  private static final byte VERSION = 1;
+  /** The first byte. */
+  private static final byte VERSION = 2;
 
-  /** {@code monotonicMillis} is the host's monotonic clock at the end of {@code history}. */
-  record Contents(AgreementHistory history, long monotonicMillis, String hostBootId) {
-    static final Contents NONE = new Contents(AgreementHistory.EMPTY, 0, "");
+  /** The times of one agreement. */
+  record Contents(
+      long clusterMillis, ElapsedReport elapsed, long monotonicMillis, String hostBootId) {
+    static final Contents NONE = new Contents(0, ElapsedReport.NONE, 0, "");
   }
 
   private final FileSystem fileSystem;
   private final IoExecutor executor;
-  private AgreementHistory saved = AgreementHistory.EMPTY;
+  private Contents saved = Contents.NONE;
 
   AgreedTimeFile(FileSystem fileSystem) {
     this.fileSystem = fileSystem;
@@ -51,11 +48,8 @@ final class AgreedTimeFile {
       if (payload == null || payload.length < 2 * Long.BYTES) {
         return Contents.NONE;
       }
-      ByteBuffer fields = ByteBuffer.wrap(payload);
       return switch (payload[0]) {
-        case 0 ->
-            new Contents(
-                new AgreementHistory(fields.getLong(), TimeGaps.NONE, null), fields.getLong(), "");
+        case 0, 1 -> migrateContents(AgreedTimeV1.decode(payload));
         case VERSION -> CODEC.decode(Arrays.copyOfRange(payload, 1, payload.length));
         default -> throw new IOException("unknown version=" + payload[0]);
       };
@@ -66,19 +60,27 @@ final class AgreedTimeFile {
   }
 
   /**
-   * Saves {@code contents} in the background, unless its gaps and a nearby time have been saved.
+   * Saves {@code contents} in the background, unless its timeline and a nearby time have been
+   * saved.
    */
   void saveTime(Contents contents) {
-    AgreementHistory history = contents.history();
-    if (Math.abs(history.endMillis() - saved.endMillis()) >= SAVE_INTERVAL_MILLIS
-        || !history.gaps().equals(saved.gaps())
-        || !Objects.equals(history.backwardStep(), saved.backwardStep())) {
-      saved = history;
+    if (Math.abs(contents.clusterMillis() - saved.clusterMillis()) >= SAVE_INTERVAL_MILLIS
+        || !contents.elapsed().timeline().equals(saved.elapsed().timeline())) {
+      saved = contents;
       executor.submit(
           () -> writeTime(contents),
           _ -> {},
           e -> LOGGER.warn("Cannot write {}: {}", PATH, e.toString()));
     }
+  }
+
+  private static Contents migrateContents(AgreedTimeV1 old) {
+    long timeMillis = old.clusterMillis();
+    return new Contents(
+        timeMillis,
+        new ElapsedReport(old.toTimeline(), timeMillis, timeMillis),
+        old.monotonicMillis(),
+        old.hostBootId());
   }
 
   private Contents writeTime(Contents contents) throws IOException {

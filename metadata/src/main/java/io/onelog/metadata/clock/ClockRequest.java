@@ -7,6 +7,8 @@ import io.onelog.transport.Message;
  * Asks a time source for its clocks.
  *
  * @param bootId identifies the process whose monotonic clock gave {@code sentAtMillis}
+ * @param timelineGeneration that of the sender, whom a source polls if its own is earlier
  */
 @TypeId(Message.CLOCK_REQUEST_TYPE)
-public record ClockRequest(long bootId, long sentAtMillis) implements Message {}
+public record ClockRequest(long bootId, long sentAtMillis, long timelineGeneration)
+    implements Message {}

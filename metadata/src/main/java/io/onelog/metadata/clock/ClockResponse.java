@@ -9,7 +9,6 @@ import io.onelog.transport.Message;
  * @param savedMillis the agreed time that its disk held at boot, or 0
  * @param isContinuous whether its wall clock shows {@code savedMillis} plus the monotonic time
  *     since then, so that the host has neither rebooted nor stepped its clock
- * @param continuedMillis that sum, or 0 if the host has rebooted
  * @param hasSeenAgreement whether the process has agreed itself, and not only copied a peer's time
  */
 @TypeId(Message.CLOCK_RESPONSE_TYPE)
@@ -20,7 +19,6 @@ public record ClockResponse(
     ClockState state,
     long savedMillis,
     boolean isContinuous,
-    long continuedMillis,
     boolean hasSeenAgreement,
-    AgreementHistory history)
+    ElapsedReport elapsed)
     implements Message {}

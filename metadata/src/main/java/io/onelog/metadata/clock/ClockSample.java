@@ -10,6 +10,10 @@ record ClockSample(ClockResponse response, long receivedAtMillis) {
     return response.request().sentAtMillis();
   }
 
+  ElapsedReport getElapsed() {
+    return response.elapsed();
+  }
+
   OffsetRange getHostOffset() {
     return computeOffset(response.hostMillis());
   }
@@ -19,7 +23,7 @@ record ClockSample(ClockResponse response, long receivedAtMillis) {
   }
 
   OffsetRange getContinuedOffset() {
-    return computeOffset(response.continuedMillis());
+    return computeOffset(getElapsed().continuedMillis());
   }
 
   /** Returns an offset that the sender's own wall clock or monotonic clock has reached. */

@@ -34,13 +34,17 @@ public final class ClockSynchronizer implements PeerListener {
   private final Set<Integer> configuredVoterIds;
   private final MetadataView metadata;
   private final @Nullable AgreedTimeFile file;
-  private final TimeGapTracker gapTracker;
+  private final ElapsedTimeTracker elapsedTracker;
   private final TimeEstimator estimator;
   private final int nodeId;
   private final long bootId;
   private final AgreedTimeFile.Contents saved;
   private final Map<Integer, ClockSample> samples = new TreeMap<>();
   private final Set<Integer> connectedNodeIds = new HashSet<>();
+
+  /** The other nodes that the next poll includes, because they may know more of elapsed time. */
+  private final Set<Integer> extraNodeIds = new LinkedHashSet<>();
+
   private TimeSources sources = new TimeSources(List.of(), false);
   private volatile ClockReport report = new ClockReport(ClockState.UNSYNCHRONIZED, 0, false, false);
 
@@ -64,8 +68,8 @@ public final class ClockSynchronizer implements PeerListener {
     this.metadata = metadata;
     file = fileSystem == null ? null : new AgreedTimeFile(fileSystem);
     saved = file == null ? AgreedTimeFile.Contents.NONE : file.readTime();
-    gapTracker = new TimeGapTracker(config, saved.history(), clock.getMonotonicMillis());
-    estimator = new TimeEstimator(clock, config, gapTracker);
+    elapsedTracker = new ElapsedTimeTracker(clock, config, saved);
+    estimator = new TimeEstimator(clock, config, elapsedTracker);
     nodeId = messenger.getLocalEndpoint().nodeId();
     bootId = loop.getRandom().nextLong();
     Gauge.builder("onelog.clock.skew.seconds", () -> report.skewMillis() / 1000.0)
@@ -77,8 +81,7 @@ public final class ClockSynchronizer implements PeerListener {
 
   /** Starts polling and answering polls. */
   public void start() {
-    messenger.register(
-        ClockRequest.class, (peer, request) -> messenger.send(peer, createResponse(request)));
+    messenger.register(ClockRequest.class, this::onRequest);
     messenger.register(ClockResponse.class, this::onResponse);
     messenger.addListener(this);
     metadata.addListener(
@@ -117,8 +120,8 @@ public final class ClockSynchronizer implements PeerListener {
     sources = selectSources();
     List<Integer> storageIds = TimeSources.listStorageIds(metadata.getMetadata());
     Set<Integer> polledIds = new LinkedHashSet<>(sources.nodeIds());
-    polledIds.addAll(gapTracker.confirmCorrections(metadata, clock.getMonotonicMillis()));
-    polledIds.addAll(gapTracker.delayMissedStep(metadata.getMetadata()));
+    polledIds.addAll(extraNodeIds);
+    extraNodeIds.clear();
     if (estimator.getState() == ClockState.HOLDOVER) {
       // A leader that reaches no source learns of a step from the followers that it commits with.
       storageIds.stream().filter(connectedNodeIds::contains).forEach(polledIds::add);
@@ -134,58 +137,74 @@ public final class ClockSynchronizer implements PeerListener {
   }
 
   private ClockRequest createRequest() {
-    return new ClockRequest(bootId, clock.getMonotonicMillis());
+    return new ClockRequest(bootId, clock.getMonotonicMillis(), elapsedTracker.getGeneration());
+  }
+
+  private void onRequest(Endpoint peer, ClockRequest request) {
+    messenger.send(peer, createResponse(request));
+    if (sources.nodeIds().contains(nodeId)
+        && (estimator.getState() != ClockState.AGREED
+            || request.timelineGeneration() > elapsedTracker.getGeneration())) {
+      extraNodeIds.add(peer.nodeId());
+    }
   }
 
   private ClockResponse createResponse(ClockRequest request) {
     long hostMillis = clock.getHostMillis();
     long continuedMillis =
         saved.hostBootId().equals(clock.getHostBootId())
-            ? saved.history().endMillis() + clock.getMonotonicMillis() - saved.monotonicMillis()
+            ? saved.clusterMillis() + clock.getMonotonicMillis() - saved.monotonicMillis()
             : 0;
     return new ClockResponse(
         request,
         hostMillis,
         clock.getTimeMillis(),
         estimator.getState(),
-        saved.history().endMillis(),
+        saved.clusterMillis(),
         continuedMillis != 0
             && Math.abs(hostMillis - continuedMillis) <= config.maxSkew().toMillis(),
-        continuedMillis,
         clock.hasSeenAgreement(),
-        estimator.getHistory());
+        elapsedTracker.createReport(clock.getMonotonicMillis()));
   }
 
   private void onResponse(Endpoint peer, ClockResponse response) {
     long nowMillis = clock.getMonotonicMillis();
     if (response.request().bootId() == bootId && response.request().sentAtMillis() <= nowMillis) {
-      samples.put(peer.nodeId(), new ClockSample(response, nowMillis));
-      updateClock();
+      ClockSample sample = new ClockSample(response, nowMillis);
+      samples.put(peer.nodeId(), sample);
+      if (isReference(peer.nodeId(), sample)) {
+        updateClock();
+      }
     }
+  }
+
+  private boolean isReference(int peerId, ClockSample sample) {
+    return sources.nodeIds().contains(peerId) || sample.getState() == ClockState.AGREED;
   }
 
   private void updateClock() {
     ClockSample own = new ClockSample(createResponse(createRequest()), clock.getMonotonicMillis());
     long oldestMillis = own.receivedAtMillis() - config.getSampleTimeoutMillis();
     samples.values().removeIf(sample -> sample.getSentAtMillis() < oldestMillis);
-    gapTracker.checkConfirmation(nodeId, own);
-    samples.forEach(gapTracker::checkConfirmation);
-    samples
-        .entrySet()
-        .removeIf(
-            entry ->
-                !sources.nodeIds().contains(entry.getKey())
-                    && entry.getValue().getState() != ClockState.AGREED);
+    List<ClockSample> references =
+        samples.entrySet().stream()
+            .filter(entry -> isReference(entry.getKey(), entry.getValue()))
+            .map(Map.Entry::getValue)
+            .toList();
     List<ClockSample> votes = new ArrayList<>();
     sources.nodeIds().stream().filter(samples::containsKey).map(samples::get).forEach(votes::add);
     if (sources.nodeIds().contains(nodeId)) {
       votes.add(own);
     }
-    estimator.updateClock(own, samples.values(), sources, votes);
+    estimator.updateClock(new ClockSamples(own, samples.values(), references, sources, votes));
     if (file != null && estimator.getState() == ClockState.AGREED) {
+      long monotonicMillis = clock.getMonotonicMillis();
       file.saveTime(
           new AgreedTimeFile.Contents(
-              estimator.getHistory(), clock.getMonotonicMillis(), clock.getHostBootId()));
+              clock.getTimeMillis(),
+              elapsedTracker.createReport(monotonicMillis),
+              monotonicMillis,
+              clock.getHostBootId()));
     }
     updateReport();
   }
@@ -200,9 +219,7 @@ public final class ClockSynchronizer implements PeerListener {
       LOGGER.warn("This host's clock differs from cluster time: skewMillis={}", skewMillis);
     }
     if (previous.state() == ClockState.AGREED && state != ClockState.AGREED) {
-      LOGGER.warn(
-          "No majority of the nodes {} confirms cluster time; session expiry pauses",
-          sources.nodeIds());
+      LOGGER.warn("No majority of the nodes {} confirms cluster time", sources.nodeIds());
     } else if (previous.state() != ClockState.AGREED && state == ClockState.AGREED) {
       LOGGER.info("A majority of the nodes {} agrees on the time", sources.nodeIds());
     }

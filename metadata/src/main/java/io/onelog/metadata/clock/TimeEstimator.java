@@ -2,6 +2,7 @@ package io.onelog.metadata.clock;
 
 import io.onelog.core.time.Calibration;
 import io.onelog.core.time.ClusterClock;
+import io.onelog.core.time.ElapsedTimeline;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -22,8 +23,9 @@ final class TimeEstimator {
   private final ClusterClock clock;
   private final ClockConfig config;
   private final long maxSkewMillis;
-  private final TimeGapTracker gapTracker;
+  private final ElapsedTimeTracker elapsedTracker;
   private ClockState state = ClockState.UNSYNCHRONIZED;
+  private ElapsedTimeline timeline = ElapsedTimeline.INITIAL;
   private long offsetMillis;
   private long agreedUntilMillis;
   private long reachedMillis;
@@ -41,33 +43,23 @@ final class TimeEstimator {
    */
   private List<ClockSample> candidates = List.of();
 
-  TimeEstimator(ClusterClock clock, ClockConfig config, TimeGapTracker gapTracker) {
+  TimeEstimator(ClusterClock clock, ClockConfig config, ElapsedTimeTracker elapsedTracker) {
     this.clock = clock;
     this.config = config;
     maxSkewMillis = config.maxSkew().toMillis();
-    this.gapTracker = gapTracker;
-  }
-
-  AgreementHistory getHistory() {
-    return gapTracker.getHistory();
+    this.elapsedTracker = elapsedTracker;
   }
 
   ClockState getState() {
     return state;
   }
 
-  /**
-   * Recalibrates the clock.
-   *
-   * @param peers the unexpired samples of the other time sources, and of other agreed nodes
-   * @param votes the sources among {@code peers}, and {@code own} if this node is one of the {@code
-   *     sources}
-   */
-  void updateClock(
-      ClockSample own,
-      Collection<ClockSample> peers,
-      TimeSources sources,
-      List<ClockSample> votes) {
+  /** Recalibrates the clock. */
+  void updateClock(ClockSamples samples) {
+    ClockSample own = samples.own();
+    List<ClockSample> peers = samples.references();
+    TimeSources sources = samples.sources();
+    List<ClockSample> votes = samples.votes();
     OffsetRange majority =
         sources.findMajorityOffset(
             votes.stream().map(ClockSample::getHostOffset).toList(), maxSkewMillis);
@@ -103,12 +95,14 @@ final class TimeEstimator {
         .findReachedOffset(votes)
         .ifPresent(
             offset -> reachedMillis = own.receivedAtMillis() + Math.min(offset, bounds.getMin()));
-    gapTracker.updateHistory(own, peers, state, offsetMillis);
+    timeline =
+        elapsedTracker.updateTimeline(
+            samples, new ElapsedTimeTracker.Estimate(state, offsetMillis, bounds.getMin()));
     hasSampledAllSources |= sources.isComplete() && votes.size() == sources.nodeIds().size();
     isAmbiguous =
         state == ClockState.UNSYNCHRONIZED
             && !hasSampledAllSources
-            && getHistory().endMillis() != 0
+            && elapsedTracker.hasEverAgreed()
             && bounds.getMax() - bounds.getMin() > maxSkewMillis
             && candidates.stream().noneMatch(sample -> sample.response().isContinuous());
     boolean isStep = Math.abs(offsetMillis - previousOffsetMillis) > maxSkewMillis;
@@ -218,7 +212,8 @@ final class TimeEstimator {
             hasBounds,
             state == ClockState.HOLDOVER,
             reachedMillis,
-            gapTracker.getGaps(bounds.getMin()),
+            timeline,
+            elapsedTracker.getObservedStepMillis(),
             isAmbiguous));
   }
 }

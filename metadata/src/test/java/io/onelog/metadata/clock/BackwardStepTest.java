@@ -11,7 +11,7 @@ class BackwardStepTest extends ClockTestBase {
   @ParameterizedTest
   @ValueSource(ints = {1000, 3600, 4000, 7000, 7200})
   void shouldSubtractBackwardStepOnceFromTwoForwardSteps(int backwardSeconds) {
-    long startMillis = getClock(0).getTimeMillis();
+    long startMillis = getClock(0).getElapsedMillis();
     stepAllClocks(Duration.ofHours(1));
     stepAllClocks(Duration.ofHours(1));
     stepAllClocks(Duration.ofSeconds(-backwardSeconds));

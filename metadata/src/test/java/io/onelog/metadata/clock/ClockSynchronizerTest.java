@@ -1,16 +1,10 @@
 package io.onelog.metadata.clock;
 
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import io.onelog.core.disk.FileSystem;
-import io.onelog.core.time.ClusterClock;
-import io.onelog.metadata.consensus.ChecksumFrame;
 import io.onelog.metadata.testing.ClusterMetadataBuilder;
 import io.onelog.transport.Endpoint;
-import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -205,13 +199,13 @@ class ClockSynchronizerTest extends ClockTestBase {
 
   @Test
   void shouldExcludeForwardStepFromAgesOnEveryNodeAndAfterRestart() {
-    long startMillis = getClock(0).getTimeMillis();
+    long startMillis = getClock(0).getElapsedMillis();
     stopNode(2);
     NODE_IDS.forEach(id -> getHost(id).adjustClock(Duration.ofDays(40)));
     simulator.runFor(Duration.ofSeconds(20));
     startNode(2);
     simulator.runFor(Duration.ofSeconds(10));
-    assertAgeSeconds(startMillis, 30, 30, 23);
+    assertAgeSeconds(startMillis, 30, 30);
 
     NODE_IDS.forEach(this::stopNode);
     startCluster();
@@ -226,54 +220,56 @@ class ClockSynchronizerTest extends ClockTestBase {
 
   @ParameterizedTest
   @CsvSource({"false, 3610", "true, 10"})
-  void shouldExcludeDowntimeFromSessionAge(boolean reboots, long retentionAgeSeconds) {
-    long startMillis = getClock(0).getTimeMillis();
+  void shouldExcludeOnlyEstimatedDowntimeFromRetention(boolean reboots, long retentionAgeSeconds) {
+    long startMillis = getClock(0).getElapsedMillis();
     NODE_IDS.forEach(reboots ? id -> getHost(id).losePower() : this::stopNode);
     simulator.runFor(Duration.ofHours(1));
     startCluster();
     simulator.runFor(Duration.ofSeconds(8));
 
-    assertAgeSeconds(startMillis, 3610, retentionAgeSeconds, 10);
+    assertAgeSeconds(startMillis, 3610, retentionAgeSeconds);
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 110", "2, 10"})
-  void shouldExcludeOnlyOutageOfMajorityFromSessionAge(int stoppedCount, long sessionAgeSeconds) {
-    long startMillis = getClock(0).getTimeMillis();
+  @ValueSource(ints = {1, 2})
+  void shouldCountOutageTowardAges(int stoppedCount) {
+    long startMillis = getClock(0).getElapsedMillis();
     NODE_IDS.subList(0, stoppedCount).forEach(this::stopNode);
     simulator.runFor(Duration.ofSeconds(100));
     NODE_IDS.subList(0, stoppedCount).forEach(this::startNode);
     simulator.runFor(Duration.ofSeconds(10));
 
-    assertAgeSeconds(startMillis, 110, 110, sessionAgeSeconds);
+    assertAgeSeconds(startMillis, 110, 110);
   }
 
   @Test
   void shouldExcludeForwardStepDuringDowntimeWithoutReboot() {
-    long startMillis = getClock(0).getTimeMillis();
+    long startMillis = getClock(0).getElapsedMillis();
     NODE_IDS.forEach(this::stopNode);
     NODE_IDS.forEach(id -> getHost(id).adjustClock(Duration.ofDays(40)));
     simulator.runFor(Duration.ofSeconds(100));
     startCluster();
 
-    assertAgeSeconds(startMillis, 102, 102, 2);
+    assertAgeSeconds(startMillis, 102, 102);
   }
 
-  @Test
-  void shouldNotAgeMessageByStepDuringRebootOfAllHosts() {
-    long startMillis = getClock(0).getTimeMillis();
+  /** Both histories give every node the same disk and the same clocks. */
+  @ParameterizedTest
+  @CsvSource({"P1D, PT0S", "PT0S, P1D"})
+  void shouldSkipButNotDeleteMessagesByWallClocksAfterRebootOfAllHosts(
+      Duration step, Duration downtime) {
+    long startMillis = getClock(0).getElapsedMillis();
     NODE_IDS.forEach(id -> getHost(id).losePower());
-    NODE_IDS.forEach(id -> getHost(id).adjustClock(Duration.ofDays(1)));
+    NODE_IDS.forEach(id -> getHost(id).adjustClock(step));
+    simulator.runFor(downtime);
     startCluster();
 
-    long ageMillis = getClock(0).getDeliveryReference().computeAgeMillis(startMillis);
-    expectFailure(
-        "step-during-reboot-expires-commands", () -> assertThat(ageMillis).isLessThan(3000));
+    assertAgeSeconds(startMillis, 86_402, 2);
   }
 
   @Test
   void shouldKeepMessageUntilStepDuringRebootIsCorrected() {
-    long startMillis = getClock(0).getTimeMillis();
+    long startMillis = getClock(0).getElapsedMillis();
     NODE_IDS.forEach(id -> getHost(id).losePower());
     NODE_IDS.forEach(id -> getHost(id).adjustClock(Duration.ofDays(1)));
     startCluster();
@@ -287,39 +283,20 @@ class ClockSynchronizerTest extends ClockTestBase {
   }
 
   @Test
-  void shouldAgeMessageBySuspensionOfAllHosts() {
-    long startMillis = getClock(0).getTimeMillis();
-    NODE_IDS.forEach(id -> nodes[id].process().pause());
-    NODE_IDS.forEach(id -> getHost(id).setClockRate(0));
-    simulator.runFor(Duration.ofHours(1));
-    NODE_IDS.forEach(id -> getHost(id).correctClock());
-    NODE_IDS.forEach(id -> nodes[id].process().resume());
-    simulator.runFor(Duration.ofSeconds(10));
-    assertTrueTimeFor(1, MAX_ERROR_MILLIS);
-
-    long ageMillis = getClock(0).getDeliveryReference().computeAgeMillis(startMillis);
-    expectFailure(
-        "suspended-cluster-extends-expiry", () -> assertThat(ageMillis).isGreaterThan(3_600_000));
-  }
-
-  @Test
   void shouldAgeMessageAcrossCorrectedBackwardStep() {
-    long startMillis = getClock(0).getTimeMillis();
+    long startMillis = getClock(0).getElapsedMillis();
     NODE_IDS.forEach(id -> getHost(id).adjustClock(Duration.ofHours(-1)));
     simulator.runFor(Duration.ofSeconds(40));
-    long slowMillis = getClock(0).getTimeMillis();
+    long slowMillis = getClock(0).getElapsedMillis();
     NODE_IDS.forEach(id -> getHost(id).correctClock());
     simulator.runFor(Duration.ofSeconds(10));
     assertTrueTimeFor(1, MAX_ERROR_MILLIS);
 
     assertThat(getClock(0).getDeliveryReference().computeAgeMillis(slowMillis))
         .isCloseTo(11_000, within(100L));
-    assertThat(getClock(0).getSessionReference().computeAgeMillis(slowMillis)).isLessThan(11_100);
     for (int nodeId : NODE_IDS) {
       assertThat(getClock(nodeId).getDeliveryReference().computeAgeMillis(startMillis))
           .isCloseTo(51_000, within(100L));
-      assertThat(getClock(nodeId).getSessionReference().computeAgeMillis(startMillis))
-          .isBetween(44_000L, 51_100L);
     }
   }
 
@@ -351,7 +328,7 @@ class ClockSynchronizerTest extends ClockTestBase {
     stepAllClocks(Duration.ofHours(-1));
     stepClocksWithoutNode3();
 
-    long slowMillis = getClock(3).getTimeMillis();
+    long slowMillis = getClock(3).getElapsedMillis();
     long ageMillis = getClock(0).getDeliveryReference().computeAgeMillis(slowMillis);
     assertThat(ageMillis).isLessThan(80_000);
   }
@@ -359,7 +336,7 @@ class ClockSynchronizerTest extends ClockTestBase {
   @Test
   void shouldKeepAgeOfEarlierMessageAfterAllStorageNodesConfirmCorrection() {
     registerStorageNodes(4);
-    long startMillis = getClock(0).getTimeMillis();
+    long startMillis = getClock(0).getElapsedMillis();
     stepAllClocks(Duration.ofMinutes(-2));
     stepAllClocks(Duration.ofMinutes(2));
     simulator.runFor(Duration.ofSeconds(200));
@@ -376,7 +353,7 @@ class ClockSynchronizerTest extends ClockTestBase {
     TestNode follower = createNode(4);
     follower
         .process()
-        .execute(() -> follower.messenger().send(Endpoint.ofNode(3), new ClockRequest(0, 0)));
+        .execute(() -> follower.messenger().send(Endpoint.ofNode(3), new ClockRequest(0, 0, 0)));
     stepAllClocks(Duration.ofHours(-1));
 
     stepClocksWithoutNode3();
@@ -399,7 +376,7 @@ class ClockSynchronizerTest extends ClockTestBase {
   private long readTimeOnNodeThatMissesCorrection() {
     stepAllClocks(Duration.ofHours(-1));
     stepClocksWithoutNode3();
-    long slowMillis = getClock(GATEWAY_ID).getTimeMillis();
+    long slowMillis = getClock(GATEWAY_ID).getElapsedMillis();
 
     simulator.getNetwork().heal();
     simulator.runFor(Duration.ofSeconds(20));
@@ -410,47 +387,27 @@ class ClockSynchronizerTest extends ClockTestBase {
   @Test
   void shouldAgeMessageFromRepeatedIntervalByItsFirstPass() {
     simulator.runFor(Duration.ofSeconds(60));
-    long startMillis = getClock(0).getTimeMillis();
+    long startMillis = getClock(0).getElapsedMillis();
     stepAllClocks(Duration.ofMinutes(-2));
     simulator.runFor(Duration.ofSeconds(100));
     stepAllClocks(Duration.ofMinutes(2));
 
     long ageMillis = getClock(0).getDeliveryReference().computeAgeMillis(startMillis);
-    assertThat(ageMillis).isLessThan(140_100);
-    expectFailure(
-        "corrected-step-restarts-expiry", () -> assertThat(ageMillis).isGreaterThan(139_900));
+    assertThat(ageMillis).isCloseTo(140_000, within(100L));
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"-1 2", "1 -1 1", "1 -2 2", "-1 -1 2", "-2 1 1", "-1 1 -1 1", "-1 1 1"})
-  void shouldOverestimateNoAgeAfterSteps(String stepHours) {
-    Map<Long, Long> trueMillisByTimestamp = new HashMap<>();
+  void shouldKeepAllAgesExactAfterSteps(String stepHours) {
+    Map<Long, Long> trueMillisByStart = new HashMap<>();
     for (String hours : stepHours.split(" ", -1)) {
-      trueMillisByTimestamp.put(getClock(0).getTimeMillis(), getHost(0).getTrueTimeMillis());
+      trueMillisByStart.put(getClock(0).getElapsedMillis(), getHost(0).getTrueTimeMillis());
       stepAllClocks(Duration.ofHours(Long.parseLong(hours)));
     }
 
-    ClusterClock clock = getClock(GATEWAY_ID);
-    trueMillisByTimestamp.forEach(
-        (timestamp, trueMillis) -> {
-          long maxAgeMillis = getHost(0).getTrueTimeMillis() - trueMillis + 100;
-          assertThat(
-                  List.of(
-                      clock.getDeliveryReference(),
-                      clock.getSessionReference(),
-                      clock.getRetentionReference()))
-              .allMatch(reference -> reference.computeAgeMillis(timestamp) < maxAgeMillis);
-        });
-  }
-
-  @Test
-  void shouldReadSavedTimeOfVersion0() throws IOException {
-    FileSystem fileSystem = nodes[GATEWAY_ID].process().getFileSystem();
-    byte[] payload = ByteBuffer.allocate(16).putLong(1_700_000_000_000L).putLong(5).array();
-    fileSystem.replaceFile("agreed-time", ChecksumFrame.wrap(payload));
-
-    assertThat(new AgreedTimeFile(fileSystem).readTime().history().endMillis())
-        .isEqualTo(1_700_000_000_000L);
+    trueMillisByStart.forEach(
+        (startMillis, trueMillis) ->
+            assertAgeSeconds(startMillis, (getHost(0).getTrueTimeMillis() - trueMillis) / 1000));
   }
 
   @Test

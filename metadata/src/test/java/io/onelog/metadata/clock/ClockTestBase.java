@@ -92,16 +92,23 @@ abstract class ClockTestBase {
     return Arrays.stream(nodes).filter(node -> node.process().isAlive()).toList();
   }
 
-  void assertAgeSeconds(
-      long startMillis, long messageSeconds, long retentionSeconds, long sessionSeconds) {
+  /** Also asserts that the step offsets are equal, since a leader splits entries otherwise. */
+  void assertAgeSeconds(long startMillis, long expectedSeconds) {
+    assertAgeSeconds(startMillis, expectedSeconds, expectedSeconds);
+    assertThat(
+            listRunningNodes().stream()
+                .map(node -> node.process().getClock().getStepOffsetMillis())
+                .distinct())
+        .hasSize(1);
+  }
+
+  void assertAgeSeconds(long startMillis, long messageSeconds, long retentionSeconds) {
     for (TestNode node : listRunningNodes()) {
       ClusterClock clock = node.process().getClock();
       assertThat(clock.getDeliveryReference().computeAgeMillis(startMillis))
           .isCloseTo(messageSeconds * 1000, within(100L));
       assertThat(clock.getRetentionReference().computeAgeMillis(startMillis))
           .isCloseTo(retentionSeconds * 1000, within(100L));
-      assertThat(clock.getSessionReference().computeAgeMillis(startMillis))
-          .isCloseTo(sessionSeconds * 1000, within(1500L));
     }
   }
 
@@ -119,7 +126,7 @@ abstract class ClockTestBase {
         ClusterClock clock = node.process().getClock();
         assertThat(clock.getTimeMillis()).isCloseTo(trueMillis, within(maxErrorMillis));
         assertThat(clock.getAgreedMillis()).isLessThanOrEqualTo(trueMillis + maxErrorMillis);
-        assertThat(clock.getRetentionReference().nowMillis())
+        assertThat(clock.getRetentionReference().nowMillis() + clock.getStepOffsetMillis())
             .isLessThanOrEqualTo(trueMillis + maxErrorMillis);
       }
     }

@@ -1,7 +1,6 @@
 package io.onelog.metadata.clock;
 
 import static io.onelog.metadata.ShardInfo.NO_NODE;
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -23,12 +22,12 @@ class MissedStepTest extends ClockTestBase {
   @CsvSource({"PT0S, PT1H", "PT0S, PT5S", "-PT1H, PT1H", "-PT1H, PT2H"})
   void shouldNotAgeMessageOfLeaderThatMissesStep(Duration earlierStep, Duration step) {
     restartWithDeadNodes(false);
-    long startMillis = getClock(0).getTimeMillis();
+    long startMillis = getClock(0).getElapsedMillis();
     stepAllClocks(earlierStep);
     simulator.getNetwork().partition(List.of("node3"), List.of("node0", "node1", "node2"));
     stepAllClocks(step);
     simulator.runFor(Duration.ofSeconds(60));
-    long slowMillis = getClock(3).getTimeMillis();
+    long slowMillis = getClock(3).getElapsedMillis();
 
     assertAgeIsAtMost(0, slowMillis, 1_000);
 
@@ -51,7 +50,7 @@ class MissedStepTest extends ClockTestBase {
     stepAllClocks(secondStep);
     simulator.runFor(Duration.ofSeconds(60));
 
-    assertAgeIsAtMost(0, getClock(3).getTimeMillis(), 1_000);
+    assertAgeIsAtMost(0, getClock(3).getElapsedMillis(), 1_000);
   }
 
   @Test
@@ -64,7 +63,7 @@ class MissedStepTest extends ClockTestBase {
     List.of(1, 2).forEach(this::startNode);
     simulator.runFor(Duration.ofSeconds(50));
 
-    assertAgeIsAtMost(0, getClock(3).getTimeMillis(), 1_000);
+    assertAgeIsAtMost(0, getClock(3).getElapsedMillis(), 1_000);
   }
 
   @Test
@@ -81,7 +80,7 @@ class MissedStepTest extends ClockTestBase {
     List.of(0, 1, 2).forEach(nodeId -> nodes[nodeId].view().publish(registeredImage));
     simulator.runFor(Duration.ofSeconds(50));
 
-    List.of(0, 1, 2).forEach(id -> assertAgeIsAtMost(id, getClock(3).getTimeMillis(), 1_000));
+    List.of(0, 1, 2).forEach(id -> assertAgeIsAtMost(id, getClock(3).getElapsedMillis(), 1_000));
   }
 
   @Test
@@ -91,7 +90,7 @@ class MissedStepTest extends ClockTestBase {
     stepAllClocks(Duration.ofHours(1));
     List.of(0, 1, 2).forEach(this::stopNode);
     simulator.runFor(Duration.ofSeconds(60));
-    long slowMillis = getClock(3).getTimeMillis();
+    long slowMillis = getClock(3).getElapsedMillis();
     simulator.getNetwork().heal();
     image = new ClusterMetadataBuilder().addNodes(5).addInitialStreams(3).build();
     List.of(0, 1, 2).forEach(this::startNode);
@@ -99,8 +98,7 @@ class MissedStepTest extends ClockTestBase {
 
     long ageMillis = computeAgeMillis(0, slowMillis);
 
-    assertThat(ageMillis).isLessThan(80_000);
-    expectFailure("missed-step-ages-commands", () -> assertThat(ageMillis).isLessThan(11_000));
+    assertThat(ageMillis).isCloseTo(10_000, within(100L));
   }
 
   @Test
@@ -116,16 +114,14 @@ class MissedStepTest extends ClockTestBase {
 
     long ageMillis = measureAgeAfterStepWithoutNode3();
 
-    assertThat(ageMillis).isLessThan(60_100);
-    expectFailure(
-        "unconfirmed-step-delays-expiry", () -> assertThat(ageMillis).isGreaterThan(59_000));
+    assertThat(ageMillis).isCloseTo(60_000, within(100L));
   }
 
   @Test
   void shouldConfirmCorrectionWithoutDeadNodesThatLeadNothing() {
     restartWithDeadNodes(true);
     stopNode(3);
-    long startMillis = getClock(0).getTimeMillis();
+    long startMillis = getClock(0).getElapsedMillis();
     stepAllClocks(Duration.ofMinutes(-2));
     stepAllClocks(Duration.ofMinutes(2));
     simulator.runFor(Duration.ofSeconds(200));
@@ -136,7 +132,7 @@ class MissedStepTest extends ClockTestBase {
   private long measureAgeAfterStepWithoutNode3() {
     stopNode(3);
     stepAllClocks(Duration.ofHours(1));
-    long startMillis = getClock(0).getTimeMillis();
+    long startMillis = getClock(0).getElapsedMillis();
     simulator.runFor(Duration.ofSeconds(60));
     return computeAgeMillis(0, startMillis);
   }

@@ -39,6 +39,7 @@ public abstract class Checker {
         new NodeLossChecker(history),
         new RetainedChecker(history),
         new TimeChecker(history, cluster, coverage),
+        new AgeChecker(history, cluster, coverage),
         new UpgradeChecker(cluster),
         new IdentityChecker(cluster),
         new PlacementChecker(cluster));

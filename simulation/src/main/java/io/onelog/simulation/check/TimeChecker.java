@@ -1,10 +1,7 @@
 package io.onelog.simulation.check;
 
-import io.onelog.core.ShardId;
 import io.onelog.core.time.ClusterClock;
-import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.clock.ClockState;
-import io.onelog.replication.Replica;
 import io.onelog.server.Node;
 import io.onelog.simulation.cluster.SimulatedCluster;
 import io.onelog.simulation.cluster.SimulatedNode;
@@ -14,16 +11,14 @@ import io.onelog.simulation.history.History;
 import io.onelog.simulation.history.SimulatedMessage;
 import io.onelog.testkit.SimulatedHost;
 import java.time.Duration;
-import java.util.concurrent.TimeUnit;
-import org.apache.kafka.common.TopicPartition;
 
 /**
- * P8: with one wrong clock, nothing is deleted, expired or stamped by a wrong time. A refusal of a
- * correct timestamp already fails the {@link ProtocolChecker}.
+ * P8: with one wrong clock, cluster time and timestamps stay right. A refusal of a correct
+ * timestamp already fails the {@link ProtocolChecker}.
  */
 final class TimeChecker extends Checker {
   /** The allowed skew between agreeing clocks, plus the longest round trip of a valid sample. */
-  private static final long TOLERANCE_MILLIS = 5_000;
+  static final long TOLERANCE_MILLIS = 5_000;
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
@@ -47,9 +42,6 @@ final class TimeChecker extends Checker {
 
   @Override
   public void onEvent(Event event) {
-    if (event instanceof Event.Expired) {
-      coverage.increment("time.expiries_seen");
-    }
     if (hadSeveralWrongClocks || hadUndecidableTime) {
       return;
     }
@@ -64,17 +56,6 @@ final class TimeChecker extends Checker {
           earliestMillis,
           " and has timestampMillis=",
           timestampMillis);
-    } else if (event instanceof Event.Expired(String subject, long startNanos, Duration lifetime)) {
-      coverage.increment("time.expiries_checked");
-      requireAge(subject, startNanos, lifetime.toMillis());
-    } else if (event instanceof Event.AgedMessageDelivered(Duration minAge, Duration lifetime)) {
-      coverage.increment("time.deliveries_checked");
-      require(
-          minAge.minus(lifetime).toMillis() <= TOLERANCE_MILLIS,
-          "a message with lifetime=",
-          lifetime,
-          " was delivered at age=",
-          minAge);
     }
   }
 
@@ -86,7 +67,6 @@ final class TimeChecker extends Checker {
       Node running = node.getNode();
       if (running != null && node.isRunning() && !hadSeveralWrongClocks) {
         checkClock(node, running.getClockReport().state());
-        checkRetention(node);
       }
     }
   }
@@ -119,35 +99,6 @@ final class TimeChecker extends Checker {
       coverage.increment("time.undecidable");
     }
     hadUndecidableTime = true;
-  }
-
-  private void checkRetention(SimulatedNode node) {
-    long retentionMillis = cluster.getShape().getMinRetentionMillis();
-    if (retentionMillis <= TOLERANCE_MILLIS || hadUndecidableTime) {
-      return;
-    }
-    for (TopicPartition partition : cluster.getShape().getPartitions()) {
-      StreamInfo stream = node.getMetadata().getStreamByName(partition.topic());
-      Replica replica =
-          stream == null ? null : node.getReplica(new ShardId(stream.id(), partition.partition()));
-      SimulatedMessage deleted =
-          replica == null ? null : history.getLog(partition).get(replica.getLogStartOffset() - 1);
-      if (deleted != null) {
-        coverage.increment("time.deletions_checked");
-        requireAge(deleted, deleted.getSentNanos(), retentionMillis);
-      }
-    }
-  }
-
-  private void requireAge(Object subject, long startNanos, long lifetimeMillis) {
-    long ageMillis = TimeUnit.NANOSECONDS.toMillis(history.getNowNanos() - startNanos);
-    require(
-        ageMillis >= lifetimeMillis - TOLERANCE_MILLIS,
-        subject,
-        " expired at ageMillis=",
-        ageMillis,
-        " of lifetimeMillis=",
-        lifetimeMillis);
   }
 
   private long getTrueTimeMillis() {

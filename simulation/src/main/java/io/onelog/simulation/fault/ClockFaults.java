@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes clocks wrong. Half of the seeds have one wrong clock at a time, by any amount or rate,
  * which must change nothing. The others step any number of clocks by a little, which must not break
- * replication. No repair corrects a clock, so it stays wrong through restarts and recovery.
+ * replication, or all clocks together by minutes, which must change no age. No repair corrects a
+ * clock, so it stays wrong through restarts and recovery.
  */
 final class ClockFaults {
   private static final int MAX_SMALL_STEP_SECONDS = 30;
@@ -18,15 +19,26 @@ final class ClockFaults {
 
   private final RandomGenerator random;
   private final boolean stepsManyClocks;
+  private final boolean stepsAllClocks;
   private @Nullable SimulatedHost wrongHost;
 
   ClockFaults(RandomGenerator random) {
     this.random = random;
     stepsManyClocks = Draws.drawChance(random, 50);
+    stepsAllClocks = stepsManyClocks && Draws.drawChance(random, 50);
   }
 
-  /** Changes the clock of {@code host}, and returns a description. */
-  String changeClock(SimulatedHost host) {
+  /** Changes the clock of {@code host} or of {@code allHosts}, and returns a description. */
+  String changeClock(SimulatedHost host, List<SimulatedHost> allHosts) {
+    if (stepsAllClocks) {
+      // Clocks that are further behind would refuse the timestamps of producers.
+      Duration error = Duration.ofMinutes(random.nextInt(-10, 30));
+      for (SimulatedHost each : allHosts) {
+        each.correctClock();
+        each.adjustClock(error);
+      }
+      return "all hosts error=" + error;
+    }
     if (stepsManyClocks) {
       return stepClock(host, Duration.ofSeconds(random.nextInt(MAX_SMALL_STEP_SECONDS + 1)));
     }

@@ -220,7 +220,8 @@ public final class FaultInjector {
         return dataLoss.restoreOlderDisk();
       }
       case CLOCK_JUMP -> {
-        return clocks.changeClock(host);
+        return clocks.changeClock(
+            host, cluster.getNodes().stream().map(SimulatedNode::getHost).toList());
       }
       case STREAM_CHURN -> node.getProcess().execute(() -> createOrDeleteStream(node));
       case NODE_ADDITION,

@@ -84,8 +84,9 @@ final class PeerVerifier {
    * is taken for an accident: it refuses only new connections.
    */
   boolean isStillTrusted(VerifiedPeer peer) {
-    long ageMillis = acceptsOnlyNodes ? clock.getMonotonicMillis() - peer.verifiedAtMillis() : 0;
-    long nowMillis = clock.getDeliveryReference().subtractAge(ageMillis) + ageMillis;
+    long stepMillis =
+        acceptsOnlyNodes ? clock.getObservedStepMillis() - peer.verifiedStepMillis() : 0;
+    long nowMillis = clock.getEarliestMillis() - Math.max(0, stepMillis);
     boolean isExpired = clock.hasBounds() && nowMillis > peer.notAfterMillis();
     return !isExpired && (authorities.isEmpty() || authorityKeys.containsAll(peer.authorityKeys()));
   }
@@ -157,6 +158,7 @@ final class PeerVerifier {
         readIdentity(certificate),
         computeExpiryMillis(chain, date),
         clock.getMonotonicMillis(),
+        clock.getObservedStepMillis(),
         listKeys(Issuers.selectIssuers(chain, authorities)));
   }
 

@@ -9,10 +9,12 @@ import java.util.List;
  *
  * @param notAfterMillis the first expiry in the chain after its verification
  * @param verifiedAtMillis the monotonic time of the verification
+ * @param verifiedStepMillis the clock's observed steps at the verification
  * @param authorityKeys the keys that must remain in the CA file
  */
 record VerifiedPeer(
     PeerIdentity identity,
     long notAfterMillis,
     long verifiedAtMillis,
+    long verifiedStepMillis,
     List<PublicKey> authorityKeys) {}

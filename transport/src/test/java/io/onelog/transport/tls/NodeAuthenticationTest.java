@@ -227,6 +227,7 @@ class NodeAuthenticationTest {
             peer.identity(),
             peer.notAfterMillis(),
             peer.verifiedAtMillis() - age.toMillis(),
+            peer.verifiedStepMillis(),
             peer.authorityKeys());
 
     fixture.setClusterTime(age, true);
@@ -244,6 +245,7 @@ class NodeAuthenticationTest {
             peer.identity(),
             fixture.loop.getClock().getHostMillis() - 1000,
             peer.verifiedAtMillis() - 60_000,
+            peer.verifiedStepMillis(),
             peer.authorityKeys());
 
     assertThat(verifier.isStillTrusted(expiredPeer)).isFalse();

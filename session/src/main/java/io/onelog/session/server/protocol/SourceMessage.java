@@ -10,11 +10,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * A committed record of a stream shard, in its MQTT view.
  *
+ * @param expiryStartMs the elapsed time from which its expiry interval runs
  * @param hasContent false if {@code message} holds only what routing needs, and must be read from
  *     the log again for its delivery
  */
 public record SourceMessage(
-    long offset, long timestampMs, MqttMessage message, boolean hasContent) {
+    long offset, long expiryStartMs, MqttMessage message, boolean hasContent) {
   /**
    * Returns a copy with the default expiry of its {@code stream}, unless it has its own or the
    * stream is deleted. The default may change at any time, so the result must not be cached.
@@ -34,7 +35,7 @@ public record SourceMessage(
     }
     return new SourceMessage(
         offset,
-        timestampMs,
+        expiryStartMs,
         message.withProperties(properties.withExpirySeconds(defaultSeconds)),
         hasContent);
   }
@@ -47,7 +48,7 @@ public record SourceMessage(
             .withPublisherId(message.properties().publisherId());
     return new SourceMessage(
         offset,
-        timestampMs,
+        expiryStartMs,
         new MqttMessage(message.topic(), message.qos(), message.retain(), new byte[0], properties),
         false);
   }
@@ -57,12 +58,13 @@ public record SourceMessage(
     return now.nowMillis() > getExpiryMs(now);
   }
 
-  /** Returns the last time at which the message may be delivered, by the gaps up to {@code now}. */
+  /** Returns the last elapsed time at which the message may be delivered. */
   public long getExpiryMs(AgeReference now) {
     long expirySeconds = message.properties().expirySeconds();
-    long intervalMs = expirySeconds * 1000 + now.sumGapMillis(timestampMs);
-    return expirySeconds == MessageProperties.NO_EXPIRY || timestampMs > Long.MAX_VALUE - intervalMs
+    long intervalMs = expirySeconds * 1000 + now.sumExcludedMillis(expiryStartMs);
+    return expirySeconds == MessageProperties.NO_EXPIRY
+            || expiryStartMs > Long.MAX_VALUE - intervalMs
         ? Long.MAX_VALUE
-        : timestampMs + intervalMs;
+        : expiryStartMs + intervalMs;
   }
 }

@@ -56,10 +56,12 @@ final class ExpiringMessages {
     return reader.readVarint() / MINUTE_MS;
   }
 
-  /** Returns {@code now} without the gaps since the oldest message, which expires none early. */
-  long subtractGaps(AgeReference now) {
+  /**
+   * Returns {@code now} without the downtimes since the oldest message, which expires none early.
+   */
+  long subtractDowntimes(AgeReference now) {
     return countsByMinute.isEmpty()
         ? now.nowMillis()
-        : now.nowMillis() - now.sumGapMillis(countsByMinute.firstKey() * MINUTE_MS);
+        : now.nowMillis() - now.sumExcludedMillis(countsByMinute.firstKey() * MINUTE_MS);
   }
 }

@@ -241,7 +241,7 @@ public final class RetainedTable {
 
   /** Returns the time that a leader logs in an {@link Expiry} or a {@link Policy}. */
   public long computeRemovalTimeMs(ClusterClock clock) {
-    return expiringMessages.subtractGaps(clock.getMessageRemovalReference());
+    return expiringMessages.subtractDowntimes(clock.getMessageRemovalReference());
   }
 
   /** Returns the size of the messages that an {@link Expiry} at {@code nowMs} would remove. */

@@ -95,11 +95,12 @@ public final class Dispatcher {
     dispatchAfterCommit(receiver);
     LatencySampler latency = context.metrics().deliveryLatency;
     if (latency.selectEvent()) {
-      long timestampMs = message.timestampMs();
+      long expiryStartMs = message.expiryStartMs();
       log.runAfterCommit(
           () ->
               latency.recordLatency(
-                  context.loop().getClock().getTimeMillis() - timestampMs, TimeUnit.MILLISECONDS));
+                  context.loop().getClock().getElapsedMillis() - expiryStartMs,
+                  TimeUnit.MILLISECONDS));
     }
   }
 
@@ -382,7 +383,7 @@ public final class Dispatcher {
     DeliveryDeadline deadline = null;
     if (expirySeconds != MessageProperties.NO_EXPIRY) {
       AgeReference now = context.loop().getClock().getDeliveryReference();
-      long ageMs = Math.max(0, now.computeAgeMillis(source.timestampMs()));
+      long ageMs = Math.max(0, now.computeAgeMillis(source.expiryStartMs()));
       long remainingSeconds = Math.max(0, expirySeconds - ageMs / 1000);
       message = message.withProperties(message.properties().withExpirySeconds(remainingSeconds));
       deadline =

@@ -103,7 +103,7 @@ final class EntryWithholder {
     Receiver receiver = dueReceivers.next();
     if (receiver.isActive() && receiver.withheld != null && !receiver.withheld.isEmpty()) {
       receivers.add(receiver);
-      receiver.withheld.retryIfExpired(context.loop().getClock().getEarliestMillis());
+      receiver.withheld.retryIfExpired(context.loop().getClock().getEarliestElapsedMillis());
       inboxDispatcher.accept(receiver);
     }
     return true;

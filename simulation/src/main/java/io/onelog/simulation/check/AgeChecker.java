@@ -1,0 +1,182 @@
+package io.onelog.simulation.check;
+
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.core.ShardId;
+import io.onelog.core.time.ClusterClock;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.clock.ClockState;
+import io.onelog.replication.Replica;
+import io.onelog.simulation.cluster.SimulatedCluster;
+import io.onelog.simulation.cluster.SimulatedNode;
+import io.onelog.simulation.history.Coverage;
+import io.onelog.simulation.history.Event;
+import io.onelog.simulation.history.History;
+import io.onelog.simulation.history.SimulatedMessage;
+import io.onelog.testkit.SimulatedHost;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * P8: no record, message or session ends early, and no message is delivered late, whatever a
+ * producer's timestamp is and however many wall clocks step.
+ */
+final class AgeChecker extends Checker {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+  private final History history;
+  private final SimulatedCluster cluster;
+  private final Coverage coverage;
+
+  /** Every error that a wall clock has had. */
+  private final NavigableSet<Long> clockErrorsMillis = new TreeSet<>(List.of(0L));
+
+  /** Rises with each change of a wall clock that is small enough to pass as elapsed time. */
+  private long toleranceMillis = TimeChecker.TOLERANCE_MILLIS;
+
+  /** A node's elapsed time was wrong, and no right monotonic clock could have shown it. */
+  private boolean isUndecidable;
+
+  /** The boot of each host in which its node last agreed on the time. */
+  private final Map<SimulatedHost, String> agreedBootIds = new HashMap<>();
+
+  /**
+   * Several hosts rebooted before their nodes agreed again, while several wall clocks were wrong.
+   */
+  private boolean hadRebootWithWrongClock;
+
+  AgeChecker(History history, SimulatedCluster cluster, Coverage coverage) {
+    super("P8");
+    this.history = history;
+    this.cluster = cluster;
+    this.coverage = coverage;
+    pollNodes();
+  }
+
+  @Override
+  public void onEvent(Event event) {
+    if (event instanceof Event.Expired(String subject, long startNanos, Duration lifetime)) {
+      coverage.increment("time.expiries_seen");
+      if (!isUndecidable) {
+        coverage.increment("time.expiries_checked");
+        requireAge(subject, startNanos, lifetime.toMillis());
+      }
+    } else if (event instanceof Event.AgedMessageDelivered(Duration minAge, Duration lifetime)
+        && !isUndecidable) {
+      coverage.increment("time.deliveries_checked");
+      require(
+          minAge.minus(lifetime).toMillis() <= toleranceMillis,
+          "a message with lifetime=",
+          lifetime,
+          " was delivered at age=",
+          minAge);
+    }
+  }
+
+  private void pollNodes() {
+    cluster.getSimulator().schedule(POLL_INTERVAL, this::pollNodes);
+    cluster.getNodes().forEach(node -> recordClockError(node.getHost()));
+    List<SimulatedNode> runningNodes =
+        cluster.getNodes().stream()
+            .filter(node -> node.getNode() != null && node.isRunning())
+            .toList();
+    runningNodes.stream()
+        .filter(node -> node.getProcess().getClock().hasSeenAgreement())
+        .forEach(node -> agreedBootIds.put(node.getHost(), node.getHost().getBootId()));
+    hadRebootWithWrongClock |=
+        countHosts(SimulatedHost::isClockWrong) > 1
+            && countHosts(
+                    host ->
+                        !agreedBootIds
+                            .getOrDefault(host, host.getBootId())
+                            .equals(host.getBootId()))
+                > 1;
+    runningNodes.forEach(this::checkElapsedTime);
+    runningNodes.forEach(this::checkRetention);
+  }
+
+  private void recordClockError(SimulatedHost host) {
+    long errorMillis = host.getClockErrorMillis();
+    if (!host.hadWrongClockRate() && clockErrorsMillis.add(errorMillis)) {
+      long maxSkewMillis = TimeChecker.TOLERANCE_MILLIS;
+      NavigableSet<Long> nearby =
+          clockErrorsMillis.subSet(
+              errorMillis - maxSkewMillis, true, errorMillis + maxSkewMillis, true);
+      toleranceMillis +=
+          countHosts(SimulatedHost::isClockWrong) > 1 ? nearby.last() - nearby.first() : 0;
+    }
+  }
+
+  /** The cluster starts with right clocks, so its elapsed time must remain the true time. */
+  private void checkElapsedTime(SimulatedNode node) {
+    ClusterClock clock = node.getProcess().getClock();
+    long errorMillis =
+        clock.getElapsedMillis() - SimulatedHost.toTrueTimeMillis(history.getNowNanos());
+    // A node without metadata serves nothing, and may have started without its volume.
+    if (isUndecidable || !clock.hasBounds() || node.getMetadata().getNodes().isEmpty()) {
+      return;
+    }
+    if (Math.abs(errorMillis) > TimeChecker.TOLERANCE_MILLIS / 2 && lacksMonotonicClock(node)) {
+      coverage.increment("time.undecidable_ages");
+      isUndecidable = true;
+      return;
+    }
+    if (clock.getStepOffsetMillis() != 0) {
+      coverage.increment("time.stepped_clocks_checked");
+    }
+    require(
+        Math.abs(errorMillis) <= toleranceMillis,
+        node,
+        " has an elapsed time with errorMillis=",
+        errorMillis);
+  }
+
+  /**
+   * Returns whether the elapsed time of {@code node} may rest on wall clocks, or on a wrong rate.
+   */
+  private boolean lacksMonotonicClock(SimulatedNode node) {
+    return requireNonNull(node.getNode()).getClockReport().state() == ClockState.UNSYNCHRONIZED
+        || hadRebootWithWrongClock
+        || cluster.getNodes().stream().anyMatch(each -> each.getHost().hadWrongClockRate());
+  }
+
+  private void checkRetention(SimulatedNode node) {
+    long retentionMillis = cluster.getShape().getMinRetentionMillis();
+    if (retentionMillis <= toleranceMillis || isUndecidable) {
+      return;
+    }
+    for (TopicPartition partition : cluster.getShape().getPartitions()) {
+      StreamInfo stream = node.getMetadata().getStreamByName(partition.topic());
+      Replica replica =
+          stream == null ? null : node.getReplica(new ShardId(stream.id(), partition.partition()));
+      SimulatedMessage deleted =
+          replica == null ? null : history.getLog(partition).get(replica.getLogStartOffset() - 1);
+      if (deleted != null) {
+        coverage.increment("time.deletions_checked");
+        requireAge(deleted, deleted.getSentNanos(), retentionMillis);
+      }
+    }
+  }
+
+  private void requireAge(Object subject, long startNanos, long lifetimeMillis) {
+    long ageMillis = TimeUnit.NANOSECONDS.toMillis(history.getNowNanos() - startNanos);
+    require(
+        ageMillis >= lifetimeMillis - toleranceMillis,
+        subject,
+        " expired at ageMillis=",
+        ageMillis,
+        " of lifetimeMillis=",
+        lifetimeMillis);
+  }
+
+  private long countHosts(Predicate<SimulatedHost> condition) {
+    return cluster.getNodes().stream().map(SimulatedNode::getHost).filter(condition).count();
+  }
+}
