@@ -162,7 +162,7 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: No majority of clocks agrees, so session expiry is paused and retention may be
+          summary: No majority of clocks agrees, so retention may be paused
 
   - name: onelog-security
     rules:

@@ -189,7 +189,12 @@ class JavaClientsIT {
           .createTopics(
               List.of(
                   new NewTopic("expiring", 1, (short) 3)
-                      .configs(Map.of("mqtt.message.expiry.seconds", "600"))))
+                      .configs(
+                          Map.of(
+                              "mqtt.message.expiry.seconds",
+                              "600",
+                              "mqtt.message.expiry.from",
+                              "timestamp"))))
           .all()
           .get();
       device.connect(CLUSTER.getNode(GATEWAY_ID));

@@ -1,7 +1,6 @@
 package io.onelog.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.onelog.systemtests.client.KafkaClients;
@@ -19,7 +18,6 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.errors.InvalidTimestampException;
 import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -75,7 +73,7 @@ class StreamSettingsIT {
   }
 
   @Test
-  void shouldExpireCommandByProducerTimestamp() throws Exception {
+  void shouldExpireOnlyBackfillByProducerTimestamp() throws Exception {
     createStream(
         "c", Map.of("mqtt.topic.template", "c/{key}", "mqtt.message.expiry.seconds", "900"));
     long slowMillis = Instant.now().minus(Duration.ofHours(6)).toEpochMilli();
@@ -84,13 +82,10 @@ class StreamSettingsIT {
       producer.send(new ProducerRecord<>("c", 0, slowMillis, "k", "unsubscribed")).get();
       exchangePackets(subscriber, "82 08 0001 0003 632f6b 00", "9003000100");
 
-      assertThatThrownBy(
-              () -> producer.send(new ProducerRecord<>("c", 0, slowMillis, "k", "0")).get())
-          .hasCauseInstanceOf(InvalidTimestampException.class);
       var backfill = new ProducerRecord<>("c", 0, slowMillis, "k", "1");
       backfill.headers().add("onelog.backfill", new byte[0]);
       producer.send(backfill).get();
-      producer.send(new ProducerRecord<>("c", "k", "2")).get();
+      producer.send(new ProducerRecord<>("c", 0, slowMillis, "k", "2")).get();
 
       assertThat(HexFormat.of().formatHex(subscriber.readShortPacket()))
           .isEqualTo("30060003632f6b32");

@@ -225,7 +225,7 @@ public record Health(
         problems,
         Status.DEGRADED,
         "clock_disagreement",
-        "session expiry is paused and retention may be, because no majority of clocks agrees, on",
+        "retention may be paused, because no majority of clocks agrees, on",
         selectReports(snapshot, report -> report.clock().state() != ClockState.AGREED));
     addProblem(
         problems,
