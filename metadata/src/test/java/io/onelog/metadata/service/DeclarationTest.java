@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.HostPort;
 import io.onelog.metadata.DiskStatus;
+import io.onelog.metadata.MetadataConfig;
 import io.onelog.metadata.NodeDescriptor;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.identity.Declaration;
 import io.onelog.metadata.testing.ClusterMetadataBuilder;
+import io.onelog.metadata.testing.SimulatedMetadataCluster;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -70,6 +72,34 @@ class DeclarationTest extends ClusterTestBase {
     assertNoDeclarationRemains();
     restartWithoutNode2();
     assertThat(isRegistered(1)).isFalse();
+  }
+
+  @Test
+  void shouldStartWithAnyMajorityIfDirectoriesAreTrusted() {
+    MetadataConfig defaults = MetadataConfig.DEFAULT;
+    MetadataConfig config =
+        new MetadataConfig(
+            SETTINGS,
+            defaults.heartbeatInterval(),
+            defaults.failureTimeout(),
+            defaults.retryInterval(),
+            defaults.commandTimeout(),
+            defaults.voteTimeout(),
+            defaults.groupCommitInterval(),
+            defaults.generationInterval(),
+            defaults.groupRetention(),
+            defaults.groupProtectionAge(),
+            defaults.maxQueuedCommands(),
+            defaults.maxMovesPerNode(),
+            true);
+    SimulatedMetadataCluster trusting = new SimulatedMetadataCluster(simulator, 3, config);
+    trusting.startVoters();
+    trusting.getRunningNodes().forEach(node -> node.process().crash());
+
+    List.of(0, 1).forEach(trusting::startNode);
+    simulator.runFor(TIMEOUT);
+
+    assertThat(trusting.getNode(1).getClient().isControllerReachable()).isTrue();
   }
 
   @Test
