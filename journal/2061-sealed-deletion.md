@@ -15,7 +15,7 @@ its successor starts at those ends, and a lower position counts as that base.
 **Failures on the way.** A leader whose base arrived after its epoch start never became ready, because only commits checked readiness. The
 simulated client expected continued offsets after its groups had expired, and then committed such a position; both were errors of the workload.
 
-**Checker.** Without bases, `DeletionChecker` failed seeds 1, 2, 3 and 6 of 0 to 9. Without remaining shards it failed none of those ten, so its
-QoS 2 part is unproven. `DeletedStreamResendTest` covers that rule.
+**Checker.** Without bases, `DeletionChecker` failed seeds 1, 2, 3 and 6 of 0 to 9. Without remaining shards it failed seeds 1, 2, 3, 6 and 8.
+At first it failed none, because the resent message had a topic of the catch-all stream.
 
 **Lines** of production code, counted before formatting: 835 added and 1301 deleted.

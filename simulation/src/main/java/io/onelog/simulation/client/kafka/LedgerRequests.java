@@ -28,6 +28,12 @@ final class LedgerRequests {
             new CreateTopicsRequestData.CreatableTopicConfig()
                 .setName("retention.ms")
                 .setValue("1"));
+    topic
+        .configs()
+        .add(
+            new CreateTopicsRequestData.CreatableTopicConfig()
+                .setName("mqtt.topic.template")
+                .setValue(TOPIC + "/{key}"));
     CreateTopicsRequestData request = new CreateTopicsRequestData();
     request.topics().add(topic);
     return request;
