@@ -127,7 +127,7 @@ final class LocalCluster implements AutoCloseable {
   }
 
   private void checkProcesses() throws IOException {
-    for (Map.Entry<Integer, Process> entry : processes.entrySet()) {
+    for (Map.Entry<Integer, Process> entry : Map.copyOf(processes).entrySet()) {
       if (!entry.getValue().isAlive()) {
         Path logFile = layout.getLogFile(entry.getKey());
         String lastLine =

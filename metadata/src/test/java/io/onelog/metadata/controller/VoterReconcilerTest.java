@@ -63,6 +63,9 @@ class VoterReconcilerTest {
         Proxy.newProxyInstance(
             getClass().getClassLoader(),
             new Class<?>[] {type},
-            (_, method, _) -> calledMethods.add(method.getName())));
+            (_, method, _) -> {
+              calledMethods.add(method.getName());
+              return method.getReturnType() == boolean.class ? Boolean.TRUE : null;
+            }));
   }
 }

@@ -41,6 +41,7 @@ public final class RetentionEnforcer {
   private boolean awaitsGuard;
   private boolean holdLogged;
   private long pendingLogStartOffset;
+  private boolean isPendingAtController;
 
   public RetentionEnforcer(
       ReplicationContext context, LeaderState leaderState, RetentionGuard guard) {
@@ -58,7 +59,8 @@ public final class RetentionEnforcer {
   /** See {@link io.onelog.replication.Replica#getPendingLogStartOffset}. */
   public long getPendingLogStartOffset() {
     return pendingLogStartOffset > 0
-            && (leaderState.hasResponsiveMember() || deletesThroughController())
+            && (leaderState.hasResponsiveMember()
+                || (isPendingAtController && deletesThroughController()))
         ? pendingLogStartOffset
         : 0;
   }
@@ -267,7 +269,8 @@ public final class RetentionEnforcer {
   }
 
   private void commitLogStart(long offset, ResultCallback callback) {
-    if (!deletesThroughController()) {
+    isPendingAtController = deletesThroughController();
+    if (!isPendingAtController) {
       leaderState.advanceLogStart(offset, callback);
       return;
     }

@@ -102,6 +102,13 @@ final class DiskProblems {
               "shards_waiting",
               waitingCount + " shards wait for nodes " + deadIds + advice));
     }
+    problems.addAll(listDivergedNodeProblems(disks, metadata));
+    return problems;
+  }
+
+  private static List<Problem> listDivergedNodeProblems(
+      DiskStatus disks, ClusterMetadata metadata) {
+    List<Problem> problems = new ArrayList<>();
     for (int nodeId : disks.divergedNodeIds()) {
       if (!metadata.getMembership().isRemoved(nodeId)) {
         problems.add(

@@ -111,6 +111,10 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
       deadlineMillis = Math.min(deadlineMillis, record.getTimestamp() + expirySeconds * 1000);
     }
     expiredRecordCount += deadlineMillis < arrivalMillis ? 1 : 0;
+    checkDisallowedTopic(record);
+  }
+
+  private void checkDisallowedTopic(RecordReader record) {
     // A deletion must still reach a retained message that an earlier release accepted.
     if (hasDisallowedTopic
         && (record.getValue().getLength() > 0 || !RecordDecoder.isRetained(template, record))) {
