@@ -43,4 +43,9 @@ public interface RecordSource {
    * {@link #OFFSET_UNAVAILABLE}. The callback never runs during the call.
    */
   void findOffsetByTimestamp(long timestampMillis, LongConsumer callback);
+
+  /** Returns these records without the copies that compaction has kept. */
+  default RecordSource getOriginals() {
+    return this;
+  }
 }

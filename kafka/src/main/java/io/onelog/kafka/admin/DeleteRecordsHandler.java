@@ -15,7 +15,7 @@ import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.Replica;
-import io.onelog.stream.server.compaction.CompactedRecords;
+import io.onelog.replication.VisibleRecords;
 import java.time.Duration;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
@@ -106,7 +106,7 @@ public final class DeleteRecordsHandler {
           result.setErrorCode(errors.recordError(Errors.NOT_LEADER_OR_FOLLOWER));
       case ShardAccess.Granted granted
           when requireNonNull(stream).config().cleanup().isCompacted()
-              || granted.getRecords() instanceof CompactedRecords ->
+              || granted.getRecords().hasCompactedCopies() ->
           result.setErrorCode(errors.recordError(Errors.POLICY_VIOLATION));
       case ShardAccess.Granted granted ->
           deleteRecords(granted.replica(), offset, result, completion);
@@ -133,7 +133,7 @@ public final class DeleteRecordsHandler {
           result
               .setErrorCode(
                   errors.recordError(committed ? Errors.NONE : Errors.NOT_LEADER_OR_FOLLOWER))
-              .setLowWatermark(committed ? replica.getLogStartOffset() : -1);
+              .setLowWatermark(committed ? VisibleRecords.of(replica).getStartOffset() : -1);
           completion.completeOperation();
         });
   }

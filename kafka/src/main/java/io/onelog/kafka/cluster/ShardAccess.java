@@ -1,7 +1,7 @@
 package io.onelog.kafka.cluster;
 
-import io.onelog.replication.RecordSource;
 import io.onelog.replication.Replica;
+import io.onelog.replication.VisibleRecords;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -15,8 +15,8 @@ public sealed interface ShardAccess {
    */
   record Granted(Replica replica, boolean isFallbackLeader) implements ShardAccess {
     /** Returns the shard's records, including those that compaction has kept. */
-    public RecordSource getRecords() {
-      return replica.getStateMachine().extendRecords(replica);
+    public VisibleRecords getRecords() {
+      return VisibleRecords.of(replica);
     }
   }
 

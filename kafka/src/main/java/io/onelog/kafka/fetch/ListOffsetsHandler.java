@@ -127,10 +127,11 @@ public final class ListOffsetsHandler {
         // The replay may still raise the log start, or find compacted records below it.
         fail(Errors.LEADER_NOT_AVAILABLE);
       } else if (timestamp == EARLIEST_TIMESTAMP) {
-        succeed(access.getRecords().getLogStartOffset(), -1, ShardResolver.NO_EPOCH);
+        succeed(access.getRecords().getStartOffset(), -1, ShardResolver.NO_EPOCH);
       } else if (timestamp == LATEST_TIMESTAMP) {
         confirmLeadership(
-            access, () -> succeed(replica.getCommitOffset(), -1, replica.getLeaderEpoch()));
+            access,
+            () -> succeed(access.getRecords().getEndOffset(), -1, replica.getLeaderEpoch()));
       } else if (timestamp == MAX_TIMESTAMP
           && request.getVersion() >= FIRST_VERSION_WITH_MAX_TIMESTAMP) {
         confirmLeadership(

@@ -13,6 +13,7 @@ import io.onelog.replication.EntryVisitor;
 import io.onelog.replication.ReadListener;
 import io.onelog.replication.RecordSource;
 import io.onelog.replication.Replica;
+import io.onelog.replication.VisibleRecords;
 import io.onelog.storage.Entry;
 import io.onelog.storage.IoClass;
 import io.onelog.stream.record.RecordBatch;
@@ -76,6 +77,7 @@ final class PartitionRead implements StreamedRecords {
   private Errors error = Errors.NONE;
   private ShardAccess.@Nullable LeaderHint leaderHint;
   private ShardAccess.@Nullable Granted access;
+  private @Nullable VisibleRecords visibleRecords;
   private @Nullable Errors asyncError;
   private int maxReadBytes;
   private int sizeBytes;
@@ -197,6 +199,7 @@ final class PartitionRead implements StreamedRecords {
       }
       case ShardAccess.Granted granted -> {
         access = granted;
+        visibleRecords = granted.getRecords();
         skipToBaseOffset(reader, granted.replica());
         long inspectedOffset;
         do {
@@ -283,8 +286,8 @@ final class PartitionRead implements StreamedRecords {
       return;
     }
     Replica replica = access.replica();
-    commitOffset = replica.getCommitOffset();
-    logStartOffset = getRecords().getLogStartOffset();
+    commitOffset = getRecords().getEndOffset();
+    logStartOffset = getRecords().getStartOffset();
     long confirmedNanos =
         confirmation == Outcome.CONFIRMED
             ? reader.confirmations().getConfirmedNanos(replica)
@@ -351,8 +354,7 @@ final class PartitionRead implements StreamedRecords {
     if (granted.isFallbackLeader()) {
       return Outcome.FAILED;
     }
-    long sinceNanos =
-        startOffset < granted.replica().getCommitOffset() ? acceptedNanos : receivedNanos;
+    long sinceNanos = startOffset < getRecords().getEndOffset() ? acceptedNanos : receivedNanos;
     Outcome outcome = confirmations.getOutcome(granted.replica(), sinceNanos);
     if (outcome == Outcome.FAILED) {
       confirmations.retryConfirmation(granted.replica());
@@ -363,16 +365,17 @@ final class PartitionRead implements StreamedRecords {
   private void inspectReplica(
       Replica replica, SharedReads sharedReads, int remainingBytes, boolean isResponseEmpty) {
     long offset = startOffset;
-    if (offset < getRecords().getLogStartOffset()) {
+    VisibleRecords records = getRecords();
+    if (offset < records.getStartOffset()) {
       fail(Errors.OFFSET_OUT_OF_RANGE);
     } else if (asyncError != null) {
       fail(asyncError);
     } else if (offset < replica.getPendingLogStartOffset()) {
       status = Status.WAITING;
-    } else if (offset >= replica.getCommitOffset() && confirmation == Outcome.FAILED) {
+    } else if (offset >= records.getEndOffset() && confirmation == Outcome.FAILED) {
       error = Errors.NOT_LEADER_OR_FOLLOWER;
       status = Status.WAITING;
-    } else if (offset >= replica.getCommitOffset()) {
+    } else if (offset >= records.getEndOffset()) {
       status = offset > replica.getEndOffset() ? Status.BEYOND_END : Status.WAITING;
     } else if (remainingBytes <= 0 && !isResponseEmpty && diskBytes == NO_DISK_READ) {
       status = Status.AVAILABLE;
@@ -390,7 +393,7 @@ final class PartitionRead implements StreamedRecords {
     if (sharedRecords != null && sharedRecords.remaining() <= maxReadBytes) {
       copiedRecords.add(sharedRecords);
       sizeBytes = sharedRecords.remaining();
-      nextOffset = getReplica().getCommitOffset();
+      nextOffset = getRecords().getEndOffset();
     } else if (getRecords().readCachedRecords(startOffset, maxReadBytes, this::measureEntry)
         == RecordSource.CACHE_MISS) {
       status = Status.COLD;
@@ -436,8 +439,8 @@ final class PartitionRead implements StreamedRecords {
     return entry.getBaseOffset() >= startOffset && entry.getRecordsLength() <= maxReadBytes;
   }
 
-  private RecordSource getRecords() {
-    return requireNonNull(access).getRecords();
+  private VisibleRecords getRecords() {
+    return requireNonNull(visibleRecords);
   }
 
   private Replica getReplica() {

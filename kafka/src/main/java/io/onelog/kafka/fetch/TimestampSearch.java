@@ -2,6 +2,7 @@ package io.onelog.kafka.fetch;
 
 import io.onelog.replication.ReadListener;
 import io.onelog.replication.RecordSource;
+import io.onelog.replication.VisibleRecords;
 import io.onelog.storage.Entry;
 import io.onelog.storage.IoClass;
 import io.onelog.stream.record.RecordReader;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class TimestampSearch implements ReadListener {
   private static final int SCAN_BYTES = 256 << 10;
 
-  private final RecordSource source;
+  private final VisibleRecords source;
   private final RecordReader reader;
   private final long timestampMillis;
   private final Consumer<Result> callback;
@@ -31,7 +32,7 @@ final class TimestampSearch implements ReadListener {
   record Unavailable() implements Result {}
 
   TimestampSearch(
-      RecordSource source, RecordReader reader, long timestampMillis, Consumer<Result> callback) {
+      VisibleRecords source, RecordReader reader, long timestampMillis, Consumer<Result> callback) {
     this.source = source;
     this.reader = reader;
     this.timestampMillis = timestampMillis;
@@ -72,7 +73,7 @@ final class TimestampSearch implements ReadListener {
   public void onReadCompleted(long nextOffset) {
     if (result != null) {
       callback.accept(result);
-    } else if (nextOffset >= source.getCommitOffset()) {
+    } else if (nextOffset >= source.getEndOffset()) {
       callback.accept(new NotFound());
     } else {
       // The first entry's only matching records lie below the log start.

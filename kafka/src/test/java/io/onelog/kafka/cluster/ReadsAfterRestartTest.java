@@ -196,7 +196,7 @@ class ReadsAfterRestartTest {
         .getSimulator()
         .runUntil(() -> access.get() instanceof ShardAccess.Granted, KafkaCluster.TIMEOUT);
 
-    assertThat(((ShardAccess.Granted) access.get()).getRecords().getLogStartOffset()).isEqualTo(1);
+    assertThat(((ShardAccess.Granted) access.get()).getRecords().getStartOffset()).isEqualTo(1);
   }
 
   private boolean hasReadableReplica(int nodeId) {

@@ -7,8 +7,8 @@ import io.onelog.kafka.KafkaDecompressor;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.replication.ReadListener;
-import io.onelog.replication.RecordSource;
 import io.onelog.replication.Replica;
+import io.onelog.replication.VisibleRecords;
 import io.onelog.storage.Entry;
 import io.onelog.storage.IoClass;
 import io.onelog.stream.mapping.RecordDecoder;
@@ -118,13 +118,15 @@ final class RecordScan implements ReadListener {
         || !replica.canServeReads()
         || !replica.isStateCurrent()
         || !(isConfirmed
-            || (!needsSearch && requested >= 0 && requested < replica.getCommitOffset()))) {
+            || (!needsSearch
+                && requested >= 0
+                && requested < VisibleRecords.of(replica).getEndOffset()))) {
       readNextShard();
       return;
     }
 
-    RecordSource source = replica.getStateMachine().extendRecords(replica);
-    commitOffset = source.getCommitOffset();
+    VisibleRecords source = VisibleRecords.of(replica);
+    commitOffset = source.getEndOffset();
     if (needsSearch) {
       searchStartOffset(source, position);
     } else {
@@ -132,7 +134,7 @@ final class RecordScan implements ReadListener {
     }
   }
 
-  private void searchStartOffset(RecordSource source, ReadPosition requested) {
+  private void searchStartOffset(VisibleRecords source, ReadPosition requested) {
     nextOffset = commitOffset;
     Consumer<TailOffsetSearch.Result> onResult =
         result -> {
@@ -153,17 +155,12 @@ final class RecordScan implements ReadListener {
         .startSearch(requested, mayRead);
   }
 
-  private void readFromOffset(RecordSource source, long offset) {
-    nextOffset = Math.max(source.getLogStartOffset(), offset);
+  private void readFromOffset(VisibleRecords source, long offset) {
+    nextOffset = Math.max(source.getStartOffset(), offset);
     isStoppedEarly = false;
     if (nextOffset < commitOffset && readBytes < MAX_BYTES && !isResultFull()) {
-      int maxBytes = (int) (MAX_BYTES - readBytes);
-      long endOffset = source.readCachedRecords(nextOffset, maxBytes, this);
-      if (endOffset == RecordSource.CACHE_MISS) {
-        source.readRecords(nextOffset, maxBytes, IoClass.HISTORICAL, this);
-      } else {
-        onReadCompleted(endOffset);
-      }
+      source.readPreferringCache(
+          nextOffset, (int) (MAX_BYTES - readBytes), IoClass.HISTORICAL, this);
     } else {
       onReadCompleted(nextOffset);
     }

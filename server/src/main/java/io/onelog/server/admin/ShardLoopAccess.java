@@ -3,6 +3,7 @@ package io.onelog.server.admin;
 import io.onelog.core.ShardId;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.replication.Replica;
+import io.onelog.replication.VisibleRecords;
 import io.onelog.replication.node.ReplicationService;
 import io.onelog.storage.SegmentSummary;
 import io.onelog.stream.server.BatchProducer;
@@ -42,7 +43,7 @@ public record ShardLoopAccess(EventLoop loop, ReplicationService replicas, Batch
         replica.isLeader(),
         replica.isAvailableForWrites(),
         replica.getLeaderEpoch(),
-        replica.getStateMachine().extendRecords(replica).getLogStartOffset(),
+        VisibleRecords.of(replica).getStartOffset(),
         replica.getCommitOffset(),
         replica.getEndOffset(),
         segments.isEmpty() ? replica.getLastIndex() + 1 : segments.getFirst().firstIndex(),

@@ -1,7 +1,7 @@
 package io.onelog.server.admin;
 
 import io.onelog.replication.ReadListener;
-import io.onelog.replication.RecordSource;
+import io.onelog.replication.VisibleRecords;
 import io.onelog.storage.Entry;
 import io.onelog.storage.IoClass;
 import io.onelog.stream.record.RecordReader;
@@ -28,7 +28,7 @@ final class TailOffsetSearch implements ReadListener {
   /** The offset that was found or the suspended search, and the cost of the search in this page. */
   record Result(ReadPosition position, long scannedBytes, int readCount) {}
 
-  private final RecordSource source;
+  private final VisibleRecords source;
   private final RecordReader reader;
   private final Consumer<Result> callback;
   private final Runnable failureCallback;
@@ -49,7 +49,7 @@ final class TailOffsetSearch implements ReadListener {
   private boolean isStoppedEarly;
 
   TailOffsetSearch(
-      RecordSource source,
+      VisibleRecords source,
       RecordReader reader,
       Consumer<Result> callback,
       Runnable failureCallback) {
@@ -71,18 +71,18 @@ final class TailOffsetSearch implements ReadListener {
     } else {
       remainingCount = -1 - requested.offset();
       windowSize = remainingCount;
-      windowEndOffset = source.getCommitOffset();
+      windowEndOffset = source.getEndOffset();
       startProbe();
     }
   }
 
   /** Counts the records of the next window, or ends the search. */
   private void startProbe() {
-    if (remainingCount == 0 || windowEndOffset - remainingCount <= source.getLogStartOffset()) {
+    if (remainingCount == 0 || windowEndOffset - remainingCount <= source.getStartOffset()) {
       finishSearch(null);
       return;
     }
-    windowStartOffset = Math.max(source.getLogStartOffset(), windowEndOffset - windowSize);
+    windowStartOffset = Math.max(source.getStartOffset(), windowEndOffset - windowSize);
     windowRecordCount = 0;
     nextOffset = windowStartOffset;
     readEntries();
@@ -96,9 +96,9 @@ final class TailOffsetSearch implements ReadListener {
     windowSize = windowEndOffset - windowStartOffset;
     windowRecordCount = progress.windowRecordCount();
     nextOffset = progress.nextOffset();
-    if (nextOffset < source.getLogStartOffset() || windowEndOffset > source.getCommitOffset()) {
+    if (nextOffset < source.getStartOffset() || windowEndOffset > source.getEndOffset()) {
       // Only a token of another log, such as a deleted stream's, can exceed the end.
-      windowEndOffset = Math.min(windowEndOffset, source.getCommitOffset());
+      windowEndOffset = Math.min(windowEndOffset, source.getEndOffset());
       startProbe();
     } else {
       readEntries();
@@ -163,19 +163,15 @@ final class TailOffsetSearch implements ReadListener {
     scannedBytesBeforeRead = scannedBytes;
     isStoppedEarly = false;
     // A cached read completes within this loop task, so only the first read may be one.
-    long endOffset =
-        readCount == 1
-            ? source.readCachedRecords(nextOffset, MAX_READ_BYTES, this)
-            : RecordSource.CACHE_MISS;
-    if (endOffset == RecordSource.CACHE_MISS) {
-      source.readRecords(nextOffset, MAX_READ_BYTES, IoClass.HISTORICAL, this);
+    if (readCount == 1) {
+      source.readPreferringCache(nextOffset, MAX_READ_BYTES, IoClass.HISTORICAL, this);
     } else {
-      onReadCompleted(endOffset);
+      source.readRecords(nextOffset, MAX_READ_BYTES, IoClass.HISTORICAL, this);
     }
   }
 
   private void finishSearch(ReadPosition.@Nullable Search progress) {
-    long startOffset = Math.max(source.getLogStartOffset(), windowEndOffset - remainingCount);
+    long startOffset = Math.max(source.getStartOffset(), windowEndOffset - remainingCount);
     callback.accept(
         new Result(
             progress == null ? ReadPosition.ofOffset(startOffset) : ReadPosition.ofSearch(progress),

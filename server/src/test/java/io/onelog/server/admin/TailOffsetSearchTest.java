@@ -9,6 +9,7 @@ import io.onelog.kafka.KafkaDecompressor;
 import io.onelog.replication.EntryVisitor;
 import io.onelog.replication.ReadListener;
 import io.onelog.replication.RecordSource;
+import io.onelog.replication.VisibleRecords;
 import io.onelog.server.http.Json;
 import io.onelog.storage.Entry;
 import io.onelog.storage.EntryType;
@@ -148,7 +149,8 @@ class TailOffsetSearchTest {
   private ReadPosition searchPage(long commitOffset, ReadPosition requested, boolean mayRead) {
     List<TailOffsetSearch.Result> results = new ArrayList<>();
     RecordReader reader = new RecordReader(new KafkaDecompressor());
-    new TailOffsetSearch(new FakeSource(commitOffset), reader, results::add, () -> {})
+    new TailOffsetSearch(
+            new VisibleRecords(new FakeSource(commitOffset)), reader, results::add, () -> {})
         .startSearch(requested, mayRead);
     while (!pendingReads.isEmpty()) {
       pendingReads.remove().run();

@@ -12,6 +12,7 @@ import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.replication.ReadListener;
 import io.onelog.replication.Replica;
+import io.onelog.replication.VisibleRecords;
 import io.onelog.session.SessionConfig;
 import io.onelog.session.protocol.MessageSizes;
 import io.onelog.session.server.protocol.KeyFilter;
@@ -209,12 +210,13 @@ final class LogScanner {
       callback.accept(null);
       return;
     }
+    VisibleRecords records = VisibleRecords.ofOriginals(replica);
     long startOffset =
-        Math.clamp(replica.getLogStartOffset(), selection.fromOffset(), selection.endOffset());
+        Math.clamp(records.getStartOffset(), selection.fromOffset(), selection.endOffset());
     skippedRecords.increment((double) (startOffset - selection.fromOffset()));
     long skipEndOffset =
         Math.clamp(
-            Math.min(replica.getCommitOffset(), startOffset + MAX_SKIPPED_RECORDS),
+            Math.min(records.getEndOffset(), startOffset + MAX_SKIPPED_RECORDS),
             startOffset,
             selection.endOffset());
     long readOffset = candidates.findCandidateOffset(startOffset, skipEndOffset);
@@ -234,16 +236,11 @@ final class LogScanner {
       return;
     }
     int maxBytes = computeReadBytes(stream.id(), candidates, readOffset);
-    long nextOffset = replica.readCachedRecords(readOffset, maxBytes, scan);
-    if (nextOffset != Replica.CACHE_MISS) {
-      scan.onReadCompleted(nextOffset);
-    } else {
-      // A search for a session's backlog can cover a long log, and must not delay redelivery.
-      boolean isSearch =
-          selection.maxMessages() < Integer.MAX_VALUE && selection.offsets().length == 0;
-      replica.readRecords(
-          readOffset, maxBytes, isSearch ? IoClass.HISTORICAL : IoClass.REDELIVERY, scan);
-    }
+    // A search for a session's backlog can cover a long log, and must not delay redelivery.
+    boolean isSearch =
+        selection.maxMessages() < Integer.MAX_VALUE && selection.offsets().length == 0;
+    records.readPreferringCache(
+        readOffset, maxBytes, isSearch ? IoClass.HISTORICAL : IoClass.REDELIVERY, scan);
   }
 
   private final class Scan implements ReadListener {

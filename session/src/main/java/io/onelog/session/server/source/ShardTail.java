@@ -2,6 +2,7 @@ package io.onelog.session.server.source;
 
 import io.onelog.core.ShardId;
 import io.onelog.replication.Replica;
+import io.onelog.replication.VisibleRecords;
 import io.onelog.session.server.protocol.KeyHashes;
 import io.onelog.session.server.protocol.MessagePage;
 import io.onelog.session.server.protocol.Poll;
@@ -65,10 +66,12 @@ final class ShardTail {
         pollCount == 0 || isScanning() || isScanScheduled
             ? null
             : context.replicas().getReplica(shardId);
-    if (replica == null || replica.getCommitOffset() <= position || !replica.canServeReads()) {
+    if (replica == null
+        || VisibleRecords.ofOriginals(replica).getEndOffset() <= position
+        || !replica.canServeReads()) {
       return;
     }
-    scanEndOffset = replica.getCommitOffset();
+    scanEndOffset = VisibleRecords.ofOriginals(replica).getEndOffset();
     LogScanner scanner = context.scanner();
     scanner.scanRange(
         replica,
@@ -105,7 +108,9 @@ final class ShardTail {
     scanEndOffset = Poll.NO_OFFSET;
     isScanObsolete = false;
     Replica replica = context.replicas().getReplica(shardId);
-    if (page != null && replica != null && replica.getCommitOffset() > position) {
+    if (page != null
+        && replica != null
+        && VisibleRecords.ofOriginals(replica).getEndOffset() > position) {
       isScanScheduled = true;
       context
           .loop()

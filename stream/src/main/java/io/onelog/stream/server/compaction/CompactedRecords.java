@@ -31,6 +31,11 @@ public final class CompactedRecords implements RecordSource {
   }
 
   @Override
+  public RecordSource getOriginals() {
+    return log;
+  }
+
+  @Override
   public long getCommitOffset() {
     return log.getCommitOffset();
   }
