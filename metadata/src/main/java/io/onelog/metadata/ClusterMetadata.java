@@ -56,6 +56,7 @@ public final class ClusterMetadata {
   private final ClusterMembership membership;
   private final ReaderState readers;
   private final int catchAllStreamId;
+  private final int deletedStreamCount;
   private final List<NodeInfo> nodes;
   private final List<StreamInfo> streams;
   private final List<StreamInfo> storedStreams;
@@ -120,6 +121,12 @@ public final class ClusterMetadata {
             .mapToInt(StreamInfo::id)
             .findFirst()
             .orElse(0);
+    deletedStreamCount =
+        nextStreamId
+            - (int)
+                this.streams.stream()
+                    .filter(stream -> !StreamKind.isReservedId(stream.id()))
+                    .count();
     deletedBuiltInStreamIds =
         IntStream.range(StreamInfo.SESSION_STREAM_ID + 1, catchAllStreamId)
             .filter(id -> getStream(id) == null)
@@ -256,7 +263,7 @@ public final class ClusterMetadata {
     return accessControl;
   }
 
-  /** Returns the id that the next new stream gets. */
+  /** Returns the id that the next stream of a client gets. */
   public int getNextStreamId() {
     return nextStreamId;
   }
@@ -295,7 +302,7 @@ public final class ClusterMetadata {
 
   /** Returns how many streams have ever been deleted. */
   public int getDeletedStreamCount() {
-    return nextStreamId - streams.size();
+    return deletedStreamCount;
   }
 
   /** Returns the stream called {@code name}; never the internal stream. */

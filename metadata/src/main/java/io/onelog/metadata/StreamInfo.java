@@ -50,8 +50,17 @@ public record StreamInfo(
     return VALID_NAME.matcher(name).matches();
   }
 
+  public StreamKind getKind() {
+    return StreamKind.fromStreamId(id);
+  }
+
+  /** See {@link StreamKind#isInternal}. */
   public boolean isInternal() {
-    return id == SESSION_STREAM_ID;
+    return getKind().isInternal();
+  }
+
+  public boolean holdsSessions() {
+    return getKind() == StreamKind.SESSIONS;
   }
 
   public int getShardCount() {

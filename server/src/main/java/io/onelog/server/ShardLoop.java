@@ -57,7 +57,7 @@ record ShardLoop(
             decompressor);
     replication.start(
         (replica, stream) ->
-            stream.isInternal()
+            stream.holdsSessions()
                 ? sessions.createStateMachine(replica)
                 : streams.createStateMachine(replica, stream),
         retentionGuard);

@@ -22,6 +22,7 @@ import io.onelog.metadata.ReaderState;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamDeletion;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.StreamKind;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.metadata.VoterSet;
 import io.onelog.metadata.access.AccessControl;
@@ -292,7 +293,9 @@ final class ControllerState {
         || previous.getShardCount() != stream.getShardCount()) {
       totalGroupSize = null;
     }
-    nextStreamId = Math.max(nextStreamId, stream.id() + 1);
+    if (!StreamKind.isReservedId(stream.id())) {
+      nextStreamId = Math.max(nextStreamId, stream.id() + 1);
+    }
     invalidateMetadata();
   }
 
@@ -304,7 +307,7 @@ final class ControllerState {
 
   /** Adds {@code stream}, which has just been removed or sealed, to the recent deletions. */
   void recordDeletion(StreamInfo stream) {
-    int number = nextStreamId - streams.countUnsealedStreams();
+    int number = nextStreamId - streams.countUnsealedSequentialStreams();
     recentDeletions =
         Stream.concat(
                 recentDeletions.stream().skip(recentDeletions.size() / MAX_RECENT_DELETIONS),

@@ -12,6 +12,7 @@ import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.StreamKind;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
@@ -144,7 +145,8 @@ public final class DataLossRules {
    */
   static ShardInfo prepareAddedShard(
       ClusterMetadata metadata, int streamId, ShardInfo shard, int rulesVersion) {
-    if (metadata.getIdentifierSkips().stream().noneMatch(skip -> streamId < skip.firstStreamId())) {
+    if (metadata.getIdentifierSkips().stream()
+        .noneMatch(skip -> !StreamKind.isCreatedAfter(streamId, skip.firstStreamId() - 1))) {
       return shard;
     }
     if (rulesVersion >= 7) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.onelog.core.ShardId;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.StreamKind;
 import io.onelog.metadata.TopicTemplate;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -37,8 +38,10 @@ final class StreamTable {
   private final StreamTotals totals = new StreamTotals();
   private int sealedStreamCount;
 
-  int countUnsealedStreams() {
-    return streams.size() - sealedStreamCount;
+  int countUnsealedSequentialStreams() {
+    return streams.size()
+        - streams.tailMap(StreamKind.FIRST_RESERVED_ID).size()
+        - sealedStreamCount;
   }
 
   StreamTotals getTotals() {

@@ -94,8 +94,10 @@ public final class SessionService {
             new LogReader(environment, config, messenger, metadataView, index),
             new CommitOffsetConfirmer(environment.loop(), messenger, metadataView, replicas),
             fenceClients,
-            new StateBudget(HeapShare.SESSIONS, StreamInfo::isInternal, metadataView, environment),
-            new StateBudget(HeapShare.INBOXES, StreamInfo::isInternal, metadataView, environment));
+            new StateBudget(
+                HeapShare.SESSIONS, StreamInfo::holdsSessions, metadataView, environment),
+            new StateBudget(
+                HeapShare.INBOXES, StreamInfo::holdsSessions, metadataView, environment));
 
     source =
         new SourceService(environment, config, messenger, metadataView, replicas, decompressor);

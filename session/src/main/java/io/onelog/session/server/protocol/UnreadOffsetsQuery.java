@@ -2,6 +2,7 @@ package io.onelog.session.server.protocol;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.TypeId;
+import io.onelog.metadata.StreamKind;
 import io.onelog.replication.RetentionGuard;
 import io.onelog.transport.Message;
 import java.util.List;
@@ -47,12 +48,17 @@ public record UnreadOffsetsQuery(
     /** The most readers that are named per stream shard. */
     public static final int MAX_READER_COUNT = 16;
 
+    /** Returns false if the stream was created after the metadata of this answer. */
+    public boolean coversStream(int streamId) {
+      return !StreamKind.isCreatedAfter(streamId, nextStreamId - 1);
+    }
+
     /**
      * Returns the first offset of {@code source} that the shard may need, or {@link
      * Long#MAX_VALUE}.
      */
     public long getUnreadOffset(ShardId source) {
-      return source.streamId() >= nextStreamId || pendingStreamIds.contains(source.streamId())
+      return !coversStream(source.streamId()) || pendingStreamIds.contains(source.streamId())
           ? 0
           : offsets.getOrDefault(source, Long.MAX_VALUE);
     }

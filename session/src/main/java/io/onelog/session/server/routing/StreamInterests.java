@@ -25,6 +25,7 @@ public final class StreamInterests {
   private final FilterShapeLimit shapeLimit = new FilterShapeLimit();
   private final KeyCounts.Quota keyQuota = new KeyCounts.Quota();
   private int nextStreamId;
+  private int streamCount;
   private List<Integer> deletedBuiltInStreamIds = List.of();
 
   StreamInterests(EventLoop loop, SubscriptionIndex index, int keyBucketCount) {
@@ -95,10 +96,13 @@ public final class StreamInterests {
         .filter(interest -> metadata.isStreamDeleted(interest.getStreamId()))
         .forEach(StreamInterest::close);
     boolean removed = interests.keySet().removeIf(metadata::isStreamDeleted);
-    if (!removed && nextStreamId == metadata.getNextStreamId()) {
+    if (!removed
+        && nextStreamId == metadata.getNextStreamId()
+        && streamCount == metadata.getStreams().size()) {
       return false;
     }
     nextStreamId = metadata.getNextStreamId();
+    streamCount = metadata.getStreams().size();
     deletedBuiltInStreamIds = metadata.getDeletedBuiltInStreamIds();
     StreamInfo sessionStream = metadata.getSessionStream();
     int sessionShardCount = sessionStream == null ? 0 : sessionStream.getShardCount();

@@ -2,6 +2,7 @@ package io.onelog.session.server.routing;
 
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.StreamKind;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.session.server.protocol.Poll;
 import java.util.List;
@@ -30,7 +31,11 @@ final class StreamMatcher {
         !template.isCatchAll()
             ? List.of()
             : metadata.getStreams().stream()
-                .filter(other -> !other.isInternal() && other.id() < stream.id())
+                .filter(
+                    other ->
+                        !other.isInternal()
+                            && other.id() != stream.id()
+                            && !StreamKind.isCreatedAfter(other.id(), stream.id()))
                 .map(other -> new StreamMatcher(other, metadata))
                 .toList();
   }

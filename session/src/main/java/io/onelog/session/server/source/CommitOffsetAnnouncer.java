@@ -3,6 +3,7 @@ package io.onelog.session.server.source;
 import io.onelog.core.ShardId;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.StreamKind;
 import io.onelog.replication.Replica;
 import io.onelog.replication.ReplicaManager;
 import io.onelog.session.server.protocol.CommitOffsets;
@@ -40,7 +41,7 @@ public final class CommitOffsetAnnouncer {
     for (Replica replica : replicas.getReplicas()) {
       CommitOffsets.Position position =
           new CommitOffsets.Position(replica.getLeaderEpoch(), replica.getCommitOffset());
-      if (replica.getShardId().streamId() != StreamInfo.SESSION_STREAM_ID
+      if (!StreamKind.fromStreamId(replica.getShardId().streamId()).isInternal()
           && replica.canServeReads()
           && !position.equals(announcedOffsets.put(replica.getShardId(), position))) {
         changed.put(replica.getShardId(), position);

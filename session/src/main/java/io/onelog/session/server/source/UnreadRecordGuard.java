@@ -326,7 +326,7 @@ public final class UnreadRecordGuard implements RetentionGuard {
     return Stream.concat(
             Stream.ofNullable(confirmedRepliesByShard.get(sessionShardIndex)),
             replicaReplies.stream())
-        .filter(reply -> source.streamId() < reply.nextStreamId())
+        .filter(reply -> reply.coversStream(source.streamId()))
         .mapToLong(reply -> reply.getUnreadOffset(source))
         .filter(offset -> offset != Long.MAX_VALUE)
         .max()

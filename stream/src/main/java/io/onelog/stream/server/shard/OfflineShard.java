@@ -1,7 +1,7 @@
 package io.onelog.stream.server.shard;
 
 import io.onelog.core.codec.WireWriter;
-import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.StreamKind;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.replication.log.ShardSnapshot;
 import io.onelog.storage.Entry;
@@ -39,7 +39,7 @@ public final class OfflineShard {
   public OfflineShard(OfflineStore store, OfflineStore.LogSummary log) throws IOException {
     this.store = store;
     this.log = log;
-    if (log.shardId().streamId() == StreamInfo.SESSION_STREAM_ID) {
+    if (StreamKind.fromStreamId(log.shardId().streamId()).isInternal()) {
       return;
     }
 

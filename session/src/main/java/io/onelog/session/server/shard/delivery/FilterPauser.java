@@ -3,6 +3,7 @@ package io.onelog.session.server.shard.delivery;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.ShardId;
+import io.onelog.metadata.StreamKind;
 import io.onelog.session.server.routing.StreamInterest;
 import io.onelog.session.server.shard.SessionShardContext;
 import io.onelog.session.server.state.ActiveSubscription;
@@ -125,6 +126,7 @@ final class FilterPauser {
     int newestStreamId = context.router().getInterests().getNextStreamId() - 1;
     if (catchAll == null
         || streamId < catchAll.getStreamId()
+        || StreamKind.isReservedId(streamId)
         || newestStreamId == catchAll.getStreamId()) {
       return InheritedBacklog.NONE;
     }

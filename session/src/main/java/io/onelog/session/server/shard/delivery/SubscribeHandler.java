@@ -1,6 +1,7 @@
 package io.onelog.session.server.shard.delivery;
 
 import io.onelog.core.ShardId;
+import io.onelog.metadata.StreamKind;
 import io.onelog.session.SharedFilter;
 import io.onelog.session.SubscribeResult;
 import io.onelog.session.Subscription;
@@ -279,7 +280,7 @@ public final class SubscribeHandler {
         && sources.stream().anyMatch(source -> source.streamId() == catchAll.getStreamId())) {
       // A scan marks where the older backlog ends, which may delete an inherited message.
       for (StreamInterest stream : barrier.getStreams(filter)) {
-        if (stream.getStreamId() > catchAll.getStreamId()
+        if (StreamKind.isCreatedAfter(stream.getStreamId(), catchAll.getStreamId())
             && context.router().getInterests().findInterest(stream.getStreamId()) != null) {
           stream
               .streamKeyShards(filter)

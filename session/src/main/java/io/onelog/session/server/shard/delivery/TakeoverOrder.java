@@ -1,6 +1,7 @@
 package io.onelog.session.server.shard.delivery;
 
 import io.onelog.core.ShardId;
+import io.onelog.metadata.StreamKind;
 import io.onelog.session.server.routing.StreamInterest;
 import io.onelog.session.server.shard.SessionShardContext;
 import io.onelog.session.server.state.BacklogCursor;
@@ -8,7 +9,7 @@ import io.onelog.session.server.state.FilterQueues;
 import io.onelog.session.server.state.Session;
 import io.onelog.session.server.state.SessionOperation;
 import java.time.Duration;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -51,8 +52,12 @@ final class TakeoverOrder {
       return maxCount;
     }
     List<ShardId> sources = FilterQueues.listQueuedSources(session);
-    ShardId newest = Collections.max(sources);
-    if (newest.streamId() <= catchAll.getStreamId()) {
+    ShardId newest =
+        sources.stream()
+            .filter(source -> StreamKind.isCreatedAfter(source.streamId(), catchAll.getStreamId()))
+            .max(Comparator.naturalOrder())
+            .orElse(null);
+    if (newest == null) {
       return maxCount;
     }
     if (hasOlderRecords(session, sources.getFirst(), false)) {
@@ -63,7 +68,9 @@ final class TakeoverOrder {
 
   private boolean hasOlderRecords(Session session, ShardId source, boolean includesQueues) {
     StreamInterest catchAll = context.router().getInterests().findCatchAll();
-    if (catchAll == null || source.streamId() <= catchAll.getStreamId() || session.isShareGroup()) {
+    if (catchAll == null
+        || !StreamKind.isCreatedAfter(source.streamId(), catchAll.getStreamId())
+        || session.isShareGroup()) {
       return false;
     }
     if (!boundary.hasRoutedOlderRecords(source.streamId())) {
