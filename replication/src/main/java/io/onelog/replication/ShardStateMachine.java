@@ -83,6 +83,19 @@ public interface ShardStateMachine {
     return 0;
   }
 
+  /**
+   * Runs at each retention check on a ready leader, which may then delete below {@code expiredOffset}.
+   * Returns the least position, at least that offset, from which a reader needs none of those entries.
+   */
+  default long prepareDeletion(long expiredOffset) {
+    return expiredOffset;
+  }
+
+  /** Returns the first offset that a reader at {@code readOffset} may need. */
+  default long findFirstNeededOffset(long readOffset) {
+    return readOffset;
+  }
+
   /** Returns the compacted records that stop being served when the log start next advances. */
   default RemovedRecords getRecordsAwaitingRemoval() {
     return RemovedRecords.NONE;

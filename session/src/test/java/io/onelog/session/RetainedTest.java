@@ -9,13 +9,15 @@ import io.onelog.session.testing.Device;
 import io.onelog.session.testing.SessionCluster;
 import io.onelog.stream.mapping.MessageProperties;
 import io.onelog.stream.mapping.MqttMessage;
+import io.onelog.stream.server.retained.RetainedChange;
 import io.onelog.stream.server.retained.RetainedForm;
-import io.onelog.stream.server.retained.RetainedTable;
 import io.onelog.stream.server.retained.Tombstones;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -98,12 +100,12 @@ class RetainedTest {
     for (int index = 0; index < SessionCluster.SHARD_COUNT; index++) {
       cluster
           .getShard(new ShardId(catchAllId, index))
-          .applyRetainedChange(new RetainedTable.Supersession(0, Long.MAX_VALUE, topics));
-      cluster.getShard(new ShardId(catchAllId, index)).discardSupersededMessages();
+          .applyRetainedChange(new RetainedChange.Supersession(0, Long.MAX_VALUE, topics));
+
       cluster
           .getShard(new ShardId(4, index))
           .applyRetainedChange(
-              new RetainedTable.TombstoneCollection(
+              new RetainedChange.TombstoneCollection(
                   0, Long.MAX_VALUE, Tombstones.hashTopics(topics), new long[0]));
     }
     cluster.getNodeProcess(probedNodeId).resume();
@@ -211,7 +213,7 @@ class RetainedTest {
   void shouldDeliverMessagesThatAreReplacedLongBeforeScanResumes() {
     startBlockedScan();
     IntStream.range(0, 20).forEach(index -> cluster.publishRetained("t/" + index, 1, "new"));
-    evictReplacedMessages();
+    replaceOtherMessages();
 
     finishScan();
 
@@ -221,7 +223,7 @@ class RetainedTest {
   /** Each topic's first value must arrive with RETAIN, and then each later one, once. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
-  void shouldJoinEvictedAndLiveMessagesWhileScanAdvancesSlowly(long seed) {
+  void shouldJoinReplacedAndLiveMessagesWhileScanAdvancesSlowly(long seed) {
     cluster = new SessionCluster(seed, SessionCluster.TINY_CONFIG);
     device = new Device(cluster, "d1").connect(0);
     SplittableRandom random = new SplittableRandom(seed);
@@ -239,7 +241,7 @@ class RetainedTest {
       cluster.publishRetained(topic, 2, payload);
       expected.get(topic).add(payload);
       if (step % 40 == 20) {
-        evictReplacedMessages();
+        replaceOtherMessages();
         cluster.failOver(cluster.getSessionShard("d1"), 100);
       }
       device.handle.setWritable(step % 8 == 0);
@@ -260,23 +262,64 @@ class RetainedTest {
   }
 
   @Test
-  void shouldDeliverEvictedMessagesWhoseRecordsRetentionHasDeleted() {
+  void shouldDeliverReplacedMessagesWhoseRecordsRetentionHasDeleted() {
     startBlockedScan();
-    int catchAllId = cluster.getMetadata().getStreamByName("mqtt").id();
-    IntStream.range(0, SessionCluster.SHARD_COUNT)
-        .forEach(index -> cluster.getShard(new ShardId(catchAllId, index)).deleteRecords());
+    deleteCatchAllRecords();
     IntStream.range(0, 20).forEach(index -> cluster.publishRetained("t/" + index, 1, "new"));
-    evictReplacedMessages();
+    replaceOtherMessages();
 
     finishScan();
 
     assertThat(device.deliveries).filteredOn(delivery -> !delivery.retain()).hasSize(20);
-    expectFailure(
-        "retained-replaced-during-slow-scan",
-        () -> assertThat(device.deliveries).filteredOn(Delivery::retain).hasSize(20));
+    assertThat(device.deliveries).filteredOn(Delivery::retain).hasSize(20);
   }
 
-  private void evictReplacedMessages() {
+  @Test
+  void shouldRedeliverMessagesThatAreReplacedWhileOnlyTheInboxRefersToThem() {
+    List<String> topics = IntStream.range(0, 20).mapToObj(index -> "t/" + index).toList();
+    topics.forEach(topic -> cluster.publishRetained(topic, 1, topic));
+    cluster.settle();
+    deleteCatchAllRecords();
+    device.acknowledging = false;
+    subscribe(Subscription.of("t/+", 1));
+    device.disconnect();
+    replaceOtherMessages();
+    topics.reversed().forEach(topic -> cluster.publishRetained(topic, 1, "new"));
+    cluster.failOver(cluster.getSessionShard("d1"), 100);
+
+    device.payloads.clear();
+    device.acknowledging = true;
+    device.connect(1);
+    cluster.runForSeconds(5);
+
+    assertThat(device.payloads).hasSize(40).containsAll(topics);
+  }
+
+  /** The deletion is committed at each instant between the subscription's barrier and its start. */
+  @Test
+  void shouldDeliverMessageBeforeItsDeletionDuringSubscribe() {
+    Set<List<String>> outcomes = new HashSet<>();
+    for (int delayMicros = 0; delayMicros < 20_000; delayMicros += 250) {
+      cluster = new SessionCluster(1, SessionCluster.TINY_CONFIG);
+      device = new Device(cluster, "d1").connect(0);
+      cluster.publishRetained("a", 1, "old");
+      device.handle.subscribe(List.of(Subscription.of("a", 1)), _ -> {});
+      cluster.getSimulator().runFor(Duration.ofNanos(delayMicros * 1000L));
+      cluster.publishRetained("a", 1, "");
+      cluster.runForSeconds(2);
+      outcomes.add(List.copyOf(device.payloads));
+    }
+
+    assertThat(outcomes).contains(List.of("old", "")).isSubsetOf(List.of(List.of(), List.of("old", "")));
+  }
+
+  private void deleteCatchAllRecords() {
+    int catchAllId = cluster.getMetadata().getStreamByName("mqtt").id();
+    IntStream.range(0, SessionCluster.SHARD_COUNT)
+        .forEach(index -> cluster.getShard(new ShardId(catchAllId, index)).deleteRecords());
+  }
+
+  private void replaceOtherMessages() {
     String payload = "x".repeat(100_000);
     IntStream.range(0, 400)
         .forEach(index -> cluster.publishRetained("other/" + index % 20, 1, payload));

@@ -9,7 +9,7 @@ import io.onelog.session.testing.InMemoryShard;
 import io.onelog.session.testing.SessionCluster;
 import io.onelog.stream.mapping.KeyEncoding;
 import io.onelog.stream.mapping.Partitioner;
-import io.onelog.stream.server.retained.RetainedTable;
+import io.onelog.stream.server.retained.RetainedChange;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -144,7 +144,8 @@ class TopicTransferTest {
     cluster.createStream(4, "sites", "sites/{key}/#");
     if (isInherited) {
       source.applyRetainedChange(
-          new RetainedTable.Transfer(1, 4, cluster.getMetadata().getStream(4).config().template()));
+          new RetainedChange.Transfer(
+              1, 4, cluster.getMetadata().getStream(4).config().template()));
     }
     cluster.runForSeconds(5);
     device.payloads.clear();
@@ -195,7 +196,7 @@ class TopicTransferTest {
       InMemoryShard shard = cluster.getShard(new ShardId(3, index));
       // Each entry has one record.
       shard.applyRetainedChange(
-          new RetainedTable.Supersession(shard.getEntryCount(), Long.MAX_VALUE, topics));
+          new RetainedChange.QuotaRelease(shard.getEntryCount(), Long.MAX_VALUE, topics));
     }
     device.payloads.clear();
     device.acknowledging = true;
@@ -232,7 +233,7 @@ class TopicTransferTest {
     cluster.publishRetained(LIMIT_TOPIC, 1, "deleted");
     cluster.createStream(4, "sites", "sites/{key}/#");
     source.applyRetainedChange(
-        new RetainedTable.Transfer(1, 4, cluster.getMetadata().getStream(4).config().template()));
+        new RetainedChange.Transfer(1, 4, cluster.getMetadata().getStream(4).config().template()));
     cluster.publishRetained(LIMIT_TOPIC, 1, "");
     cluster.deleteStream(4);
 
@@ -280,7 +281,7 @@ class TopicTransferTest {
     cluster.publishRetained(LIMIT_TOPIC, 1, "kept");
     getLimitShard()
         .applyRetainedChange(
-            new RetainedTable.Transfer(1, 4, TopicTemplate.parse("sites/{key}/#")));
+            new RetainedChange.Transfer(1, 4, TopicTemplate.parse("sites/{key}/#")));
     cluster.skipStreamId();
 
     Device device = new Device(cluster, "d1").connect(0).subscribe(LIMIT_TOPIC, 1);

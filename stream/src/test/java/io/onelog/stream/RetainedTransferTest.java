@@ -17,6 +17,7 @@ import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.protocol.InheritanceRequest;
 import io.onelog.stream.record.Compression;
 import io.onelog.stream.record.ProduceError;
+import io.onelog.stream.server.retained.RetainedChange;
 import io.onelog.stream.server.retained.RetainedSource;
 import io.onelog.stream.server.retained.RetainedTable;
 import java.time.Duration;
@@ -110,8 +111,15 @@ class RetainedTransferTest {
     publishRetained(ALARMS + "deleted", new byte[0]);
     publishRetained(ALARMS + "replaced");
     cluster.simulator.runFor(Duration.ofSeconds(3));
+    cluster.restartAllAfterPowerLoss();
+    long quotaBytes = getRetainedTable("mqtt").getSizeBytes();
+    // A subscription may have started before the changes until they are deleted.
+    assertThat(listCatchAllTopics()).hasSize(3);
+    cluster.waitForLeaderReplica(new ShardId(getStreamId("alarms"), 0)).advanceLogStart(2, _ -> {});
+    cluster.simulator.runFor(Duration.ofSeconds(3));
 
     assertThat(listCatchAllTopics()).containsExactly(ALARMS + "current");
+    assertThat(getRetainedTable("mqtt").getSizeBytes()).isEqualTo(quotaBytes);
     cluster.restartAllAfterPowerLoss();
     assertThat(listCatchAllTopics()).containsExactly(ALARMS + "current");
   }
@@ -124,7 +132,7 @@ class RetainedTransferTest {
     int lostStreamId = cluster.metadata.getLatestMetadata().getNextStreamId();
     cluster.acceptLossOfTwoReplicas(0, () -> {});
     var transfer =
-        new RetainedTable.Transfer(
+        new RetainedChange.Transfer(
             1, lostStreamId, StreamConfig.createDefault("alarms").template());
     for (int nodeId : List.of(0, 1, 2)) {
       ((RetainedSource) cluster.getReplica(nodeId, shard).getStateMachine())
@@ -218,7 +226,7 @@ class RetainedTransferTest {
           .isEqualTo(PublishOutcome.RETAINED_QUOTA_EXCEEDED);
     }
 
-    int tombstoneCount = getRetainedTable("alarms").listChanges().size();
+    long tombstoneCount = getRetainedTable("alarms").listChanges().stream().filter(RetainedChange.PendingTombstone.class::isInstance).count();
     assertThat(tombstoneCount).isEqualTo(limitCount);
     cluster.droppedMessageType = Void.class;
     cluster.simulator.runFor(Duration.ofSeconds(3));

@@ -31,7 +31,7 @@ public final class RetentionEnforcer {
 
   /** What one check derived from {@code config} and the guard. */
   private record Limits(
-      StreamConfig config, List<Position> sessions, long forcedOffset, long expiredOffset) {}
+      StreamConfig config, List<Position> sessions, long forcedOffset, long maxOffset, long expiredOffset) {}
 
   private final ReplicationContext context;
   private final LeaderState leaderState;
@@ -74,7 +74,8 @@ public final class RetentionEnforcer {
         config.cleanup().isCompacted()
             ? log.getStateMachine().compactLog(config)
             : findDeletableOffset(config);
-    if (expiredOffset <= log.getLogStartOffset()) {
+    long requiredReadOffset = log.getStateMachine().prepareDeletion(expiredOffset);
+if (expiredOffset <= log.getLogStartOffset()) {
       holds = List.of();
       awaitsGuard = false;
       return;
@@ -88,16 +89,16 @@ public final class RetentionEnforcer {
     if (awaitsGuard) {
       // The last query got no answer, so a session may need any record.
       List<Position> sessions = List.of(new Position(RetentionHold.SESSIONS, 0));
-      prepareDeletion(new Limits(config, sessions, forcedOffset, expiredOffset));
+      prepareDeletion(new Limits(config, sessions, forcedOffset, forcedOffset, expiredOffset));
     }
     awaitsGuard = true;
     guard.limitLogStart(
-        log.getShardId(),
-        expiredOffset,
-        offset -> {
+        log.getShardId(), requiredReadOffset, offset -> {
+// Later entries may refer to the retained messages that they have replaced.
+long neededOffset = offset < requiredReadOffset ? log.getStateMachine().findFirstNeededOffset(offset) : expiredOffset;
           awaitsGuard = false;
           prepareDeletion(
-              new Limits(config, listSessionPositions(offset), forcedOffset, expiredOffset));
+              new Limits(config, listSessionPositions(offset), forcedOffset, Math.max(forcedOffset, neededOffset), expiredOffset));
         });
   }
 
@@ -178,7 +179,7 @@ public final class RetentionEnforcer {
       LOGGER.warn("Retention is held back: {}", holds.getFirst());
     }
     holdLogged = !holds.isEmpty();
-    return holds.isEmpty() ? expiredOffset : holds.getFirst().heldOffset();
+    return Math.min(limits.maxOffset(), holds.isEmpty() ? expiredOffset : holds.getFirst().heldOffset());
   }
 
   private List<Position> listSessionPositions(long guardOffset) {

@@ -245,7 +245,7 @@ final class InMemoryReplica implements Replica {
         break;
       }
       nextOffset = entry.getEndOffset();
-      if (!visitor.visitEntry(entry)) {
+      if (entry.getRecordCount() > 0 && !visitor.visitEntry(entry)) {
         break;
       }
     }
@@ -264,6 +264,7 @@ final class InMemoryReplica implements Replica {
 
   @Override
   public void readState(long index, Consumer<ByteBuffer> callback) {
-    throw new UnsupportedOperationException("sessions do not read state by index");
+    owner.loop.schedule(
+        IO_DELAY, () -> callback.accept(shard.entries.get((int) index - 1).sliceState()));
   }
 }

@@ -1,16 +1,19 @@
 package io.onelog.session.testing;
 
+import io.onelog.stream.server.state.StateChanges;
+import io.onelog.core.codec.WireWriter;
 import io.onelog.core.time.AppendTime;
 import io.onelog.replication.ShardStateMachine;
 import io.onelog.storage.Entry;
 import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.record.RecordReader;
-import io.onelog.stream.server.retained.ReplacedMessages;
-import io.onelog.stream.server.retained.Replacement;
+import io.onelog.stream.server.retained.LoggedReplacements;
+import io.onelog.stream.server.retained.ReplacedMessage;
+import io.onelog.stream.server.retained.RetainedPart;
 import io.onelog.stream.server.retained.RetainedSource;
 import io.onelog.stream.server.retained.RetainedTable;
 import io.onelog.stream.server.shard.DeletionOffsetSource;
-import io.onelog.stream.server.shard.LoggedReplacements;
+import io.onelog.stream.server.state.ChangeDispatcher;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -20,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 /** The state machine of an in-memory stream shard: it keeps only the retained messages. */
 final class InMemoryRetainedShard
     implements ShardStateMachine, RetainedSource, DeletionOffsetSource {
+  private final ChangeDispatcher changes = new ChangeDispatcher();
+  private final RetainedPart part;
   private final RetainedTable table;
   private final RecordReader reader = new RecordReader((_, _) -> InputStream.nullInputStream());
   private final InMemoryShard shard;
@@ -27,8 +32,9 @@ final class InMemoryRetainedShard
 
   InMemoryRetainedShard(InMemoryShard shard) {
     this.shard = shard;
-    this.table = new RetainedTable(shard.template);
-    table.getReplacedMessages().setCapacity(new ReplacedMessages.Capacity(), 0);
+    part = new RetainedPart(changes, shard.template);
+    table = part.getTable();
+changes.addHandler(part);
   }
 
   @Override
@@ -36,6 +42,12 @@ final class InMemoryRetainedShard
     shard.entries.subList(appliedIndex, shard.commitIndex).forEach(this::apply);
     table.commitChanges(Long.MAX_VALUE);
     return table;
+  }
+
+  @Override
+  public long getReplacementEndOffset() {
+    getRetainedTable();
+    return part.getSpans().getEndOffset();
   }
 
   @Override
@@ -50,20 +62,30 @@ final class InMemoryRetainedShard
 
   @Override
   public void apply(Entry entry) {
+changes.applyChanges(StateChanges.openChanges(entry.sliceState()), Integer.MAX_VALUE);
     addRecords(entry.sliceRecords(), entry.getAppendTime(), null);
     appliedIndex++;
   }
 
   /** Returns the state changes that a leader logs with {@code records}, which must be the next. */
   ByteBuffer logReplacements(ByteBuffer records) {
-    List<Replacement> replacements = new ArrayList<>();
+    List<ReplacedMessage> replacements = new ArrayList<>();
     addRecords(records.duplicate(), AppendTime.NONE, replacements);
     table.commitChanges(Long.MAX_VALUE);
-    return LoggedReplacements.insertReplacements(ByteBuffer.allocate(0), replacements);
+    return new LoggedReplacements(
+            part,
+            1000,
+            state ->
+                shard.appendEntry(state, Entry.NO_BYTES, 0, Entry.NO_TIMESTAMP, AppendTime.NONE))
+        .logReplacements(
+            replacements,
+            shard.getEndOffset(shard.entries.size()),
+            shard.logStartOffset,
+            new WireWriter());
   }
 
   private void addRecords(
-      ByteBuffer records, AppendTime appendTime, @Nullable List<Replacement> replacements) {
+      ByteBuffer records, AppendTime appendTime, @Nullable List<ReplacedMessage> replacements) {
     table.addRecords(
         reader.wrap(records),
         new RetainedTable.Policy(0, Long.MAX_VALUE),

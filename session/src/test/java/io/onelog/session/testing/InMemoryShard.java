@@ -11,10 +11,9 @@ import io.onelog.replication.ShardStateMachine;
 import io.onelog.session.server.state.SessionOperation;
 import io.onelog.storage.Entry;
 import io.onelog.storage.EntryType;
-import io.onelog.stream.server.retained.ReplacedMessages;
+import io.onelog.stream.server.retained.RetainedChange;
 import io.onelog.stream.server.retained.RetainedForm;
 import io.onelog.stream.server.retained.RetainedSource;
-import io.onelog.stream.server.retained.RetainedTable;
 import io.onelog.testkit.Simulator;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -73,21 +72,9 @@ public final class InMemoryShard {
   }
 
   /** Applies {@code change} to the retained messages of every replica. */
-  public void applyRetainedChange(RetainedTable.Change change) {
+  public void applyRetainedChange(RetainedChange change) {
     for (InMemoryReplica replica : replicas.values()) {
       ((RetainedSource) replica.getStateMachine()).getRetainedTable().addChange(change);
-    }
-  }
-
-  /**
-   * Does to each retained table what a new leader does, after which tombstones can be collected.
-   */
-  public void discardSupersededMessages() {
-    for (InMemoryReplica replica : replicas.values()) {
-      ((RetainedSource) replica.getStateMachine())
-          .getRetainedTable()
-          .getReplacedMessages()
-          .setCapacity(new ReplacedMessages.Capacity(), 0);
     }
   }
 

@@ -15,8 +15,13 @@ import java.util.List;
 public record SupersessionQuery(
     ShardId catchAllShard, long commitOffset, ShardId shard, List<String> topics)
     implements Message {
-  /** The {@code topics} of a query that are superseded. It is sent only if there are any. */
+  /**
+   * The {@code topics} of a query that are superseded. It is sent only if there are any.
+   *
+   * @param obsoleteTopics those of them that were superseded before the start of every subscription
+   */
   @TypeId(307)
-  public record Reply(ShardId catchAllShard, long commitOffset, List<String> topics)
+  public record Reply(
+      ShardId catchAllShard, long commitOffset, List<String> topics, List<String> obsoleteTopics)
       implements Message {}
 }

@@ -72,6 +72,8 @@ public final class SessionMigration {
   public void applyEntry(ByteBuffer operations) {
     WireReader reader = new WireReader(operations);
     reader.readByte();
+    // Such an entry has the components of snapshot version 6.
+    reader.setFormatVersion(6);
     while (reader.hasRemaining()) {
       int position = reader.getBuffer().position();
       boolean isRetired = RETIRED_TYPE_IDS.contains(reader.readIntVarint());

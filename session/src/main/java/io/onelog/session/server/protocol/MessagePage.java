@@ -1,6 +1,6 @@
 package io.onelog.session.server.protocol;
 
-import io.onelog.stream.server.retained.RetainedTable;
+import io.onelog.stream.server.retained.RetainedChange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +23,7 @@ public record MessagePage(
     List<SourceMessage> messages,
     @Nullable String afterTopic,
     List<String> changedTopics,
-    List<RetainedTable.Transfer> transfers,
+    List<RetainedChange.Transfer> transfers,
     long deletionNumber) {
   /** The {@code deletionNumber} of a page that no deletion of another stream affects. */
   public static final long ALL_DELETIONS = Long.MAX_VALUE;

@@ -42,6 +42,22 @@ public record Selection(
         0, endOffset, ANY_OFFSET, KeyFilter.ALL_KEYS, maxMessages, retained, List.of());
   }
 
+  /**
+   * Selects the copies of the retained messages at the ascending {@code offsets} that records from
+   * {@code searchOffset} on have replaced. The page's next offset continues the search, or is
+   * {@link Long#MAX_VALUE} at its end. Its messages are in the order of their replacement.
+   */
+  public static Selection ofCopies(long[] offsets, long searchOffset) {
+    return new Selection(
+        searchOffset,
+        searchOffset,
+        offsets,
+        KeyFilter.ALL_KEYS,
+        offsets.length,
+        new Retained("", "", List.of()),
+        List.of());
+  }
+
   /** Selects the records at the ascending {@code offsets}. */
   public static Selection ofOffsets(long[] offsets) {
     long endOffset = offsets[offsets.length - 1] + 1;

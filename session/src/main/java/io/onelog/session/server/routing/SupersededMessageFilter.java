@@ -9,7 +9,7 @@ import io.onelog.session.server.protocol.Selection;
 import io.onelog.session.server.protocol.SourceMessage;
 import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.mapping.TopicResolver;
-import io.onelog.stream.server.retained.RetainedTable;
+import io.onelog.stream.server.retained.RetainedChange;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -105,7 +105,7 @@ public final class SupersededMessageFilter {
         messages.removeIf(each -> deletion.template().matches(each.message().topic()));
       }
     }
-    for (RetainedTable.Transfer transfer : page.transfers()) {
+    for (RetainedChange.Transfer transfer : page.transfers()) {
       if (metadata.isStreamDeleted(transfer.streamId())
           && !metadata.isStreamIdSkipped(transfer.streamId())) {
         messages.removeIf(each -> transfer.includesMessage(each.message().topic(), each.offset()));

@@ -251,7 +251,7 @@ final class PendingPoll {
           }
           if (confirmed) {
             barrierOffsets[slot] = commitOffset;
-            retainedSlots.set(slot, RetainedReader.getTable(replica).getCount() > 0);
+            retainedSlots.set(slot, RetainedReader.mayHaveMessages(replica));
           }
           confirmingSlots.clear(slot);
           scanShards();

@@ -4,29 +4,28 @@ import io.onelog.replication.ReadListener;
 import io.onelog.replication.Replica;
 import io.onelog.storage.Entry;
 import io.onelog.storage.IoClass;
+import io.onelog.stream.server.retained.LoggedReplacements;
 import io.onelog.stream.server.retained.Replacement;
-import io.onelog.stream.server.shard.LoggedReplacements;
 import java.util.function.LongConsumer;
-import java.util.function.Predicate;
 
 /** Visits the {@link Replacement}s in one read of the log. */
 final class ReplacementSearch implements ReadListener {
+  interface Visitor {
+    /**
+     * Returns false to end the search before {@code replacement}, which is in the borrowed {@code
+     * entry}.
+     */
+    boolean visitReplacement(Replacement replacement, Entry entry);
+  }
+
   private final long fromOffset;
-  private final Predicate<Replacement> visitor;
+  private final Visitor visitor;
   private final LongConsumer onCompleted;
   private final Runnable onFailed;
   private long stopOffset = Long.MAX_VALUE;
 
-  /**
-   * Creates a search that ends when {@code visitor} returns false.
-   *
-   * @param onCompleted gets the offset of the first record that the search has not covered
-   */
-  ReplacementSearch(
-      long fromOffset,
-      Predicate<Replacement> visitor,
-      LongConsumer onCompleted,
-      Runnable onFailed) {
+  /** {@code onCompleted} gets the offset of the first record that the search has not covered. */
+  ReplacementSearch(long fromOffset, Visitor visitor, LongConsumer onCompleted, Runnable onFailed) {
     this.fromOffset = fromOffset;
     this.visitor = visitor;
     this.onCompleted = onCompleted;
@@ -45,8 +44,8 @@ final class ReplacementSearch implements ReadListener {
   @Override
   public boolean visitEntry(Entry entry) {
     for (Replacement replacement : LoggedReplacements.readReplacements(entry.sliceState())) {
-      if (replacement.offset() >= fromOffset && !visitor.test(replacement)) {
-        stopOffset = replacement.offset() + 1;
+      if (replacement.offset() >= fromOffset && !visitor.visitReplacement(replacement, entry)) {
+        stopOffset = replacement.offset();
         return false;
       }
     }

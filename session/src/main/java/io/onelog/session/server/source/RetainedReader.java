@@ -1,23 +1,37 @@
 package io.onelog.session.server.source;
 
+import static io.onelog.core.Invariants.checkInvariant;
+
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.TopicTemplate;
 import io.onelog.replication.Replica;
 import io.onelog.session.server.protocol.MessagePage;
 import io.onelog.session.server.protocol.ScanPosition;
 import io.onelog.session.server.protocol.Selection;
 import io.onelog.session.server.protocol.SourceMessage;
+import io.onelog.storage.Entry;
+import io.onelog.storage.SegmentSummary;
 import io.onelog.stream.mapping.MqttMessage;
 import io.onelog.stream.mapping.Publication;
+import io.onelog.stream.mapping.RecordDecoder;
 import io.onelog.stream.mapping.TopicFilter;
-import io.onelog.stream.server.retained.ReplacedMessages;
+import io.onelog.stream.record.Decompressor;
+import io.onelog.stream.record.RecordReader;
+import io.onelog.stream.server.retained.LoggedReplacements;
 import io.onelog.stream.server.retained.Replacement;
+import io.onelog.stream.server.retained.RetainedChange;
 import io.onelog.stream.server.retained.RetainedMessage;
 import io.onelog.stream.server.retained.RetainedSource;
 import io.onelog.stream.server.retained.RetainedTable;
 import io.onelog.stream.server.shard.DeletionOffsetSource;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -34,14 +48,26 @@ final class RetainedReader {
 
   private final MetadataView metadataView;
   private final int maxReadBytes;
+  private final RecordReader recordReader;
 
-  RetainedReader(MetadataView metadataView, int maxReadBytes) {
+  RetainedReader(MetadataView metadataView, int maxReadBytes, Decompressor decompressor) {
+    recordReader = new RecordReader(decompressor);
     this.maxReadBytes = maxReadBytes;
     this.metadataView = metadataView;
   }
 
   static RetainedTable getTable(Replica replica) {
-    return ((RetainedSource) replica.getStateMachine()).getRetainedTable();
+    return getSource(replica).getRetainedTable();
+  }
+
+  /** Returns whether the table has a message, or may have had one at some offset of the log. */
+  static boolean mayHaveMessages(Replica replica) {
+    return getTable(replica).getCount() > 0
+        || getSource(replica).getReplacementEndOffset() > replica.getLogStartOffset();
+  }
+
+  private static RetainedSource getSource(Replica replica) {
+    return (RetainedSource) replica.getStateMachine();
   }
 
   /** Returns whether {@code selection} is read here and not from the log. */
@@ -66,11 +92,12 @@ final class RetainedReader {
       callback.accept(null);
       return;
     }
-    Read read =
-        new Read(replica, selection, stream.config().template().isCatchAll(), budget, callback);
+    Read read = new Read(replica, selection, stream.config().template(), budget, callback);
     Selection.Retained scan = selection.retained();
     if (scan == null) {
       read.readPayloads();
+    } else if (selection.offsets().length > 0) {
+      read.readCopies();
     } else if (scan.probedTopics().isEmpty()) {
       read.continueScan(scan.topicFilter(), ScanPosition.parseToken(scan.afterTopic()));
     } else {
@@ -81,21 +108,24 @@ final class RetainedReader {
   private final class Read {
     private final Replica replica;
     private final Selection selection;
-    private final boolean isCatchAll;
+    private final TopicTemplate template;
     private final LogScanner.Budget budget;
     private final Consumer<@Nullable MessagePage> callback;
     private final int shardIndex;
     private final List<SourceMessage> messages = new ArrayList<>();
 
+    /** The entry that {@link #recordReader} is in. */
+    private long readEntryIndex;
+
     Read(
         Replica replica,
         Selection selection,
-        boolean isCatchAll,
+        TopicTemplate template,
         LogScanner.Budget budget,
         Consumer<@Nullable MessagePage> callback) {
       this.replica = replica;
       this.selection = selection;
-      this.isCatchAll = isCatchAll;
+      this.template = template;
       this.budget = budget;
       this.callback = callback;
       shardIndex = replica.getShardId().index();
@@ -110,7 +140,8 @@ final class RetainedReader {
           break;
         }
         nextOffset = offset + 1;
-        if (retained != null && !addMessage(retained, table.getClientKey(retained))) {
+        if (retained != null
+            && !addMessage(retained, table.getClientKey(retained.message().topic()))) {
           break;
         }
       }
@@ -120,8 +151,8 @@ final class RetainedReader {
     void probeTopics(List<String> topics) {
       RetainedTable table = getTable(replica);
       Predicate<String> isChanged =
-          isCatchAll
-              ? table::hasInheritableMessage
+          template.isCatchAll()
+              ? table::hasMessage
               : topic -> table.hasChangedTopicBelow(topic, selection.endOffset());
       callback.accept(
           new MessagePage(
@@ -135,39 +166,133 @@ final class RetainedReader {
               MessagePage.ALL_DELETIONS));
     }
 
-    /** Takes from the log the replaced messages that the table no longer has, and then the rest. */
+    /**
+     * Takes from the log the messages that were replaced since the subscription's start, and then
+     * the rest.
+     */
     void continueScan(String filter, ScanPosition position) {
-      long fromOffset =
-          Math.max(replica.getLogStartOffset(), Math.max(selection.endOffset(), position.offset()));
-      if (isHistoryComplete(Math.max(selection.endOffset(), position.offset()))) {
+      long fromOffset = Math.max(selection.endOffset(), position.offset());
+      if (!hasReplacementFrom(fromOffset)) {
         scanTable(filter, position);
         return;
       }
-      ReplacedMessages history = getTable(replica).getReplacedMessages();
-      Predicate<Replacement> visitor =
-          replaced ->
-              replaced.previousOffset() >= selection.endOffset()
-                  || replaced.topic().compareTo(position.afterTopic()) <= 0
-                  || !TopicFilter.matches(filter, replaced.topic())
-                  || addMessage(history.getPreviousMessage(replaced), replaced.clientKey());
-      LongConsumer onCompleted =
+      searchLog(
+          fromOffset,
+          (replacement, entry) -> addReference(replacement, entry, filter, position.afterTopic()),
           nextOffset -> {
-            ScanPosition next = new ScanPosition(position.afterTopic(), nextOffset);
-            if (!replica.isLeader()) {
-              callback.accept(null);
-            } else if (messages.isEmpty() && isHistoryComplete(nextOffset)) {
-              scanTable(filter, next);
+            recordReader.releaseBuffer();
+            if (messages.isEmpty() && !hasReplacementFrom(nextOffset)) {
+              scanTable(filter, new ScanPosition(position.afterTopic(), nextOffset));
             } else {
-              finishScanPage(nextOffset, next.afterTopic());
+              finishScanPage(nextOffset, position.afterTopic());
+            }
+          });
+    }
+
+    /** Serves {@link Selection#ofCopies} from one entry of copies. */
+    void readCopies() {
+      if (!hasReplacementFrom(selection.fromOffset())) {
+        finishCopyPage(Long.MAX_VALUE);
+        return;
+      }
+      List<Replacement> matches = new ArrayList<>();
+      searchLog(
+          selection.fromOffset(),
+          (replacement, _) ->
+              replacement.copyIndex() == Replacement.NO_COPY
+                  || Arrays.binarySearch(selection.offsets(), replacement.previousOffset()) < 0
+                  || ((matches.isEmpty()
+                          || matches.getFirst().copyIndex() == replacement.copyIndex())
+                      && matches.add(replacement)),
+          nextOffset -> {
+            if (matches.isEmpty()) {
+              finishCopyPage(hasReplacementFrom(nextOffset) ? nextOffset : Long.MAX_VALUE);
+            } else {
+              replica.readState(
+                  matches.getFirst().copyIndex(),
+                  changes -> addCopies(matches, changes, nextOffset));
+            }
+          });
+    }
+
+    /** {@code changes} is null if the entry is deleted, or cannot be read at present. */
+    private void addCopies(
+        List<Replacement> matches, @Nullable ByteBuffer changes, long nextOffset) {
+      if (changes == null) {
+        List<SegmentSummary> segments = replica.getSegments();
+        if (!segments.isEmpty()
+            && matches.getFirst().copyIndex() < segments.getFirst().firstIndex()) {
+          finishCopyPage(nextOffset);
+        } else {
+          callback.accept(null);
+        }
+        return;
+      }
+      Map<Long, RetainedMessage> copiesByOffset = new HashMap<>();
+      LoggedReplacements.readCopies(changes)
+          .forEach(copy -> copiesByOffset.put(copy.offset(), copy));
+      for (Replacement match : matches) {
+        RetainedMessage copy = copiesByOffset.get(match.previousOffset());
+        if (copy != null && !copy.isReference() && !addMessage(copy, match.clientKey())) {
+          finishCopyPage(match.offset() + 1);
+          return;
+        }
+      }
+      finishCopyPage(nextOffset);
+    }
+
+    private void finishCopyPage(long nextOffset) {
+      callback.accept(new MessagePage(shardIndex, selection.fromOffset(), nextOffset, messages));
+    }
+
+    private void searchLog(
+        long fromOffset, ReplacementSearch.Visitor visitor, LongConsumer onCompleted) {
+      Runnable onFailed = () -> callback.accept(null);
+      LongConsumer checkLeadership =
+          nextOffset -> {
+            if (replica.isLeader()) {
+              onCompleted.accept(nextOffset);
+            } else {
+              onFailed.run();
             }
           };
-      new ReplacementSearch(fromOffset, visitor, onCompleted, () -> callback.accept(null))
+      new ReplacementSearch(
+              Math.max(fromOffset, replica.getLogStartOffset()), visitor, checkLeadership, onFailed)
           .startSearch(replica, maxReadBytes);
     }
 
-    private boolean isHistoryComplete(long offset) {
-      return offset >= replica.getCommitOffset()
-          || offset >= getTable(replica).getReplacedMessages().getFirstCompleteOffset();
+    /** Returns false, and adds nothing, if the page is full. */
+    private boolean addReference(
+        Replacement replacement, Entry entry, String filter, String afterTopic) {
+      if (replacement.previousOffset() >= selection.endOffset()) {
+        return true;
+      }
+      if (!messages.isEmpty() && !hasRoom()) {
+        return false;
+      }
+      String topic = readTopic(entry, replacement.offset());
+      if (topic.compareTo(afterTopic) > 0 && TopicFilter.matches(filter, topic)) {
+        addMessage(replacement.toReference(topic), replacement.clientKey());
+      }
+      return true;
+    }
+
+    /** The calls for one entry must have ascending offsets. */
+    private String readTopic(Entry entry, long offset) {
+      if (entry.getIndex() != readEntryIndex) {
+        readEntryIndex = entry.getIndex();
+        recordReader.wrap(entry.sliceRecords(), offset);
+      }
+      do {
+        checkInvariant(recordReader.next(), "a replacement names the absent offset=%d", offset);
+      } while (recordReader.getOffset() < offset);
+      return Objects.requireNonNullElse(RecordDecoder.decodeTopic(template, recordReader), "");
+    }
+
+    /** Returns whether a committed record from {@code offset} on may have replaced a message. */
+    private boolean hasReplacementFrom(long offset) {
+      return Math.max(offset, replica.getLogStartOffset())
+          < Math.min(replica.getCommitOffset(), getSource(replica).getReplacementEndOffset());
     }
 
     private void scanTable(String filter, ScanPosition position) {
@@ -176,11 +301,11 @@ final class RetainedReader {
           table.scanMessages(
               filter,
               position.afterTopic(),
-              Math.max(selection.endOffset(), position.offset()),
+              selection.endOffset(),
               MAX_TOPICS_PER_SCAN,
               retained ->
-                  retained.offset() >= selection.endOffset()
-                      || addMessage(retained, table.getClientKey(retained)));
+                  (retained.isReference() && retained.offset() < replica.getLogStartOffset())
+                      || addMessage(retained, table.getClientKey(retained.message().topic())));
       finishScanPage(position.offset(), afterTopic);
     }
 
@@ -194,16 +319,14 @@ final class RetainedReader {
               afterTopic == null ? null : new ScanPosition(afterTopic, scanOffset).formatToken(),
               List.of(),
               listTransfers(getTable(replica), messages),
-              isCatchAll
+              template.isCatchAll()
                   ? ((DeletionOffsetSource) replica.getStateMachine()).getDeletionNumber()
                   : MessagePage.ALL_DELETIONS));
     }
 
     /** Returns whether the page has room for another message. */
     private boolean addMessage(RetainedMessage retained, long clientKey) {
-      if (retained.isReference() && retained.offset() < replica.getLogStartOffset()) {
-        return true;
-      }
+
       budget.chargeMessage(retained.message());
       messages.add(
           new SourceMessage(
@@ -211,11 +334,15 @@ final class RetainedReader {
               retained.expiryStartMs(),
               markPublisher(retained.message(), clientKey),
               true));
+      return hasRoom();
+    }
+
+    private boolean hasRoom() {
       return !budget.isSpent() && messages.size() < selection.maxMessages();
     }
   }
 
-  private static List<RetainedTable.Transfer> listTransfers(
+  private static List<RetainedChange.Transfer> listTransfers(
       RetainedTable table, List<SourceMessage> messages) {
     return table.listTransfers().stream()
         .filter(

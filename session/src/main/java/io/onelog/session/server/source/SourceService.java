@@ -89,7 +89,7 @@ public final class SourceService {
               pollReplies.increment();
               messenger.send(peer, reply);
             });
-    retainedReader = new RetainedReader(metadataView, config.maxReplyBytes());
+    retainedReader = new RetainedReader(metadataView, config.maxReplyBytes(), decompressor);
     results = new SessionFrameBatcher<>(messenger, ReadFrame.Reply::new);
     resultTimer = new CoalescingTimer(loop, Duration.ZERO, results::sendFrames);
     messenger.register(Poll.class, this::handlePoll);

@@ -10,8 +10,8 @@ import io.onelog.stream.protocol.SequenceList;
 import io.onelog.stream.server.fence.ClientFences;
 import io.onelog.stream.server.fence.FenceGeneration;
 import io.onelog.stream.server.fence.SessionFenceTable;
+import io.onelog.stream.server.retained.RetainedChange;
 import io.onelog.stream.server.retained.RetainedPart;
-import io.onelog.stream.server.retained.RetainedTable;
 import io.onelog.stream.server.state.ChangeDispatcher;
 import io.onelog.stream.server.state.ChangeHandler;
 import io.onelog.stream.server.state.StateChanges;
@@ -29,7 +29,8 @@ import java.util.TreeMap;
  * 10 WRITER_REFUSALS   as WRITER_FENCED, then SequenceList refused
  * 14 END_OF_RESENDS    sessionId; it has no effect
  * 15 UNSUFFIXED_FENCE  floorEpoch, minEpoch, int64 clientKey
- * 41 RETAINED_REMOVAL  0, then a RetainedTable.Removal
+ * 41 RETAINED_REMOVAL  0, then a RetainedChange.Removal
+ * 49 REPLACEMENTS      length, then references to replaced retained messages
  * </pre>
  */
 public record LegacyChanges(ChangeDispatcher changes, RetainedPart retained)
@@ -41,8 +42,9 @@ public record LegacyChanges(ChangeDispatcher changes, RetainedPart retained)
   private static final byte END_OF_RESENDS = 14;
   public static final byte UNSUFFIXED_FENCE = 15;
   private static final byte RETAINED_REMOVAL = 41;
-  private static final RecordCodec<RetainedTable.Removal> REMOVAL_CODEC =
-      RecordCodec.of(RetainedTable.Removal.class);
+  private static final byte REPLACEMENTS = 49;
+  private static final RecordCodec<RetainedChange.Removal> REMOVAL_CODEC =
+      RecordCodec.of(RetainedChange.Removal.class);
 
   @Override
   public byte[] listChangeTypes() {
@@ -53,7 +55,8 @@ public record LegacyChanges(ChangeDispatcher changes, RetainedPart retained)
       ID_HELD,
       RETAINED_TABLE,
       UNSUFFIXED_FENCE,
-      RETAINED_REMOVAL
+      RETAINED_REMOVAL,
+      REPLACEMENTS
     };
   }
 
@@ -81,6 +84,7 @@ public record LegacyChanges(ChangeDispatcher changes, RetainedPart retained)
                   .writeLong(FenceGeneration.ANY_SUFFIX),
               discardedLog);
       case RETAINED_REMOVAL -> retained.logChange(REMOVAL_CODEC.read(input), discardedLog);
+      case REPLACEMENTS -> input.skip((int) id);
       default -> throw StateChanges.createUnknownTypeError(type);
     }
     return true;

@@ -6,11 +6,11 @@ import io.onelog.core.codec.WireReader;
 import io.onelog.stream.mapping.MqttMessage;
 import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.record.BatchValidator;
+import io.onelog.stream.server.retained.RetainedChange.Update;
 import io.onelog.stream.server.retained.RetainedMessage;
 import io.onelog.stream.server.retained.RetainedPart;
 import io.onelog.stream.server.retained.RetainedTable.Policy;
 import io.onelog.stream.server.retained.RetainedTable.Stored;
-import io.onelog.stream.server.retained.RetainedTable.Update;
 import io.onelog.stream.server.retained.StoredMessageCodec;
 
 /** Reads a {@link RetainedTable} as version 0.1.0 stored it. */

@@ -4,12 +4,17 @@ import io.onelog.stream.mapping.MessageProperties;
 import io.onelog.stream.mapping.MqttMessage;
 
 /**
- * The record at {@code offset} has replaced or deleted the retained message of {@code topic}. The
- * other fields describe that earlier message.
+ * The logged form of a {@link ReplacedMessage}. The fields after {@code offset} describe the
+ * earlier message.
+ *
+ * @param copyIndex the entry that holds a copy of it, or {@link #NO_COPY}
  */
-public record Replacement(long offset, String topic, long previousOffset, int qos, long clientKey) {
-  /** Returns the earlier message as a {@link RetainedForm#REFERENCE}. */
-  RetainedMessage toReference() {
+public record Replacement(
+    long offset, long previousOffset, long copyIndex, int qos, long clientKey) {
+  public static final long NO_COPY = 0;
+
+  /** Returns the earlier message without its content. */
+  public RetainedMessage toReference(String topic) {
     return new RetainedMessage(
         previousOffset, 0, new MqttMessage(topic, qos, true, new byte[0], MessageProperties.NONE));
   }

@@ -27,12 +27,13 @@ import org.jspecify.annotations.Nullable;
  *  8 RETAINED_RECORDS    firstOffset, nowMs, maxBytes (the entry has retained records from there on)
  * 12 UNRETAINED_WILL     offset (a retained record of the entry for which there is no memory)
  * 40 RETAINED_PUBLISHER  offset, int64 clientKey (of a retained record of the entry)
- * 42 COMMITTED_CHANGE    0, then a RetainedTable.Change (only in snapshots)
- * 45 CHANGE              0, then a RetainedTable.Change
+ * 42 COMMITTED_CHANGE    0, then a RetainedChange (only in snapshots)
+ * 45 CHANGE              0, then a RetainedChange
  * 46 DELETION_OFFSET     streamId, offset (where the topics of that deleted built-in stream begin)
  * 47 DELETION_NUMBER     number (of the last StreamDeletion whose retained messages are removed)
  * 48 REFERENCED_WILL     offset (a retained record of the entry whose content stays in the log)
- * 49 REPLACEMENTS        length, then LoggedReplacements (changes nothing)
+ * 70 REPLACEMENTS        length, then LoggedReplacements (the first change of its entry; changes nothing)
+ * 71 REPLACEMENT_SPAN    logStartOffset, startOffset, endOffset (see ReplacementSpans)
  * </pre>
  */
 public final class RetainedPart implements StatePart {
@@ -44,11 +45,13 @@ public final class RetainedPart implements StatePart {
   private static final byte DELETION_OFFSET = 46;
   private static final byte DELETION_NUMBER = 47;
   private static final byte REFERENCED_WILL = 48;
-  public static final byte REPLACEMENTS = 49;
+  static final byte REPLACEMENTS = 70;
+  private static final byte REPLACEMENT_SPAN = 71;
 
   private final ChangeDispatcher changes;
   private final RetainedTable table;
   private final SortedMap<Integer, Long> deletionOffsets = new TreeMap<>();
+  private final ReplacementSpans spans = new ReplacementSpans();
   private long deletionNumber;
   private boolean isUsed;
 
@@ -66,6 +69,10 @@ public final class RetainedPart implements StatePart {
 
   public RetainedTable getTable() {
     return table;
+  }
+
+  public ReplacementSpans getSpans() {
+    return spans;
   }
 
   /** Returns false until a change concerns retained messages, which most shards never have. */
@@ -87,12 +94,22 @@ public final class RetainedPart implements StatePart {
     return entryPolicy != null;
   }
 
+  /**
+   * Returns the most that {@link LoggedReplacements} adds to the current entry, if that ends at
+   * {@code endOffset}.
+   */
+  public long estimateReplacementBytes(long endOffset) {
+    return hasRetainedRecords()
+        ? (endOffset - firstRetainedOffset) * LoggedReplacements.REPLACEMENT_BYTES
+        : 0;
+  }
+
   /** A leader passes {@code replacements}, which gets the messages that the records replace. */
   public void applyRecords(
       RecordReader reader,
       ByteBuffer records,
       AppendTime appendTime,
-      @Nullable List<Replacement> replacements) {
+      @Nullable List<ReplacedMessage> replacements) {
     table.addRecords(
         reader.wrap(records, firstRetainedOffset),
         Objects.requireNonNull(entryPolicy),
@@ -130,6 +147,10 @@ public final class RetainedPart implements StatePart {
     changes.logAndApply(changes.startChange(RETAINED_PUBLISHER, offset).writeLong(clientKey), log);
   }
 
+  void addSpan(ReplacementSpans.Span span, long logStartOffset, WireWriter log) {
+    changes.logAndApply(writeSpan(span, logStartOffset, changes.clearScratch()), log);
+  }
+
   public void setDeletionOffset(int streamId, long offset, WireWriter log) {
     changes.logAndApply(writeDeletionOffset(streamId, offset, changes.clearScratch()), log);
   }
@@ -139,15 +160,14 @@ public final class RetainedPart implements StatePart {
   }
 
   /** Logs {@code change}, which takes effect when its offset is committed. */
-  public void logChange(RetainedTable.Change change, WireWriter log) {
+  public void logChange(RetainedChange change, WireWriter log) {
     changes.logAndApply(
-        StateChanges.writeRecord(
-            CHANGE, 0, RetainedTable.Change.CODEC, change, changes.clearScratch()),
+        StateChanges.writeRecord(CHANGE, 0, RetainedChange.CODEC, change, changes.clearScratch()),
         log);
   }
 
   /** Applies {@code change} of a snapshot, all of which is committed by the time it is used. */
-  public void restoreChange(RetainedTable.Change change) {
+  public void restoreChange(RetainedChange change) {
     isUsed = true;
     table.applyChange(change);
   }
@@ -163,7 +183,8 @@ public final class RetainedPart implements StatePart {
       DELETION_OFFSET,
       DELETION_NUMBER,
       REFERENCED_WILL,
-      REPLACEMENTS
+      REPLACEMENTS,
+      REPLACEMENT_SPAN
     };
   }
 
@@ -178,11 +199,15 @@ public final class RetainedPart implements StatePart {
       }
       case UNRETAINED_WILL -> formsByOffset.put(id, RetainedForm.OMITTED);
       case RETAINED_PUBLISHER -> putPublisher(id, input.readLong());
-      case COMMITTED_CHANGE -> restoreChange(RetainedTable.Change.CODEC.read(input));
-      case CHANGE -> table.addChange(RetainedTable.Change.CODEC.read(input));
+      case COMMITTED_CHANGE -> restoreChange(RetainedChange.CODEC.read(input));
+      case CHANGE -> table.addChange(RetainedChange.CODEC.read(input));
       case DELETION_OFFSET -> deletionOffsets.put((int) id, input.readUnsignedVarint());
       case DELETION_NUMBER -> deletionNumber = id;
       case REFERENCED_WILL -> formsByOffset.put(id, RetainedForm.REFERENCE);
+      case REPLACEMENT_SPAN ->
+          spans.addSpan(
+              new ReplacementSpans.Span(input.readUnsignedVarint(), input.readUnsignedVarint()),
+              id);
       case REPLACEMENTS -> input.skip((int) id);
       default -> throw StateChanges.createUnknownTypeError(type);
     }
@@ -195,15 +220,15 @@ public final class RetainedPart implements StatePart {
       StateChanges.startChange(DELETION_NUMBER, deletionNumber, log);
     }
     deletionOffsets.forEach((streamId, offset) -> writeDeletionOffset(streamId, offset, log));
+    spans.listSpans().forEach(span -> writeSpan(span, 0, log));
     snapshot.addItems(
         table.listChanges(),
-        change ->
-            StateChanges.writeRecord(COMMITTED_CHANGE, 0, RetainedTable.Change.CODEC, change, log));
+        change -> StateChanges.writeRecord(COMMITTED_CHANGE, 0, RetainedChange.CODEC, change, log));
   }
 
   @Override
   public long getSizeBytes() {
-    return table.getSizeBytes() + table.getTombstones().getChargedBytes();
+    return table.getSizeBytes() + table.getExtraBytes();
   }
 
   private void putPublisher(long offset, long clientKey) {
@@ -214,5 +239,12 @@ public final class RetainedPart implements StatePart {
 
   private static WireWriter writeDeletionOffset(int streamId, long offset, WireWriter log) {
     return StateChanges.startChange(DELETION_OFFSET, streamId, log).writeUnsignedVarint(offset);
+  }
+
+  private static WireWriter writeSpan(
+      ReplacementSpans.Span span, long logStartOffset, WireWriter log) {
+    return StateChanges.startChange(REPLACEMENT_SPAN, logStartOffset, log)
+        .writeUnsignedVarint(span.startOffset())
+        .writeUnsignedVarint(span.endOffset());
   }
 }

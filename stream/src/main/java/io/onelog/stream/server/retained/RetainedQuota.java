@@ -165,9 +165,9 @@ public final class RetainedQuota {
     return Math.max(0, table.getSizeBytes() + reservedUsage.getTotalBytes());
   }
 
-  /** Returns {@link #getUsedBytes} plus the tombstones' part of the memory budget. */
+  /** Returns {@link #getUsedBytes} plus the table's other part of the memory budget. */
   public long getChargedBytes() {
-    return getUsedBytes() + table.getTombstones().getChargedBytes();
+    return getUsedBytes() + table.getExtraBytes();
   }
 
   /** Must follow each {@link RetainedTable#commitChanges}, with the same offset. */

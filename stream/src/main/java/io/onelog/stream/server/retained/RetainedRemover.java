@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** The state machine of a shard, from which the retained messages of a device can be removed. */
 public interface RetainedRemover {
   /**
-   * Removes the messages that {@link RetainedTable.Removal} describes. Their records stay in the
+   * Removes the messages that {@link RetainedChange.Removal} describes. Their records stay in the
    * log.
    *
    * @param callback gets true once the removal is committed, or false if it must be repeated

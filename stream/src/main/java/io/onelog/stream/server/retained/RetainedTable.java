@@ -1,20 +1,29 @@
 package io.onelog.stream.server.retained;
 
-import io.onelog.core.codec.RecordCodec;
-import io.onelog.core.codec.TypeId;
 import io.onelog.core.time.AppendTime;
 import io.onelog.core.time.ClusterClock;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.mapping.RecordDecoder;
 import io.onelog.stream.mapping.TimedMessage;
+import io.onelog.stream.mapping.TopicFilter;
 import io.onelog.stream.record.RecordReader;
+import io.onelog.stream.server.retained.RetainedChange.Expiry;
+import io.onelog.stream.server.retained.RetainedChange.FirstChanges;
+import io.onelog.stream.server.retained.RetainedChange.PendingTombstone;
+import io.onelog.stream.server.retained.RetainedChange.QuotaRelease;
+import io.onelog.stream.server.retained.RetainedChange.Removal;
+import io.onelog.stream.server.retained.RetainedChange.Supersession;
+import io.onelog.stream.server.retained.RetainedChange.TombstoneCollection;
+import io.onelog.stream.server.retained.RetainedChange.Transfer;
+import io.onelog.stream.server.retained.RetainedChange.TransferCancellation;
+import io.onelog.stream.server.retained.RetainedChange.TransferRemoval;
+import io.onelog.stream.server.retained.RetainedChange.Update;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
@@ -22,6 +31,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,120 +62,13 @@ public final class RetainedTable {
   public record Stored(
       String topic, long offset, long expiresAtMs, long sizeBytes, byte[] encoded) {}
 
-  /** A change that takes effect when the record at {@link #getOffset} is committed. */
-  public sealed interface Change {
-    RecordCodec<Change> CODEC = RecordCodec.of(Change.class);
-
-    long getOffset();
-  }
-
-  @TypeId(1)
-  public record Update(Stored stored, Policy policy, long clientKey) implements Change {
-    @Override
-    public long getOffset() {
-      return stored.offset();
-    }
-  }
-
-  /**
-   * Removes the messages below {@code endOffset} that {@code clientKey} published, and those on
-   * {@code keyTopic} or under it.
-   */
-  @TypeId(2)
-  public record Removal(long endOffset, long clientKey, @Nullable String keyTopic)
-      implements Change {
-    @Override
-    public long getOffset() {
-      return endOffset - 1;
-    }
-  }
-
-  /**
-   * The change at {@code offset} removed the message of {@code topic}. Occurs only in snapshots.
-   */
-  @TypeId(6)
-  record PendingTombstone(String topic, long offset) implements Change {
-    @Override
-    public long getOffset() {
-      return offset;
-    }
-  }
-
-  /**
-   * Removes the pending tombstones of {@code checkedHashes} below {@code checkedOffset}, and adds
-   * permanent ones for {@code inheritedHashes}.
-   */
-  @TypeId(7)
-  public record TombstoneCollection(
-      long endOffset, long checkedOffset, long[] checkedHashes, long[] inheritedHashes)
-      implements Change {
-    @Override
-    public long getOffset() {
-      return endOffset - 1;
-    }
-  }
-
-  /**
-   * The stream {@code streamId} has taken over the topics of {@code template}, on which this shard
-   * has messages below {@code endOffset}.
-   */
-  @TypeId(4)
-  public record Transfer(long endOffset, int streamId, TopicTemplate template) implements Change {
-    public boolean includesMessage(String topic, long offset) {
-      return offset < endOffset && template.matches(topic);
-    }
-
-    @Override
-    public long getOffset() {
-      return endOffset - 1;
-    }
-  }
-
-  /** Removes the messages of the {@link Transfer} to {@code streamId}, which has been deleted. */
-  @TypeId(5)
-  public record TransferRemoval(long endOffset, int streamId) implements Change {
-    @Override
-    public long getOffset() {
-      return endOffset - 1;
-    }
-  }
-
-  /** Ends the {@link Transfer} to {@code streamId}, whose creation the controller has lost. */
-  @TypeId(21)
-  public record TransferCancellation(long endOffset, int streamId) implements Change {
-    @Override
-    public long getOffset() {
-      return endOffset - 1;
-    }
-  }
-
-  /**
-   * Removes the earliest {@link #EXPIRY_BATCH_COUNT} messages that expired before {@code nowMs}.
-   */
-  @TypeId(8)
-  public record Expiry(long endOffset, long nowMs) implements Change {
-    @Override
-    public long getOffset() {
-      return endOffset - 1;
-    }
-  }
-
-  /**
-   * Removes the messages of {@code topics} below {@code checkedOffset}, which a newer stream has
-   * superseded.
-   */
-  @TypeId(20)
-  public record Supersession(long endOffset, long checkedOffset, List<String> topics)
-      implements Change {
-    @Override
-    public long getOffset() {
-      return endOffset - 1;
-    }
-  }
-
   private final NavigableMap<Integer, Transfer> transfersByStreamId = new TreeMap<>();
   private final Tombstones tombstones = new Tombstones();
-  private final ReplacedMessages replaced = new ReplacedMessages();
+
+  /** The offsets of the messages that a {@link QuotaRelease} has removed from {@link #usage}. */
+  private final LongHashSet releasedOffsets = new LongHashSet();
+
+  private long releasedBytes;
   private final NavigableMap<String, Stored> messagesByTopic = new TreeMap<>();
   private final Long2ObjectHashMap<Stored> messagesByOffset = new Long2ObjectHashMap<>();
   private final ExpiringMessages expiringMessages = new ExpiringMessages();
@@ -194,8 +97,16 @@ public final class RetainedTable {
     return usage.getTotalBytes();
   }
 
-  public ReplacedMessages getReplacedMessages() {
-    return replaced;
+  /**
+   * Returns the memory that the table takes beyond {@link #getSizeBytes()}, which the quota counts.
+   */
+  public long getExtraBytes() {
+    return releasedBytes + tombstones.getChargedBytes();
+  }
+
+  public boolean isQuotaReleased(String topic) {
+    Stored stored = messagesByTopic.get(topic);
+    return stored != null && releasedOffsets.contains(stored.offset());
   }
 
   public Tombstones getTombstones() {
@@ -223,14 +134,9 @@ public final class RetainedTable {
   }
 
   /** Returns the publisher of the committed message of {@code topic}, if it is known. */
-  long getClientKey(String topic) {
+  public long getClientKey(String topic) {
     Stored stored = messagesByTopic.get(topic);
     return stored == null ? Publication.NO_CLIENT : clientKeysByOffset.get(stored.offset());
-  }
-
-  /** Returns the publisher of a result of {@link #scanMessages} or {@link #findMessage}. */
-  public long getClientKey(RetainedMessage retained) {
-    return replaced.findClientKey(retained).orElse(getClientKey(retained.message().topic()));
   }
 
   /** Returns the size of the committed message of {@code topic}, or 0. */
@@ -253,8 +159,10 @@ public final class RetainedTable {
       if (stored.expiresAtMs() >= nowMs || expiredCount == EXPIRY_BATCH_COUNT) {
         break;
       }
-      expiredUsage.addBytes(
-          stored.topic(), clientKeysByOffset.get(stored.offset()), stored.sizeBytes());
+      if (!releasedOffsets.contains(stored.offset())) {
+        expiredUsage.addBytes(
+            stored.topic(), clientKeysByOffset.get(stored.offset()), stored.sizeBytes());
+      }
       lastExpired = stored;
       expiredCount++;
     }
@@ -281,7 +189,7 @@ public final class RetainedTable {
       AppendTime appendTime,
       LongFunction<RetainedForm> getForm,
       LongUnaryOperator getClientKey,
-      @Nullable List<Replacement> replacements) {
+      @Nullable List<ReplacedMessage> replacements) {
     while (records.next()) {
       TimedMessage timed =
           RecordDecoder.isRetained(template, records)
@@ -293,10 +201,7 @@ public final class RetainedTable {
         String topic = timed.message().topic();
         long offset = retained.offset();
         if (replacements != null) {
-          Optional.ofNullable(
-                  uncommitted.findReplacement(
-                      offset, topic, messagesByTopic.get(topic), getClientKey(topic)))
-              .ifPresent(replacements::add);
+          addReplacedMessage(offset, topic, replacements);
         }
         RetainedForm form = getForm.apply(offset);
         Stored stored =
@@ -310,7 +215,39 @@ public final class RetainedTable {
     }
   }
 
-  public void addChange(Change change) {
+  private void addReplacedMessage(long offset, String topic, List<ReplacedMessage> replacements) {
+    Update latest = uncommitted.findLatestUpdate(topic);
+    Stored previous = latest == null ? messagesByTopic.get(topic) : latest.stored();
+    long clientKey = latest == null ? getClientKey(topic) : latest.clientKey();
+    if (previous == null || previous.encoded().length == 0) {
+      return;
+    }
+    for (RetainedChange removal : uncommitted.getRemovals()) {
+      if (removesMessage(removal, previous, clientKey)) {
+        return;
+      }
+    }
+    replacements.add(new ReplacedMessage(offset, previous, clientKey));
+  }
+
+  private boolean removesMessage(RetainedChange change, Stored stored, long clientKey) {
+    return switch (change) {
+      case Removal removal ->
+          stored.offset() < removal.endOffset()
+              && (clientKey == removal.clientKey()
+                  || (removal.keyTopic() != null
+                      && (stored.topic() + '/').startsWith(removal.keyTopic() + '/')));
+      case TransferRemoval removal ->
+          listTransfers().stream()
+              .anyMatch(
+                  transfer ->
+                      transfer.streamId() == removal.streamId()
+                          && transfer.includesMessage(stored.topic(), stored.offset()));
+      default -> false;
+    };
+  }
+
+  public void addChange(RetainedChange change) {
     uncommitted.addChange(change);
   }
 
@@ -350,7 +287,7 @@ public final class RetainedTable {
   /** Applies the changes below {@code commitOffset}, and returns how many of them did not fit. */
   public int commitChanges(long commitOffset) {
     int refusedCount = 0;
-    for (Change change = uncommitted.pollCommitted(commitOffset);
+    for (RetainedChange change = uncommitted.pollCommitted(commitOffset);
         change != null;
         change = uncommitted.pollCommitted(commitOffset)) {
       refusedCount += applyChange(change) ? 0 : 1;
@@ -373,29 +310,17 @@ public final class RetainedTable {
     return hasMessage(topic) || tombstones.containsTopic(topic);
   }
 
-  /**
-   * As {@link #hasChangedTopic}, but without the changes that are known to be from {@code
-   * endOffset} on.
-   */
+  /** As {@link #hasChangedTopic}, for the changes below {@code endOffset}. */
   public boolean hasChangedTopicBelow(String topic, long endOffset) {
-    return hasChangedTopic(topic) && !replaced.wasUnchanged(topic, endOffset);
+    return hasChangedTopic(topic) && tombstones.getFirstChangeOffset(topic) < endOffset;
   }
 
   /**
-   * Returns whether a scan of this catch-all shard can get a message on the transferred {@code
-   * topic}.
-   */
-  public boolean hasInheritableMessage(String topic) {
-    return hasMessage(topic) || replaced.containsSupersededVersion(topic);
-  }
-
-  /**
-   * Passes the messages that match {@code filter} to {@code visitor} in topic order, until it
-   * returns false. Only topics that start with the filter's literal prefix are examined.
+   * Passes the messages below {@code endOffset} that match {@code filter} to {@code visitor} in
+   * topic order, until it returns false. Only topics that start with the filter's literal prefix
+   * are examined.
    *
    * @param afterTopic where an earlier scan stopped, or the empty string
-   * @param endOffset each topic has its last message below this offset, unless {@link
-   *     ReplacedMessages} has evicted it
    * @param maxTopicCount the most topics to examine, which bounds the time on the loop
    * @return the {@code afterTopic} of the next scan, or null if no topic remains
    */
@@ -405,19 +330,33 @@ public final class RetainedTable {
       long endOffset,
       int maxTopicCount,
       Predicate<RetainedMessage> visitor) {
-    return replaced.scanMessages(
-        messagesByTopic,
-        filter,
-        afterTopic,
-        endOffset,
-        maxTopicCount,
-        stored -> visitor.test(StoredMessageCodec.decodeMessage(stored)));
+    String prefix = TopicFilter.getLiteralPrefix(filter);
+    boolean hasWildcard = !prefix.equals(filter);
+    String start = afterTopic.isEmpty() ? prefix : afterTopic;
+    int topicCount = 0;
+    String lastTopic = null;
+    for (Stored stored : messagesByTopic.tailMap(start, afterTopic.isEmpty()).values()) {
+      String topic = stored.topic();
+      if (!(hasWildcard ? topic.startsWith(prefix) : topic.equals(prefix))) {
+        return null;
+      }
+      if (lastTopic != null) {
+        return lastTopic;
+      }
+      if ((stored.offset() < endOffset
+              && TopicFilter.matches(filter, topic)
+              && !visitor.test(StoredMessageCodec.decodeMessage(stored)))
+          || ++topicCount >= maxTopicCount) {
+        lastTopic = topic;
+      }
+    }
+    return null;
   }
 
   /** Returns the complete, committed messages below {@code endOffset}, in topic order. */
   public List<RetainedMessage> listMessages(long endOffset) {
     return messagesByTopic.values().stream()
-        .filter(stored -> stored.offset() < endOffset)
+        .filter(stored -> stored.offset() < endOffset && !releasedOffsets.contains(stored.offset()))
         .map(stored -> StoredMessageCodec.decodeMessage(stored))
         .filter(retained -> !retained.isReference())
         .toList();
@@ -429,12 +368,18 @@ public final class RetainedTable {
   }
 
   /** Returns changes that rebuild the table through {@link #applyChange}. They never change. */
-  public List<Change> listChanges() {
-    List<Change> changes = new ArrayList<>(getCount() + uncommitted.getChanges().size());
+  public List<RetainedChange> listChanges() {
+    List<RetainedChange> changes = new ArrayList<>(getCount() + uncommitted.getChanges().size());
 
+    List<String> releasedTopics = new ArrayList<>();
     for (Stored stored : messagesByTopic.values()) {
+      if (releasedOffsets.contains(stored.offset())) {
+        releasedTopics.add(stored.topic());
+      }
       changes.add(new Update(stored, Policy.UNLIMITED, clientKeysByOffset.get(stored.offset())));
     }
+    releasedTopics.forEach(
+        topic -> changes.add(new QuotaRelease(0, Long.MAX_VALUE, List.of(topic))));
     changes.addAll(tombstones.listChanges());
     changes.addAll(transfersByStreamId.values());
     changes.addAll(uncommitted.getChanges());
@@ -442,12 +387,11 @@ public final class RetainedTable {
   }
 
   /** Applies a committed {@code change}, and returns false if its message did not fit. */
-  public boolean applyChange(Change change) {
+  public boolean applyChange(RetainedChange change) {
     resetExpiredUsage();
     return switch (change) {
       case Update update -> applyUpdate(update);
       case Removal removal -> {
-        replaced.withdrawVersions(removal.endOffset());
         listTopics(removal).stream()
             .filter(messagesByTopic::containsKey)
             .forEach(topic -> deleteTopic(topic, removal));
@@ -474,7 +418,16 @@ public final class RetainedTable {
         yield true;
       }
       case Supersession supersession -> {
-        applySupersession(supersession);
+        listMessagesBelow(supersession.checkedOffset(), supersession.topics())
+            .forEach(stored -> removeMessage(stored.topic()));
+        yield true;
+      }
+      case QuotaRelease release -> {
+        listMessagesBelow(release.checkedOffset(), release.topics()).forEach(this::releaseQuota);
+        yield true;
+      }
+      case FirstChanges firstChanges -> {
+        tombstones.restoreFirstChanges(firstChanges);
         yield true;
       }
       case PendingTombstone tombstone -> {
@@ -482,26 +435,29 @@ public final class RetainedTable {
         yield true;
       }
       case TombstoneCollection collection -> {
-        tombstones.applyCollection(collection);
+        tombstones.applyCollection(collection, this::hasMessage);
         yield true;
       }
     };
   }
 
-  private void applySupersession(Supersession change) {
-    for (String topic : change.topics()) {
-      Stored stored = messagesByTopic.get(topic);
-      if (stored != null && stored.offset() < change.checkedOffset()) {
-        replaced.addSupersededVersion(stored, getClientKey(topic), change.endOffset());
-        removeMessage(topic);
-      }
+  private List<Stored> listMessagesBelow(long endOffset, List<String> topics) {
+    return topics.stream()
+        .flatMap(topic -> Stream.ofNullable(messagesByTopic.get(topic)))
+        .filter(stored -> stored.offset() < endOffset)
+        .toList();
+  }
+
+  private void releaseQuota(Stored stored) {
+    if (releasedOffsets.add(stored.offset())) {
+      usage.addBytes(stored.topic(), clientKeysByOffset.get(stored.offset()), -stored.sizeBytes());
+      releasedBytes += stored.sizeBytes();
     }
   }
 
   private void removeTransferredMessages(int streamId) {
     Transfer transfer = transfersByStreamId.remove(streamId);
     if (transfer != null) {
-      replaced.withdrawSupersededVersions(transfer.template()::matches);
       findMessages(transfer.template())
           .filter(stored -> stored.offset() < transfer.endOffset())
           .toList()
@@ -516,7 +472,7 @@ public final class RetainedTable {
       topics.add(keyTopic);
       topics.addAll(messagesByTopic.subMap(keyTopic + '/', keyTopic + (char) ('/' + 1)).keySet());
     }
-    if (usage.getClientBytes(removal.clientKey()) > 0) {
+    if (usage.getClientBytes(removal.clientKey()) > 0 || releasedBytes > 0) {
       clientKeysByOffset.forEachLong(
           (offset, clientKey) -> {
             if (clientKey == removal.clientKey()) {
@@ -530,16 +486,9 @@ public final class RetainedTable {
   /** A message that does not fit still removes its predecessor, which would otherwise be stale. */
   private boolean applyUpdate(Update change) {
     Stored stored = change.stored();
-    Stored previous =
-        template.isCatchAll() || hasChangedTopic(stored.topic())
-            ? messagesByTopic.get(stored.topic())
-            : new Stored(
-                stored.topic(),
-                -1,
-                NEVER,
-                StoredMessageCodec.measureTopic(stored.topic()),
-                new byte[0]);
-    replaced.addVersion(previous, getClientKey(stored.topic()), change);
+    if (!template.isCatchAll() && !hasChangedTopic(stored.topic())) {
+      tombstones.addFirstChange(stored.topic(), stored.offset());
+    }
     removeMessage(stored.topic());
     reclaimExpiredBytes(change);
     if (stored.encoded().length == 0) {
@@ -580,7 +529,7 @@ public final class RetainedTable {
   }
 
   /** Removes the message of {@code topic} without a replacement. */
-  private void deleteTopic(String topic, Change cause) {
+  private void deleteTopic(String topic, RetainedChange cause) {
     removeMessage(topic);
     if (!template.isCatchAll()) {
       tombstones.addTombstone(new PendingTombstone(topic, cause.getOffset()));
@@ -592,7 +541,12 @@ public final class RetainedTable {
     if (stored != null) {
       messagesByOffset.remove(stored.offset());
       expiringMessages.removeMessage(stored);
-      usage.addBytes(topic, clientKeysByOffset.remove(stored.offset()), -stored.sizeBytes());
+      long clientKey = clientKeysByOffset.remove(stored.offset());
+      if (releasedOffsets.remove(stored.offset())) {
+        releasedBytes -= stored.sizeBytes();
+      } else {
+        usage.addBytes(topic, clientKey, -stored.sizeBytes());
+      }
     }
   }
 }

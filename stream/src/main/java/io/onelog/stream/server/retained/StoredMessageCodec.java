@@ -9,8 +9,7 @@ import io.onelog.stream.server.retained.RetainedTable.Stored;
 
 /** Converts between retained messages and their form in a {@link RetainedTable}. */
 public final class StoredMessageCodec {
-  private static final RecordCodec<RetainedMessage> MESSAGE_CODEC =
-      RecordCodec.of(RetainedMessage.class);
+  static final RecordCodec<RetainedMessage> MESSAGE_CODEC = RecordCodec.of(RetainedMessage.class);
 
   /** The heap cost of a message beyond its topic and record. */
   private static final int OVERHEAD_BYTES = 200;

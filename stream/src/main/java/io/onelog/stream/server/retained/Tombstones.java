@@ -2,19 +2,26 @@ package io.onelog.stream.server.retained;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.onelog.stream.server.retained.RetainedTable.PendingTombstone;
-import io.onelog.stream.server.retained.RetainedTable.TombstoneCollection;
+import io.onelog.core.codec.DecodeException;
+import io.onelog.stream.server.retained.RetainedChange.PendingTombstone;
+import io.onelog.stream.server.retained.RetainedChange.TombstoneCollection;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Predicate;
+import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.LongHashSet;
 
 /**
  * The topics whose retained message a shard has removed. A tombstone is pending until a {@link
  * TombstoneCollection} either removes it or, if it hides a message of the catch-all stream, makes
  * it permanent.
+ *
+ * <p>It also keeps the offset of the first change of each topic that has a message or a tombstone.
+ * A subscription that started at or below it gets the message of the catch-all stream.
  */
 public final class Tombstones {
   /** Pending tombstones up to this size are not worth a collection, and are not charged. */
@@ -31,6 +38,9 @@ public final class Tombstones {
   private final Map<Long, PendingTombstone> pendingByHash = new LinkedHashMap<>();
   private final LongHashSet permanentHashes = new LongHashSet();
   private long pendingBytes;
+
+  /** A topic that is absent was changed before any subscription that can still ask. */
+  private final Long2LongHashMap firstChangeOffsetsByHash = new Long2LongHashMap(-1);
 
   Tombstones() {}
 
@@ -72,25 +82,62 @@ public final class Tombstones {
   }
 
   boolean containsTopic(String topic) {
-    long hash = hashTopic(topic);
+    return containsHash(hashTopic(topic));
+  }
+
+  private boolean containsHash(long hash) {
     return permanentHashes.contains(hash) || pendingByHash.containsKey(hash);
   }
 
-  void applyCollection(TombstoneCollection collection) {
-    for (long hash : collection.checkedHashes()) {
-      removePendingTombstone(hash, collection.checkedOffset());
-    }
+  void applyCollection(TombstoneCollection collection, Predicate<String> hasMessage) {
     for (long hash : collection.inheritedHashes()) {
       permanentHashes.add(hash);
+    }
+    for (long hash : collection.checkedHashes()) {
+      PendingTombstone tombstone = pendingByHash.get(hash);
+      removePendingTombstone(hash, collection.checkedOffset());
+      if (tombstone != null && !containsHash(hash) && !hasMessage.test(tombstone.topic())) {
+        firstChangeOffsetsByHash.remove(hash);
+      }
+    }
+  }
+
+  long getFirstChangeOffset(String topic) {
+    return firstChangeOffsetsByHash.get(hashTopic(topic));
+  }
+
+  void addFirstChange(String topic, long offset) {
+    firstChangeOffsetsByHash.put(hashTopic(topic), Math.max(0, offset));
+  }
+
+  /**
+   * Follows the messages of a snapshot, each of which has passed for the first change of its topic.
+   */
+  void restoreFirstChanges(RetainedChange.FirstChanges changes) {
+    long[] offsets = changes.offsets();
+    if (offsets.length != changes.topicHashes().length
+        || Arrays.stream(offsets).anyMatch(offset -> offset < 0)) {
+      throw new DecodeException("FirstChanges lacks a valid offset for each topic hash");
+    }
+    firstChangeOffsetsByHash.clear();
+    for (int index = 0; index < offsets.length; index++) {
+      firstChangeOffsetsByHash.put(changes.topicHashes()[index], offsets[index]);
     }
   }
 
   /** Returns changes that rebuild the tombstones. */
-  List<RetainedTable.Change> listChanges() {
-    List<RetainedTable.Change> changes = new ArrayList<>(pendingByHash.values());
+  List<RetainedChange> listChanges() {
+    List<RetainedChange> changes = new ArrayList<>(pendingByHash.values());
     if (!permanentHashes.isEmpty()) {
       long[] hashes = permanentHashes.stream().mapToLong(Long::longValue).sorted().toArray();
       changes.add(new TombstoneCollection(0, 0, new long[0], hashes));
+    }
+    if (!firstChangeOffsetsByHash.isEmpty()) {
+      long[] hashes =
+          firstChangeOffsetsByHash.keySet().stream().mapToLong(Long::longValue).sorted().toArray();
+      changes.add(
+          new RetainedChange.FirstChanges(
+              hashes, Arrays.stream(hashes).map(firstChangeOffsetsByHash::get).toArray()));
     }
     return changes;
   }

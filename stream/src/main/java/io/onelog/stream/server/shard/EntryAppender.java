@@ -7,8 +7,11 @@ import io.onelog.metadata.BatchConfig;
 import io.onelog.metadata.ExpiryStart;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.replication.Replica;
+import io.onelog.storage.SegmentSummary;
 import io.onelog.stream.record.BatchWriter;
-import io.onelog.stream.server.retained.Replacement;
+import io.onelog.stream.server.retained.LoggedReplacements;
+import io.onelog.stream.server.retained.ReplacedMessage;
+import io.onelog.stream.server.retained.RetainedChange;
 import io.onelog.stream.server.retained.RetainedQuota;
 import io.onelog.stream.server.retained.RetainedTable;
 import io.onelog.stream.server.shard.EntryBufferPool.EntryBuffer;
@@ -16,13 +19,18 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Merges a leader's accepted requests into one entry per group commit, and holds their replies. */
 final class EntryAppender {
+  /** Bounds the work of a read of one copy, unless that is larger. */
+  private static final int MAX_COPY_ENTRY_BYTES = 64 << 10;
+
   private final StreamShardContext context;
+  private final LoggedReplacements loggedReplacements;
   private final Replica replica;
   private final StreamShardState state;
   private final Supplier<StreamConfig> config;
@@ -48,6 +56,21 @@ final class EntryAppender {
     this.config = config;
     this.context = context;
     this.replica = replica;
+    loggedReplacements =
+        new LoggedReplacements(
+            state.getRetainedPart(),
+            Math.min(context.config().entryBytes(), MAX_COPY_ENTRY_BYTES),
+            replica::appendState);
+  }
+
+  /** Precedes a deletion below {@code expiredOffset}, and follows the log into its last segment. */
+  void prepareDeletion(long expiredOffset) {
+    loggedReplacements.copyMessagesBelow(expiredOffset);
+    List<SegmentSummary> segments =
+        state.getRetainedPart().isUsed() ? replica.getSegments() : List.of();
+    if (!segments.isEmpty()) {
+      loggedReplacements.copyMessagesBelow(segments.getLast().baseOffset());
+    }
   }
 
   /** Returns the entry that the next flush appends. It is valid until then. */
@@ -129,9 +152,21 @@ final class EntryAppender {
         .markRetainedRecords(entry.batches().getEndOffset(), policy, entry.changes());
   }
 
+  /** Logs the result of {@code createChange}, which gets the end offset of the accepted records. */
+  void logRetainedChange(LongFunction<RetainedChange> createChange) {
+    EntryBuffer entry = getOpenEntry();
+    state
+        .getRetainedPart()
+        .logChange(createChange.apply(entry.batches().getEndOffset()), entry.changes());
+  }
+
   boolean isFull() {
     return openEntry != null
-        && openEntry.changes().getSize() + openEntry.batches().getSizeBytes()
+        && openEntry.changes().getSize()
+                + openEntry.batches().getSizeBytes()
+                + state
+                    .getRetainedPart()
+                    .estimateReplacementBytes(openEntry.batches().getEndOffset())
             >= context.config().entryBytes();
   }
 
@@ -176,11 +211,13 @@ final class EntryAppender {
             startsExpiry || format.useLogAppendTime());
     ByteBuffer changes = entry.changes().getView();
     if (state.getRetainedPart().hasRetainedRecords()) {
-      List<Replacement> replacements = new ArrayList<>();
+      List<ReplacedMessage> replacements = new ArrayList<>();
       state
           .getRetainedPart()
           .applyRecords(context.recordReader(), records, appendTime, replacements);
-      changes = LoggedReplacements.insertReplacements(changes, replacements);
+      changes =
+          loggedReplacements.logReplacements(
+              replacements, replica.getEndOffset(), replica.getLogStartOffset(), entry.changes());
     }
     replica.append(changes, records, batches.getRecordCount(), maxTimestamp, appendTime);
     ShardMetrics metrics = context.metrics();

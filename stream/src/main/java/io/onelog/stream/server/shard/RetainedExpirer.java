@@ -3,13 +3,12 @@ package io.onelog.stream.server.shard;
 import io.onelog.core.loop.Cancellable;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.replication.Replica;
-import io.onelog.stream.server.retained.RetainedTable;
-import io.onelog.stream.server.shard.EntryBufferPool.EntryBuffer;
+import io.onelog.stream.server.retained.RetainedChange;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Removes a leader's expired retained messages, with one {@link RetainedTable.Expiry} per commit.
+ * Removes a leader's expired retained messages, with one {@link RetainedChange.Expiry} per commit.
  */
 final class RetainedExpirer implements CommitWaiter {
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
@@ -46,12 +45,7 @@ final class RetainedExpirer implements CommitWaiter {
 
   private void logNextExpiry() {
     if (replica.isWritable() && state.getRetainedTable().hasExpiryBefore(checkedAtMs)) {
-      EntryBuffer entry = appender.getOpenEntry();
-      state
-          .getRetainedPart()
-          .logChange(
-              new RetainedTable.Expiry(entry.batches().getEndOffset(), checkedAtMs),
-              entry.changes());
+      appender.logRetainedChange(endOffset -> new RetainedChange.Expiry(endOffset, checkedAtMs));
       appender.awaitCommit(this);
     } else {
       timer = null;

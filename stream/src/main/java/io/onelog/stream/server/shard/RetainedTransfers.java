@@ -5,12 +5,11 @@ import io.onelog.metadata.StreamDeletion;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.replication.Replica;
-import io.onelog.stream.server.retained.RetainedTable;
+import io.onelog.stream.server.retained.RetainedChange;
 import io.onelog.stream.server.shard.EntryBufferPool.EntryBuffer;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.LongFunction;
 
 /**
  * Logs, on a leader of the catch-all stream, which streams have taken over topics with retained
@@ -61,11 +60,11 @@ final class RetainedTransfers {
     for (int streamId : List.copyOf(streamIds)) {
       if (metadata.isStreamDeleted(streamId)) {
         streamIds.remove(streamId);
-        logChange(
+        appender.logRetainedChange(
             endOffset ->
                 metadata.isStreamIdSkipped(streamId)
-                    ? new RetainedTable.TransferCancellation(endOffset, streamId)
-                    : new RetainedTable.TransferRemoval(endOffset, streamId));
+                    ? new RetainedChange.TransferCancellation(endOffset, streamId)
+                    : new RetainedChange.TransferRemoval(endOffset, streamId));
       }
     }
     metadata.getRecentDeletions().forEach(this::logDeletionIfNew);
@@ -76,7 +75,8 @@ final class RetainedTransfers {
           && !template.isCatchAll()
           && state.getRetainedTable().hasTopicOf(template)
           && streamIds.add(stream.id())) {
-        logChange(endOffset -> new RetainedTable.Transfer(endOffset, stream.id(), template));
+        appender.logRetainedChange(
+            endOffset -> new RetainedChange.Transfer(endOffset, stream.id(), template));
       }
     }
     firstUncheckedStreamId = metadata.getNextStreamId();
@@ -88,18 +88,12 @@ final class RetainedTransfers {
       return;
     }
     if (state.getRetainedTable().hasTopicOf(deletion.template())) {
-      logChange(
+      appender.logRetainedChange(
           endOffset ->
-              new RetainedTable.Transfer(endOffset, deletion.streamId(), deletion.template()));
-      logChange(endOffset -> new RetainedTable.TransferRemoval(endOffset, deletion.streamId()));
+              new RetainedChange.Transfer(endOffset, deletion.streamId(), deletion.template()));
+      appender.logRetainedChange(
+          endOffset -> new RetainedChange.TransferRemoval(endOffset, deletion.streamId()));
     }
     state.getRetainedPart().setDeletionNumber(deletion.number(), appender.getOpenEntry().changes());
-  }
-
-  private void logChange(LongFunction<RetainedTable.Change> createChange) {
-    EntryBuffer entry = appender.getOpenEntry();
-    state
-        .getRetainedPart()
-        .logChange(createChange.apply(entry.batches().getEndOffset()), entry.changes());
   }
 }

@@ -25,7 +25,6 @@ import io.onelog.stream.record.Decompressor;
 import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.server.compaction.Compactor;
-import io.onelog.stream.server.retained.ReplacedMessages;
 import io.onelog.stream.server.shard.ShardMetrics.ShardBatchRefusal;
 import io.onelog.stream.server.shard.StreamShard.Leadership;
 import io.onelog.transport.Endpoint;
@@ -83,7 +82,6 @@ public final class ShardServer {
             messenger,
             responses,
             compactor,
-            new ReplacedMessages.Capacity(),
             new ShardBudgets(view, environment));
     this.view = view;
     this.nodeId = messenger.getLocalEndpoint().nodeId();
@@ -214,9 +212,7 @@ public final class ShardServer {
         isConfirmed -> {
           if (isConfirmed) {
             List<String> inheritedTopics =
-                request.topics().stream()
-                    .filter(shard.getRetainedTable()::hasInheritableMessage)
-                    .toList();
+                request.topics().stream().filter(shard.getRetainedTable()::hasMessage).toList();
             context.messenger().send(sender, new InheritanceResponse(request, inheritedTopics));
           }
         });
@@ -237,12 +233,22 @@ public final class ShardServer {
         && replica.getStateMachine() instanceof StreamShard shard) {
       List<String> topics =
           query.topics().stream().filter(shard.getRetainedTable()::hasChangedTopic).toList();
+      // A subscription that started before a change holds the log start at or below it.
+      List<String> obsoleteTopics =
+          topics.stream()
+              .filter(
+                  topic ->
+                      shard
+                          .getRetainedTable()
+                          .hasChangedTopicBelow(topic, replica.getLogStartOffset()))
+              .toList();
       if (!topics.isEmpty()) {
         context
             .messenger()
             .send(
                 sender,
-                new SupersessionQuery.Reply(query.catchAllShard(), query.commitOffset(), topics));
+                new SupersessionQuery.Reply(
+                    query.catchAllShard(), query.commitOffset(), topics, obsoleteTopics));
       }
     }
   }

@@ -15,11 +15,11 @@ import io.onelog.storage.Entry;
 import io.onelog.stream.record.RecordBatch;
 import io.onelog.stream.server.compaction.CompactedChunkIndex;
 import io.onelog.stream.server.compaction.CompactedRecords;
+import io.onelog.stream.server.retained.RetainedChange;
 import io.onelog.stream.server.retained.RetainedQuota;
 import io.onelog.stream.server.retained.RetainedRemover;
 import io.onelog.stream.server.retained.RetainedSource;
 import io.onelog.stream.server.retained.RetainedTable;
-import io.onelog.stream.server.shard.EntryBufferPool.EntryBuffer;
 import io.onelog.stream.server.state.RecordTimes;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
@@ -99,6 +99,11 @@ final class StreamShard
   }
 
   @Override
+  public long getReplacementEndOffset() {
+    return state.getRetainedPart().getSpans().getEndOffset();
+  }
+
+  @Override
   public long getDeletionOffset(int streamId) {
     return Math.min(
         state.getRetainedPart().getDeletionOffsets().getOrDefault(streamId, Long.MAX_VALUE),
@@ -168,12 +173,10 @@ final class StreamShard
     } else if (leadership == null || !replica.isWritable()) {
       callback.accept(false);
     } else {
-      EntryBuffer entry = leadership.appender().getOpenEntry();
-      state
-          .getRetainedPart()
-          .logChange(
-              new RetainedTable.Removal(entry.batches().getEndOffset(), clientKey, keyTopic),
-              entry.changes());
+      leadership
+          .appender()
+          .logRetainedChange(
+              endOffset -> new RetainedChange.Removal(endOffset, clientKey, keyTopic));
       leadership.appender().awaitCommit(new RemovalWaiter(callback));
     }
   }
@@ -220,10 +223,7 @@ final class StreamShard
             new TombstoneCollector(context, replica, state, appender),
             new RetainedExpirer(context.loop(), replica, state, appender),
             new SupersededMessageRemover(context, replica, state, appender));
-    state
-        .getRetainedTable()
-        .getReplacedMessages()
-        .setCapacity(context.replacedCapacity(), replica.getCommitOffset());
+
     leadership.tombstoneCollector().startCollectionIfDue();
     leadership.retainedExpirer().scheduleCheckIfNeeded();
     leadership.supersededMessages().scheduleQueryIfNeeded();
@@ -295,6 +295,19 @@ final class StreamShard
   public boolean keepsCompactedRecords() {
     return getConfig().cleanup().isCompacted()
         || state.getCompaction().getLatestIndex().coversLogStart(replica.getLogStartOffset());
+  }
+
+  @Override
+  public long prepareDeletion(long expiredOffset) {
+    if (leadership != null) {
+      leadership.appender().prepareDeletion(expiredOffset);
+    }
+    return state.getRetainedPart().getSpans().findRequiredReadOffset(expiredOffset);
+  }
+
+  @Override
+  public long findFirstNeededOffset(long readOffset) {
+    return state.getRetainedPart().getSpans().findFirstNeededOffset(readOffset);
   }
 
   @Override

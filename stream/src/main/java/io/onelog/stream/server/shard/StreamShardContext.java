@@ -12,7 +12,6 @@ import io.onelog.stream.record.InvalidBatchException;
 import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.server.compaction.Compactor;
-import io.onelog.stream.server.retained.ReplacedMessages;
 import io.onelog.stream.server.shard.ShardMetrics.ShardBatchRefusal;
 import io.onelog.transport.Messenger;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +32,6 @@ record StreamShardContext(
     Messenger messenger,
     WriteFrameBatcher responses,
     Compactor compactor,
-    ReplacedMessages.Capacity replacedCapacity,
     ShardBudgets budgets) {
 
   void refuseShardBatch(

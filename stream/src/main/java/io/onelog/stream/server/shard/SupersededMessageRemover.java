@@ -6,8 +6,7 @@ import io.onelog.metadata.ShardInfo;
 import io.onelog.replication.Replica;
 import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.protocol.SupersessionQuery;
-import io.onelog.stream.server.retained.RetainedTable;
-import io.onelog.stream.server.shard.EntryBufferPool.EntryBuffer;
+import io.onelog.stream.server.retained.RetainedChange;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -49,14 +48,23 @@ final class SupersededMessageRemover {
   }
 
   void onReply(SupersessionQuery.Reply reply) {
-    if (replica.isWritable()) {
-      EntryBuffer entry = appender.getOpenEntry();
-      state
-          .getRetainedPart()
-          .logChange(
-              new RetainedTable.Supersession(
-                  entry.batches().getEndOffset(), reply.commitOffset(), reply.topics()),
-              entry.changes());
+    if (!replica.isWritable()) {
+      return;
+    }
+    List<String> chargedTopics =
+        reply.topics().stream()
+            .filter(topic -> !state.getRetainedTable().isQuotaReleased(topic))
+            .toList();
+    if (!chargedTopics.isEmpty()) {
+      appender.logRetainedChange(
+          endOffset ->
+              new RetainedChange.QuotaRelease(endOffset, reply.commitOffset(), chargedTopics));
+    }
+    if (!reply.obsoleteTopics().isEmpty()) {
+      appender.logRetainedChange(
+          endOffset ->
+              new RetainedChange.Supersession(
+                  endOffset, reply.commitOffset(), reply.obsoleteTopics()));
     }
   }
 

@@ -7,7 +7,7 @@ import io.onelog.metadata.ShardInfo;
 import io.onelog.replication.Replica;
 import io.onelog.stream.protocol.InheritanceRequest;
 import io.onelog.stream.protocol.InheritanceResponse;
-import io.onelog.stream.server.retained.RetainedTable;
+import io.onelog.stream.server.retained.RetainedChange;
 import io.onelog.stream.server.retained.Tombstones;
 import io.onelog.stream.server.shard.EntryBufferPool.EntryBuffer;
 import io.onelog.transport.Endpoint;
@@ -108,7 +108,7 @@ final class TombstoneCollector implements CommitWaiter {
     state
         .getRetainedPart()
         .logChange(
-            new RetainedTable.TombstoneCollection(
+            new RetainedChange.TombstoneCollection(
                 entry.batches().getEndOffset(),
                 checkedOffset,
                 Tombstones.hashTopics(topics),

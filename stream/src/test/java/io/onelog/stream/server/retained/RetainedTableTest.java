@@ -41,6 +41,7 @@ class RetainedTableTest {
       new ClusterMetadataBuilder().addNodes(3).addInitialStreams(1).build();
   private final MutableMetadataView view = new MutableMetadataView();
   private RetainedTable table = new RetainedTable(TopicTemplate.CATCH_ALL);
+  private final List<ReplacedMessage> replacements = new ArrayList<>();
   private long endOffset;
   private long clientKey = Publication.NO_CLIENT;
 
@@ -68,7 +69,7 @@ class RetainedTableTest {
         AppendTime.fromTimestamp(0),
         _ -> RetainedForm.COMPLETE,
         _ -> clientKey,
-        null);
+        replacements);
   }
 
   private void append(String topic, String payload) {
@@ -101,58 +102,41 @@ class RetainedTableTest {
         .isEqualTo(topics.stream().filter(topic -> TopicFilter.matches(filter, topic)).toList());
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"new", ""})
-  void shouldReportOwnPublisherOfMessageThatIsReplacedDuringScan(String replacement) {
-    table.getReplacedMessages().setCapacity(new ReplacedMessages.Capacity(), 0);
+  @Test
+  void shouldKnowFirstChangeOfEachTopicAcrossSnapshot() {
+    table = new RetainedTable(READINGS);
+    endOffset = 5;
+    for (String payload : List.of("first", "", "last")) {
+      append("devices/a/readings", payload);
+      append("devices/b/readings", "");
+    }
+    table.commitChanges(endOffset);
+
+    RetainedTable restored = restoreTable(READINGS);
+
+    assertThat(restored.hasChangedTopicBelow("devices/a/readings", 5)).isFalse();
+    assertThat(restored.hasChangedTopicBelow("devices/a/readings", 6)).isTrue();
+    assertThat(restored.hasChangedTopicBelow("devices/b/readings", 6)).isFalse();
+    assertThat(restored.hasChangedTopicBelow("devices/b/readings", 7)).isTrue();
+  }
+
+  @Test
+  void shouldReportReplacedMessageAndItsPublisherUnlessUncommittedRemovalCoversIt() {
     clientKey = 11;
-    append("a", "old");
-    append("b", "kept");
+    append("a", "removed");
     clientKey = 22;
-    append("a", replacement);
-    table.commitChanges(endOffset);
-    List<Long> clientKeys = new ArrayList<>();
+    append("b", "replaced");
+    table.addChange(new RetainedChange.Removal(endOffset, 11, null));
 
-    table.scanMessages("#", "", 2, 10, retained -> clientKeys.add(table.getClientKey(retained)));
+    clientKey = 33;
+    append("a", "new");
+    append("b", "");
 
-    assertThat(clientKeys).containsExactly(11L, 11L);
-  }
-
-  @Test
-  void shouldKeepReplacedMessageWhileOtherTopicsGetTheirFirst() {
-    table = new RetainedTable(READINGS);
-    table.getReplacedMessages().setCapacity(new ReplacedMessages.Capacity(), 0);
-    append("devices/a/readings", "old");
-    append("devices/a/readings", "new");
-    for (int index = 0; index < 20_000; index++) {
-      append("devices/d" + index + "/readings", "first");
-    }
-    table.commitChanges(endOffset);
-    List<Long> offsets = new ArrayList<>();
-
-    table.scanMessages("devices/a/readings", "", 1, 10, retained -> offsets.add(retained.offset()));
-
-    assertThat(offsets).containsExactly(0L);
-  }
-
-  @Test
-  void shouldBoundReplacedMessagesOfDistinctTopics() {
-    table = new RetainedTable(READINGS);
-    table.getReplacedMessages().setCapacity(new ReplacedMessages.Capacity(), 0);
-    int topicCount = 100;
-    int payloadBytes = 100_000;
-    for (String payload : List.of("x".repeat(payloadBytes), "")) {
-      for (int index = 0; index < topicCount; index++) {
-        append("devices/d" + index + "/readings", payload);
-      }
-    }
-    table.commitChanges(endOffset);
-    List<Long> offsets = new ArrayList<>();
-
-    table.scanMessages("#", "", topicCount, topicCount, retained -> offsets.add(retained.offset()));
-
-    assertThat(offsets).isNotEmpty();
-    assertThat(offsets).hasSizeLessThanOrEqualTo((2 << 20) / payloadBytes);
+    assertThat(replacements)
+        .map(
+            replaced ->
+                List.of(replaced.offset(), replaced.previous().offset(), replaced.clientKey()))
+        .containsExactly(List.of(3L, 1L, 22L));
   }
 
   @Test
@@ -210,7 +194,7 @@ class RetainedTableTest {
     append(repeated, "");
 
     table.addChange(
-        new RetainedTable.TombstoneCollection(
+        new RetainedChange.TombstoneCollection(
             endOffset,
             checkedOffset,
             Tombstones.hashTopics(topics),
@@ -225,8 +209,8 @@ class RetainedTableTest {
   private RetainedTable restoreTable(TopicTemplate template) {
     RetainedTable restored = new RetainedTable(template);
     table.listChanges().stream()
-        .map(RetainedTable.Change.CODEC::encode)
-        .forEach(bytes -> restored.applyChange(RetainedTable.Change.CODEC.decode(bytes)));
+        .map(RetainedChange.CODEC::encode)
+        .forEach(bytes -> restored.applyChange(RetainedChange.CODEC.decode(bytes)));
     return restored;
   }
 
@@ -269,19 +253,20 @@ class RetainedTableTest {
 
   @Test
   void shouldWithdrawOnlySupersededMessagesOfDeletedStream() {
-    table.getReplacedMessages().setCapacity(new ReplacedMessages.Capacity(), 0);
+
     append("alarms/1", "alarm");
     append("tariffs/1", "tariff");
-    table.addChange(new RetainedTable.Transfer(endOffset, 4, TopicTemplate.parse("alarms/{key}")));
-    table.addChange(new RetainedTable.Transfer(endOffset, 5, TopicTemplate.parse("tariffs/{key}")));
+    table.addChange(new RetainedChange.Transfer(endOffset, 4, TopicTemplate.parse("alarms/{key}")));
     table.addChange(
-        new RetainedTable.Supersession(endOffset, endOffset, List.of("alarms/1", "tariffs/1")));
-    table.addChange(new RetainedTable.TransferRemoval(endOffset, 4));
+        new RetainedChange.Transfer(endOffset, 5, TopicTemplate.parse("tariffs/{key}")));
+    table.addChange(
+        new RetainedChange.QuotaRelease(endOffset, endOffset, List.of("alarms/1", "tariffs/1")));
+    table.addChange(new RetainedChange.TransferRemoval(endOffset, 4));
     table.commitChanges(endOffset);
 
-    ReplacedMessages replaced = table.getReplacedMessages();
-    assertThat(replaced.containsSupersededVersion("alarms/1")).isFalse();
-    assertThat(replaced.containsSupersededVersion("tariffs/1")).isTrue();
+    assertThat(restoreTable(TopicTemplate.CATCH_ALL).getSizeBytes()).isZero();
+    assertThat(table.hasMessage("alarms/1")).isFalse();
+    assertThat(table.hasMessage("tariffs/1")).isTrue();
   }
 
   @Test
@@ -290,11 +275,11 @@ class RetainedTableTest {
     for (int index = 0; index < messageCount; index++) {
       append("alarms/" + index, "value");
     }
-    table.addChange(new RetainedTable.Transfer(endOffset, 4, TopicTemplate.parse("alarms/{key}")));
+    table.addChange(new RetainedChange.Transfer(endOffset, 4, TopicTemplate.parse("alarms/{key}")));
     table.commitChanges(endOffset);
     assertThat(table.getCount()).isEqualTo(messageCount);
 
-    table.addChange(new RetainedTable.TransferRemoval(endOffset, 4));
+    table.addChange(new RetainedChange.TransferRemoval(endOffset, 4));
     table.commitChanges(endOffset);
 
     int removedCount = messageCount - table.getCount();

@@ -355,6 +355,8 @@ public final class BacklogReader<T extends InboxOwner> {
     messages.sort(Comparator.comparingLong(SourceMessage::offset));
     List<ActiveSubscription> subscription =
         List.of(requireNonNull(session.findSubscription(scan.filter())));
+    long scanOffset =
+        Math.max(scan.endOffset(), ScanPosition.parseToken(scan.afterTopic()).offset());
     List<InboxEntry> entries = new ArrayList<>();
     for (SourceMessage message : messages) {
       DeliveryOptions options =
@@ -369,7 +371,8 @@ public final class BacklogReader<T extends InboxOwner> {
                 source,
                 message.offset(),
                 new DeliveryOptions(options.qos(), true, options.subscriptionIds()),
-                false));
+                false,
+                scanOffset));
       }
     }
     log.appendOperation(

@@ -10,8 +10,11 @@ import io.onelog.session.server.shard.SessionShardContext;
 import io.onelog.session.server.state.InboxEntry;
 import io.onelog.session.server.state.Session;
 import io.onelog.session.server.state.SessionOperation;
+import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.agrona.collections.LongArrayList;
 
@@ -70,7 +73,7 @@ public final class PayloadReader {
   }
 
   private void storePayloads(Receiver receiver, long[] sequences, MessagePage page) {
-    receiver.readingPayloads = false;
+    NavigableMap<Long, InboxEntry> replacedEntries = new TreeMap<>();
     List<SourceMessage> messages = page.messages();
     int messageIndex = 0;
     for (long sequence : sequences) {
@@ -81,16 +84,73 @@ public final class PayloadReader {
       }
       if (messageIndex == messages.size()
           || messages.get(messageIndex).offset() != entry.offset()) {
-        dropEntry(log, receiver.session, sequence, context.metrics().deletedMessages);
-      } else if (sequence == EntryWithholder.findDueSequence(receiver, 0)
-          && receiver.writable
-          && receiver.getChannel().hasWindow()) {
-        cache.putMessage(receiver, sequence, messages.get(messageIndex++));
+        if (entry.scanOffset() == InboxEntry.NOT_SCANNED) {
+          dropEntry(log, receiver.session, sequence, context.metrics().deletedMessages);
+        } else {
+          replacedEntries.put(sequence, entry);
+        }
       } else {
-        cache.offerMessage(receiver, sequence, messages.get(messageIndex++));
+        storeMessage(receiver, sequence, messages.get(messageIndex++));
       }
     }
-    onRead.accept(receiver);
+    readCopies(
+        receiver,
+        replacedEntries,
+        replacedEntries.values().stream().mapToLong(InboxEntry::scanOffset).min().orElse(0));
+  }
+
+  /**
+   * Searches the log for the retained messages of {@code entriesBySequence}, which have been
+   * replaced after retention had deleted their records.
+   */
+  private void readCopies(
+      Receiver receiver, NavigableMap<Long, InboxEntry> entriesBySequence, long searchOffset) {
+    entriesBySequence
+        .keySet()
+        .removeIf(sequence -> receiver.session.getInbox().getEntry(sequence) == null);
+    if (searchOffset == Long.MAX_VALUE) {
+      entriesBySequence
+          .keySet()
+          .forEach(
+              sequence ->
+                  dropEntry(log, receiver.session, sequence, context.metrics().deletedMessages));
+      entriesBySequence.clear();
+    }
+    if (entriesBySequence.isEmpty()
+        || !(cache.hasFreeCapacity()
+            || entriesBySequence.containsKey(EntryWithholder.findDueSequence(receiver, 0)))) {
+      receiver.readingPayloads = false;
+      onRead.accept(receiver);
+      return;
+    }
+    long[] sequences = entriesBySequence.keySet().stream().mapToLong(Long::longValue).toArray();
+    long[] offsets = entriesBySequence.values().stream().mapToLong(InboxEntry::offset).toArray();
+    Consumer<MessagePage> onPage =
+        page -> {
+          for (SourceMessage message : page.messages()) {
+            long sequence = sequences[Arrays.binarySearch(offsets, message.offset())];
+            entriesBySequence.remove(sequence);
+            storeMessage(receiver, sequence, message);
+          }
+          readCopies(receiver, entriesBySequence, page.nextOffset());
+        };
+    context
+        .logReader()
+        .readRecords(
+            entriesBySequence.firstEntry().getValue().source(),
+            Selection.ofCopies(offsets, searchOffset),
+            receiver::isActive,
+            onPage);
+  }
+
+  private void storeMessage(Receiver receiver, long sequence, SourceMessage message) {
+    if (sequence == EntryWithholder.findDueSequence(receiver, 0)
+        && receiver.writable
+        && receiver.getChannel().hasWindow()) {
+      cache.putMessage(receiver, sequence, message);
+    } else {
+      cache.offerMessage(receiver, sequence, message);
+    }
   }
 
   /** A started QoS 2 exchange continues with PUBREL, which frees the packet id in the device. */
