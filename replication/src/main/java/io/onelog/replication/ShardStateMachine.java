@@ -84,8 +84,9 @@ public interface ShardStateMachine {
   }
 
   /**
-   * Runs at each retention check on a ready leader, which may then delete below {@code expiredOffset}.
-   * Returns the least position, at least that offset, from which a reader needs none of those entries.
+   * Runs at each retention check on a ready leader, which may then delete below {@code
+   * expiredOffset}. Returns the least position, at least that offset, from which a reader needs
+   * none of those entries.
    */
   default long prepareDeletion(long expiredOffset) {
     return expiredOffset;

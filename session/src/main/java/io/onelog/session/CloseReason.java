@@ -33,5 +33,7 @@ public enum CloseReason {
   ACCESS_CHANGED,
 
   /** An operator has ended the established connection. */
-  ADMINISTRATIVE_ACTION
+  ADMINISTRATIVE_ACTION,
+  /** The shard of the retained will has no space for it. */
+  RETAINED_QUOTA_EXCEEDED
 }

@@ -1,6 +1,5 @@
 package io.onelog.session;
 
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,7 +9,6 @@ import io.onelog.session.testing.SessionCluster;
 import io.onelog.stream.mapping.MessageProperties;
 import io.onelog.stream.mapping.MqttMessage;
 import io.onelog.stream.server.retained.RetainedChange;
-import io.onelog.stream.server.retained.RetainedForm;
 import io.onelog.stream.server.retained.Tombstones;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -179,25 +177,6 @@ class RetainedTest {
     assertThat(device.payloads).containsExactly("value", "value");
   }
 
-  @Test
-  void shouldDeliverReferencedWillFromLogUntilRetentionDeletesIt() {
-    var shard =
-        cluster.getShard(
-            cluster.getStreams().resolveShard(SessionCluster.createMessage("a", 1, "")));
-    shard.setRetainedForm(RetainedForm.REFERENCE);
-    cluster.publishRetained("a", 1, "offline");
-
-    assertThat(subscribe(Subscription.of("a", 1))).containsExactly("offline");
-    assertThat(device.deliveries).allMatch(delivery -> delivery.retain() && delivery.qos() == 1);
-
-    shard.deleteRecords();
-    List<String> payloads = subscribe(Subscription.of("a", 1));
-
-    assertThat(cluster.getCount("onelog.session.messages.dropped", "reason", "deleted")).isZero();
-    expectFailure(
-        "will-above-quota-removes-retained", () -> assertThat(payloads).containsExactly("offline"));
-  }
-
   @ParameterizedTest
   @ValueSource(strings = {"new", ""})
   void shouldDeliverMessagesThatAreReplacedDuringScan(String replacement) {
@@ -310,7 +289,9 @@ class RetainedTest {
       outcomes.add(List.copyOf(device.payloads));
     }
 
-    assertThat(outcomes).contains(List.of("old", "")).isSubsetOf(List.of(List.of(), List.of("old", "")));
+    assertThat(outcomes)
+        .contains(List.of("old", ""))
+        .isSubsetOf(List.of(List.of(), List.of("old", "")));
   }
 
   private void deleteCatchAllRecords() {

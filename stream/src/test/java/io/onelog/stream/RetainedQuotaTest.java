@@ -7,6 +7,7 @@ import static io.onelog.stream.client.PublishOutcome.RETAINED_QUOTA_EXCEEDED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.onelog.stream.client.FenceClient;
 import io.onelog.stream.client.PublishClient;
 import io.onelog.stream.client.PublishOutcome;
 import io.onelog.stream.mapping.MessageProperties;
@@ -17,6 +18,7 @@ import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.server.StreamService;
 import io.onelog.stream.server.retained.RetainedRemover;
 import io.onelog.stream.server.retained.RetainedSource;
+import io.onelog.stream.server.retained.RetainedTable;
 import io.onelog.stream.server.shard.ShardConfig;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -37,6 +39,7 @@ class RetainedQuotaTest {
 
   private StreamCluster cluster = new StreamCluster(1);
   private MessageProperties properties = MessageProperties.NONE;
+  private int sessionLeaderEpoch;
   private String subtopic = "";
   private long clientKey = Publication.NO_CLIENT;
 
@@ -231,21 +234,61 @@ class RetainedQuotaTest {
   }
 
   @Test
-  void shouldLeaveRetainedMessageOnTopicOfWillAboveTheQuota() {
+  void shouldRetainWholeWillAboveEveryLimitAfterItsRecordIsDeleted() {
     assertThat(publish("a", 1, NO_PACKET_ID)).isEqualTo(COMMITTED);
     PublishClient willClient =
         cluster.getService(cluster.waitForLeader()).createFenceClient(0, 1).getPublishClient();
 
-    PublishOutcome outcome =
-        cluster.waitForResult(
-            done -> submit(willClient, "a", 8 * PAYLOAD_BYTES, NO_PACKET_ID, done));
-
-    assertThat(outcome).isEqualTo(COMMITTED);
-    assertThat(getRetainedCount()).isOne();
+    for (String key : List.of("a", "b")) {
+      assertThat(
+              cluster.<PublishOutcome>waitForResult(
+                  done -> submit(willClient, key, 8 * PAYLOAD_BYTES, NO_PACKET_ID, done)))
+          .isEqualTo(COMMITTED);
+    }
+    cluster.getReplica(cluster.waitForLeader()).advanceLogStart(3, _ -> {});
+    cluster.simulator.runFor(Duration.ofMinutes(1));
     cluster.restartAllAfterPowerLoss();
-    assertThat(getRetainedCount()).isOne();
-    assertThat(publish("b", 2 * PAYLOAD_BYTES, NO_PACKET_ID)).isEqualTo(COMMITTED);
+
+    assertThat(getTable().listMessages(3))
+        .map(retained -> retained.message().payload().length)
+        .containsExactly(8 * PAYLOAD_BYTES, 8 * PAYLOAD_BYTES);
     assertThat(publish("a", 1, NO_PACKET_ID)).isEqualTo(COMMITTED);
+  }
+
+  @Test
+  void shouldReserveWillsUpToTwiceTheQuotaAcrossPowerLoss() {
+    publish("a", PAYLOAD_BYTES, NO_PACKET_ID);
+    assertThat(List.of("b", "c", "d", "e"))
+        .map(key -> reserveWill(key.charAt(0), key))
+        .containsExactly(true, true, true, false);
+    cluster.restartAllAfterPowerLoss();
+
+    assertThat(reserveWill(1, "e")).isFalse();
+    // These need no more than their topic's message or reservation.
+    assertThat(reserveWill(2, "a")).isTrue();
+    assertThat(reserveWill(3, "b")).isTrue();
+    assertThat(publish("b", PAYLOAD_BYTES, NO_PACKET_ID)).isEqualTo(COMMITTED);
+    cluster.<Boolean>waitForResult(
+        done -> createFenceClient().releaseWill(cluster.shard, 'c', () -> done.accept(true)));
+    assertThat(reserveWill(1, "e")).isTrue();
+    assertThat(publish("a", 0, NO_PACKET_ID)).isEqualTo(COMMITTED);
+    assertThat(reserveWill(4, "f")).isFalse();
+  }
+
+  private boolean reserveWill(long reservationId, String key) {
+    FenceClient client = createFenceClient();
+    Publication will =
+        new Publication()
+            .setMessage(
+                new MqttMessage(
+                    "devices/" + key + "/readings", 1, true, new byte[PAYLOAD_BYTES], properties));
+    assertThat(client.getPublishClient().resolve(will)).isEqualTo(cluster.shard);
+    return cluster.<Boolean>waitForResult(
+        done -> client.reserveWill(cluster.shard, reservationId, will, done));
+  }
+
+  private FenceClient createFenceClient() {
+    return cluster.getService(cluster.waitForLeader()).createFenceClient(0, ++sessionLeaderEpoch);
   }
 
   private PublishClient getGateway() {
@@ -253,9 +296,12 @@ class RetainedQuotaTest {
   }
 
   private int getRetainedCount() {
+    return getTable().getCount();
+  }
+
+  private RetainedTable getTable() {
     return ((RetainedSource) cluster.getReplica(cluster.waitForLeader()).getStateMachine())
-        .getRetainedTable()
-        .getCount();
+        .getRetainedTable();
   }
 
   private void removeMessages(long removedClientKey, @Nullable String keyTopic) {

@@ -226,7 +226,10 @@ class RetainedTransferTest {
           .isEqualTo(PublishOutcome.RETAINED_QUOTA_EXCEEDED);
     }
 
-    long tombstoneCount = getRetainedTable("alarms").listChanges().stream().filter(RetainedChange.PendingTombstone.class::isInstance).count();
+    long tombstoneCount =
+        getRetainedTable("alarms").listChanges().stream()
+            .filter(RetainedChange.PendingTombstone.class::isInstance)
+            .count();
     assertThat(tombstoneCount).isEqualTo(limitCount);
     cluster.droppedMessageType = Void.class;
     cluster.simulator.runFor(Duration.ofSeconds(3));

@@ -31,7 +31,11 @@ public final class RetentionEnforcer {
 
   /** What one check derived from {@code config} and the guard. */
   private record Limits(
-      StreamConfig config, List<Position> sessions, long forcedOffset, long maxOffset, long expiredOffset) {}
+      StreamConfig config,
+      List<Position> sessions,
+      long forcedOffset,
+      long maxOffset,
+      long expiredOffset) {}
 
   private final ReplicationContext context;
   private final LeaderState leaderState;
@@ -75,7 +79,7 @@ public final class RetentionEnforcer {
             ? log.getStateMachine().compactLog(config)
             : findDeletableOffset(config);
     long requiredReadOffset = log.getStateMachine().prepareDeletion(expiredOffset);
-if (expiredOffset <= log.getLogStartOffset()) {
+    if (expiredOffset <= log.getLogStartOffset()) {
       holds = List.of();
       awaitsGuard = false;
       return;
@@ -93,12 +97,22 @@ if (expiredOffset <= log.getLogStartOffset()) {
     }
     awaitsGuard = true;
     guard.limitLogStart(
-        log.getShardId(), requiredReadOffset, offset -> {
-// Later entries may refer to the retained messages that they have replaced.
-long neededOffset = offset < requiredReadOffset ? log.getStateMachine().findFirstNeededOffset(offset) : expiredOffset;
+        log.getShardId(),
+        requiredReadOffset,
+        offset -> {
+          // Later entries may refer to the retained messages that they have replaced.
+          long neededOffset =
+              offset < requiredReadOffset
+                  ? log.getStateMachine().findFirstNeededOffset(offset)
+                  : expiredOffset;
           awaitsGuard = false;
           prepareDeletion(
-              new Limits(config, listSessionPositions(offset), forcedOffset, Math.max(forcedOffset, neededOffset), expiredOffset));
+              new Limits(
+                  config,
+                  listSessionPositions(offset),
+                  forcedOffset,
+                  Math.max(forcedOffset, neededOffset),
+                  expiredOffset));
         });
   }
 
@@ -179,7 +193,8 @@ long neededOffset = offset < requiredReadOffset ? log.getStateMachine().findFirs
       LOGGER.warn("Retention is held back: {}", holds.getFirst());
     }
     holdLogged = !holds.isEmpty();
-    return Math.min(limits.maxOffset(), holds.isEmpty() ? expiredOffset : holds.getFirst().heldOffset());
+    return Math.min(
+        limits.maxOffset(), holds.isEmpty() ? expiredOffset : holds.getFirst().heldOffset());
   }
 
   private List<Position> listSessionPositions(long guardOffset) {

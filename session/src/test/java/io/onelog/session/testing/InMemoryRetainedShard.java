@@ -1,11 +1,9 @@
 package io.onelog.session.testing;
 
-import io.onelog.stream.server.state.StateChanges;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.core.time.AppendTime;
 import io.onelog.replication.ShardStateMachine;
 import io.onelog.storage.Entry;
-import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.server.retained.LoggedReplacements;
 import io.onelog.stream.server.retained.ReplacedMessage;
@@ -14,6 +12,7 @@ import io.onelog.stream.server.retained.RetainedSource;
 import io.onelog.stream.server.retained.RetainedTable;
 import io.onelog.stream.server.shard.DeletionOffsetSource;
 import io.onelog.stream.server.state.ChangeDispatcher;
+import io.onelog.stream.server.state.StateChanges;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -34,7 +33,7 @@ final class InMemoryRetainedShard
     this.shard = shard;
     part = new RetainedPart(changes, shard.template);
     table = part.getTable();
-changes.addHandler(part);
+    changes.addHandler(part);
   }
 
   @Override
@@ -62,7 +61,7 @@ changes.addHandler(part);
 
   @Override
   public void apply(Entry entry) {
-changes.applyChanges(StateChanges.openChanges(entry.sliceState()), Integer.MAX_VALUE);
+    changes.applyChanges(StateChanges.openChanges(entry.sliceState()), Integer.MAX_VALUE);
     addRecords(entry.sliceRecords(), entry.getAppendTime(), null);
     appliedIndex++;
   }
@@ -90,8 +89,7 @@ changes.applyChanges(StateChanges.openChanges(entry.sliceState()), Integer.MAX_V
         reader.wrap(records),
         new RetainedTable.Policy(0, Long.MAX_VALUE),
         appendTime,
-        _ -> shard.retainedForm,
-        _ -> Publication.NO_CLIENT,
+        update -> update,
         replacements);
   }
 

@@ -12,7 +12,6 @@ import io.onelog.session.server.state.SessionOperation;
 import io.onelog.storage.Entry;
 import io.onelog.storage.EntryType;
 import io.onelog.stream.server.retained.RetainedChange;
-import io.onelog.stream.server.retained.RetainedForm;
 import io.onelog.stream.server.retained.RetainedSource;
 import io.onelog.testkit.Simulator;
 import java.nio.ByteBuffer;
@@ -34,7 +33,6 @@ public final class InMemoryShard {
   final List<Entry> entries = new ArrayList<>();
   final Map<Integer, InMemoryReplica> replicas = new TreeMap<>();
   final Map<Integer, Long> deletionOffsets = new TreeMap<>();
-  RetainedForm retainedForm = RetainedForm.COMPLETE;
   long deletionNumber;
   int leaderId;
   int leaderEpoch = 1;
@@ -64,11 +62,6 @@ public final class InMemoryShard {
 
   public ShardStateMachine getLeaderStateMachine() {
     return replicas.get(leaderId).getStateMachine();
-  }
-
-  /** Must precede the shard's first retained record. */
-  public void setRetainedForm(RetainedForm form) {
-    retainedForm = form;
   }
 
   /** Applies {@code change} to the retained messages of every replica. */

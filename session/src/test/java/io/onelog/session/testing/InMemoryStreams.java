@@ -25,9 +25,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** Stands in for the stream module: it appends records, and records wills and open sessions. */
 public final class InMemoryStreams {
+  public final Set<Long> willReservationIds = new HashSet<>();
+  public int maxWillReservationCount = Integer.MAX_VALUE;
+
   /** The time that a will or a fence request takes. */
   public static final Duration WRITE_DELAY = Duration.ofMillis(20);
 
@@ -144,6 +148,23 @@ public final class InMemoryStreams {
               sessionsHoldingPacketId.remove(session);
             },
             onDone);
+      }
+
+      @Override
+      public void reserveWill(
+          ShardId shard, long reservationId, Publication will, Consumer<Boolean> callback) {
+        submit(
+            () -> {
+              if (willReservationIds.size() < maxWillReservationCount) {
+                willReservationIds.add(reservationId);
+              }
+            },
+            () -> callback.accept(willReservationIds.contains(reservationId)));
+      }
+
+      @Override
+      public void releaseWill(ShardId shard, long reservationId, Runnable onDone) {
+        submit(() -> willReservationIds.remove(reservationId), onDone);
       }
 
       @Override

@@ -1,15 +1,17 @@
 package io.onelog.stream.client;
 
 import io.onelog.core.ShardId;
+import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.protocol.WriteOperation;
 import io.onelog.stream.protocol.WriteOperationType;
+import java.util.function.Consumer;
 
 /** Encodes a session shard's requests into the channels of its writer. */
 final class BufferedFenceClient implements FenceClient {
   private final Writer writer;
-  private final PublishClient publishClient;
+  private final BufferedPublishClient publishClient;
 
-  BufferedFenceClient(Writer writer, PublishClient publishClient) {
+  BufferedFenceClient(Writer writer, BufferedPublishClient publishClient) {
     this.publishClient = publishClient;
     this.writer = writer;
   }
@@ -22,6 +24,24 @@ final class BufferedFenceClient implements FenceClient {
   @Override
   public void closeSession(ShardId shard, long sessionId, Runnable onDone) {
     submit(shard, WriteOperationType.CLOSE_SESSION, sessionId, 0, onDone);
+  }
+
+  @Override
+  public void reserveWill(
+      ShardId shard, long reservationId, Publication will, Consumer<Boolean> callback) {
+    PublishListener listener =
+        (_, outcome) -> callback.accept(outcome != PublishOutcome.RETAINED_QUOTA_EXCEEDED);
+    if (!writer.isCancelled()
+        && !publishClient.submitRecord(
+            WriteOperationType.RESERVE_WILL, shard, will, reservationId, 0, 0, listener, 0)) {
+      // A will that is too large for a record is never published.
+      releaseWill(shard, reservationId, () -> callback.accept(true));
+    }
+  }
+
+  @Override
+  public void releaseWill(ShardId shard, long reservationId, Runnable onDone) {
+    submit(shard, WriteOperationType.RELEASE_WILL, reservationId, 0, onDone);
   }
 
   @Override

@@ -89,11 +89,25 @@ final class BufferedPublishClient implements PublishClient {
       int packetId,
       PublishListener listener,
       int token) {
+    WriteOperationType type =
+        publication.isRetain() ? WriteOperationType.PUBLISH_RETAINED : WriteOperationType.PUBLISH;
+    return submitRecord(
+        type, shard, publication, sessionId, connectionEpoch, packetId, listener, token);
+  }
+
+  /** As {@link #publish}, for any {@code type} that has a record. */
+  boolean submitRecord(
+      WriteOperationType type,
+      ShardId shard,
+      Publication publication,
+      long sessionId,
+      long connectionEpoch,
+      int packetId,
+      PublishListener listener,
+      int token) {
     Channel channel = writer.getOrCreateChannel(shard);
     WireWriter output = channel.startOperation();
     int operationStart = output.getSize();
-    WriteOperationType type =
-        publication.isRetain() ? WriteOperationType.PUBLISH_RETAINED : WriteOperationType.PUBLISH;
     WriteOperation.writeHeader(output, type, sessionId, connectionEpoch, packetId);
     WriteOperation.writeIdentity(output, publication, packetId);
     WriteOperation.writeSender(output, publication, connectionEpoch);

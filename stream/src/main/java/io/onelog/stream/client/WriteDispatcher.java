@@ -55,7 +55,7 @@ public final class WriteDispatcher {
   private final ArrayDeque<Channel> sendQueue = new ArrayDeque<>();
   private final Writer publishWriter;
   private final PublishClient publishClient;
-  private final Function<Writer, PublishClient> publishClientFactory;
+  private final Function<Writer, BufferedPublishClient> publishClientFactory;
   private final Counter deletedStreamOperations;
 
   private final List<PublishListener> prefetchedListeners = new ArrayList<>();

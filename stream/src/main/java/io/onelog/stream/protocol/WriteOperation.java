@@ -81,7 +81,7 @@ public final class WriteOperation {
       fingerprint = input.readLong();
       isResent = input.readByte() != 0;
     }
-    if (type.isPublish()) {
+    if (type.hasRecord()) {
       clientKey = input.readLong();
       keySuffix = input.readLong();
       ownershipEpoch = connectionEpoch + input.readUnsignedVarint();

@@ -18,7 +18,14 @@ public enum WriteOperationType {
   /**
    * As {@link #PROBE}, but finds whether the session holds more ids than its packet id field says.
    */
-  PROBE_HELD_COUNT(7);
+  PROBE_HELD_COUNT(7),
+  /**
+   * Reserves space for a retained will, whose record it carries. Its session id names the
+   * reservation.
+   */
+  RESERVE_WILL(8),
+  /** Ends the reservation that its session id names. */
+  RELEASE_WILL(9);
 
   private static final WriteOperationType[] BY_CODE = values();
 
@@ -30,6 +37,18 @@ public enum WriteOperationType {
 
   public boolean isPublish() {
     return this == PUBLISH || this == PUBLISH_RETAINED || this == PUBLISH_CANCELLED;
+  }
+
+  public boolean hasRecord() {
+    return isPublish() || this == RESERVE_WILL;
+  }
+
+  /** Returns whether only session shards send it, so that no fence of a connection applies. */
+  public boolean isUnfenced() {
+    return this == OPEN_SESSION
+        || this == CLOSE_SESSION
+        || this == RESERVE_WILL
+        || this == RELEASE_WILL;
   }
 
   public int getCode() {

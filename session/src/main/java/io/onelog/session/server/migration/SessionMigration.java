@@ -72,8 +72,7 @@ public final class SessionMigration {
   public void applyEntry(ByteBuffer operations) {
     WireReader reader = new WireReader(operations);
     reader.readByte();
-    // Such an entry has the components of snapshot version 6.
-    reader.setFormatVersion(6);
+    reader.setFormatVersion(SessionSnapshotV6.LATEST_VERSION);
     while (reader.hasRemaining()) {
       int position = reader.getBuffer().position();
       boolean isRetired = RETIRED_TYPE_IDS.contains(reader.readIntVarint());

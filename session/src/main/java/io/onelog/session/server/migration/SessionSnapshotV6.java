@@ -44,6 +44,7 @@ public final class SessionSnapshotV6 {
     SessionShardSnapshot.Header toCurrent() {
       return new SessionShardSnapshot.Header(
           lastConnectionEpoch,
+          List.of(),
           cursors,
           dueWills,
           endedSessions,

@@ -27,7 +27,9 @@ import java.util.Queue;
  * </pre>
  */
 public final class OperationLog {
-  private static final FormatHeader HEADER = new FormatHeader(3, 3);
+  /** Numbered like the snapshots, because both contain records with {@code AddedIn}. */
+  private static final FormatHeader HEADER = new FormatHeader(7, 7);
+
   private static final int TARGET_ENTRY_BYTES = 256 << 10;
   private static final RecordCodec<SessionOperation> CODEC = RecordCodec.of(SessionOperation.class);
 

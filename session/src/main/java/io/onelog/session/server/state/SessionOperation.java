@@ -271,4 +271,11 @@ public sealed interface SessionOperation {
   /** Has a session read its queued records of {@code source} through its own cursor instead. */
   @TypeId(62)
   record BypassQueues(long sessionId, ShardId source) implements SessionOperation {}
+
+  /** Adds {@code reservation}, or replaces the one with its id. */
+  @TypeId(1200)
+  record PutWillReservation(WillReservation reservation) implements SessionOperation {}
+
+  @TypeId(1201)
+  record RemoveWillReservation(String clientId, long reservationId) implements SessionOperation {}
 }

@@ -29,6 +29,7 @@ public final class SessionShardSnapshot {
   /** Everything except sessions and queues. */
   public record Header(
       long lastConnectionEpoch,
+      List<WillReservation> willReservations,
       List<SessionOperation.SetCursors> cursors,
       List<DueWill> dueWills,
       List<EndedSession> endedSessions,
@@ -50,6 +51,7 @@ public final class SessionShardSnapshot {
         writer,
         new Header(
             state.getLastConnectionEpoch(),
+            state.getWillReservations().listReservations(),
             state.getCursors().entrySet().stream()
                 .map(
                     cursors ->

@@ -34,6 +34,7 @@ public final class SessionShardState {
   private final ShareState shares = new ShareState(this);
   private final CredentialTable credentials = new CredentialTable();
   private final DefaultExpiries defaultExpiries = new DefaultExpiries();
+  private final WillReservationTable willReservations = new WillReservationTable();
   private final FilterQueues queues;
   private final StateSize size = new StateSize();
   private long lastConnectionEpoch;
@@ -77,6 +78,10 @@ public final class SessionShardState {
     return defaultExpiries;
   }
 
+  public WillReservationTable getWillReservations() {
+    return willReservations;
+  }
+
   public ShareState getShares() {
     return shares;
   }
@@ -115,6 +120,7 @@ public final class SessionShardState {
   public long getSizeBytes() {
     return size.getTotalBytes()
         + credentials.getSizeBytes()
+        + willReservations.getSizeBytes()
         + (long) endedSessions.size() * StateSize.USED_SHARD_BYTES;
   }
 
@@ -204,7 +210,15 @@ public final class SessionShardState {
       case SessionOperation.SetCursors set ->
           cursorsByStreamId.put(set.streamId(), set.offsets().clone());
       case SessionOperation.PutCredential put -> credentials.putEntry(put.entry());
-      case SessionOperation.DiscardWill discard -> getSession(discard.sessionId()).clearWill();
+      case SessionOperation.DiscardWill discard -> {
+        Session session = getSession(discard.sessionId());
+        session.clearWill();
+        willReservations.markClientChanged(session.getClientId());
+      }
+      case SessionOperation.PutWillReservation put ->
+          willReservations.putReservation(put.reservation());
+      case SessionOperation.RemoveWillReservation remove ->
+          willReservations.removeReservation(remove.clientId(), remove.reservationId());
       case SessionOperation.SetTakeoverBounds bounds -> takeoverBounds = bounds;
       case SessionOperation.Barrier _ -> {}
       case SessionOperation.SkipEpoch _ -> consumeId(getNextConnectionEpoch());
@@ -232,6 +246,7 @@ public final class SessionShardState {
     takeoverBounds = header.takeoverBounds();
     endedConnections.advanceClock(header.clockMs());
     header.drains().forEach(endedConnections::addDrain);
+    header.willReservations().forEach(willReservations::putReservation);
     header.cursors().forEach(this::apply);
     queues.restoreNextSequence(header.nextQueueSequence());
     defaultExpiries.restoreImage(header.defaultExpiries());
@@ -314,6 +329,7 @@ public final class SessionShardState {
     // The will reserve passes to the new connection.
     endedConnections.countSession(session, -1);
     prepareChange(session).connect(connect);
+    willReservations.markClientChanged(session.getClientId());
     session.getSubscriptions().forEach(queues::updateSubscription);
     lastConnectionEpoch = connect.connectionEpoch();
   }
@@ -325,6 +341,7 @@ public final class SessionShardState {
     shares.returnLeases(session, Math.max(session.getStartedSequence(), end.startedSequence()));
     int previousCount = session.getInbox().getReferenceCount();
     session.endConnection(end);
+    willReservations.markClientChanged(session.getClientId());
     endedConnections.countSession(session, 1);
     session.getSubscriptions().forEach(queues::updateSubscription);
     trackUnreadMessages(session, previousCount);
@@ -351,6 +368,7 @@ public final class SessionShardState {
   }
 
   private void endSession(Session session) {
+    willReservations.markClientChanged(session.getClientId());
     shares.endMemberships(session);
     endedConnections.countSession(session, -1);
     size.addBytes(-StateSize.estimateTotalBytes(session));

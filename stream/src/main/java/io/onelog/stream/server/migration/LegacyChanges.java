@@ -4,6 +4,8 @@ import io.onelog.core.codec.RecordCodec;
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.stream.mapping.MessageFingerprint;
+import io.onelog.stream.mapping.MessageProperties;
+import io.onelog.stream.mapping.MqttMessage;
 import io.onelog.stream.protocol.OperationStatus;
 import io.onelog.stream.protocol.RejectionList;
 import io.onelog.stream.protocol.SequenceList;
@@ -11,7 +13,10 @@ import io.onelog.stream.server.fence.ClientFences;
 import io.onelog.stream.server.fence.FenceGeneration;
 import io.onelog.stream.server.fence.SessionFenceTable;
 import io.onelog.stream.server.retained.RetainedChange;
+import io.onelog.stream.server.retained.RetainedMessage;
 import io.onelog.stream.server.retained.RetainedPart;
+import io.onelog.stream.server.retained.RetainedTable;
+import io.onelog.stream.server.retained.StoredMessageCodec;
 import io.onelog.stream.server.state.ChangeDispatcher;
 import io.onelog.stream.server.state.ChangeHandler;
 import io.onelog.stream.server.state.StateChanges;
@@ -28,8 +33,10 @@ import java.util.TreeMap;
  *  9 RETAINED_TABLE    0, then a RetainedSnapshotV1
  * 10 WRITER_REFUSALS   as WRITER_FENCED, then SequenceList refused
  * 14 END_OF_RESENDS    sessionId; it has no effect
+ * 12 UNRETAINED_WILL   offset (a retained record of the entry that only removes its topic's message)
  * 15 UNSUFFIXED_FENCE  floorEpoch, minEpoch, int64 clientKey
  * 41 RETAINED_REMOVAL  0, then a RetainedChange.Removal
+ * 48 REFERENCED_WILL   offset (a retained record of the entry whose content stays in the log)
  * 49 REPLACEMENTS      length, then references to replaced retained messages
  * </pre>
  */
@@ -43,12 +50,16 @@ public record LegacyChanges(ChangeDispatcher changes, RetainedPart retained)
   public static final byte UNSUFFIXED_FENCE = 15;
   private static final byte RETAINED_REMOVAL = 41;
   private static final byte REPLACEMENTS = 49;
+  private static final byte UNRETAINED_WILL = 12;
+  private static final byte REFERENCED_WILL = 48;
   private static final RecordCodec<RetainedChange.Removal> REMOVAL_CODEC =
       RecordCodec.of(RetainedChange.Removal.class);
 
   @Override
   public byte[] listChangeTypes() {
     return new byte[] {
+      UNRETAINED_WILL,
+      REFERENCED_WILL,
       WRITER_FENCED,
       WRITER_REFUSALS,
       END_OF_RESENDS,
@@ -84,6 +95,12 @@ public record LegacyChanges(ChangeDispatcher changes, RetainedPart retained)
                   .writeLong(FenceGeneration.ANY_SUFFIX),
               discardedLog);
       case RETAINED_REMOVAL -> retained.logChange(REMOVAL_CODEC.read(input), discardedLog);
+      case UNRETAINED_WILL ->
+          retained.amendUpdate(id, update -> replaceContent(update, update.stored(), 0));
+      case REFERENCED_WILL ->
+          retained.amendUpdate(
+              id,
+              update -> replaceContent(update, createReference(update.stored()), Long.MAX_VALUE));
       case REPLACEMENTS -> input.skip((int) id);
       default -> throw StateChanges.createUnknownTypeError(type);
     }
@@ -118,5 +135,28 @@ public record LegacyChanges(ChangeDispatcher changes, RetainedPart retained)
                 .toList())
         .write(change);
     return change;
+  }
+
+  private static RetainedChange.Update replaceContent(
+      RetainedChange.Update update, RetainedTable.Stored stored, long maxBytes) {
+    return new RetainedChange.Update(
+        stored, new RetainedTable.Policy(update.policy().nowMs(), maxBytes), update.clientKey());
+  }
+
+  private static RetainedTable.Stored createReference(RetainedTable.Stored stored) {
+    RetainedMessage will = StoredMessageCodec.decodeMessage(stored);
+    MessageProperties properties =
+        MessageProperties.NONE.withExpirySeconds(will.message().properties().expirySeconds());
+    RetainedMessage reference =
+        new RetainedMessage(
+            will.offset(),
+            will.expiryStartMs(),
+            new MqttMessage(stored.topic(), will.message().qos(), true, new byte[0], properties));
+    return new RetainedTable.Stored(
+        stored.topic(),
+        stored.offset(),
+        stored.expiresAtMs(),
+        StoredMessageCodec.measureTopic(stored.topic()),
+        StoredMessageCodec.MESSAGE_CODEC.encode(reference));
   }
 }

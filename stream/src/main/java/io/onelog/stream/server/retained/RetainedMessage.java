@@ -8,7 +8,7 @@ import io.onelog.stream.mapping.MqttMessage;
  * @param expiryStartMs the elapsed time from which its expiry interval runs
  */
 public record RetainedMessage(long offset, long expiryStartMs, MqttMessage message) {
-  /** Returns whether the message is a {@link RetainedForm#REFERENCE}, which has no payload. */
+  /** Returns whether the message only refers to its record, and has no payload. */
   public boolean isReference() {
     return message.payload().length == 0;
   }

@@ -4,7 +4,6 @@ import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.core.time.AppendTime;
 import io.onelog.metadata.TopicTemplate;
-import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.server.state.ChangeDispatcher;
 import io.onelog.stream.server.state.SnapshotEncoder;
@@ -15,7 +14,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import org.agrona.collections.Long2LongHashMap;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -25,28 +25,28 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  *  8 RETAINED_RECORDS    firstOffset, nowMs, maxBytes (the entry has retained records from there on)
- * 12 UNRETAINED_WILL     offset (a retained record of the entry for which there is no memory)
  * 40 RETAINED_PUBLISHER  offset, int64 clientKey (of a retained record of the entry)
  * 42 COMMITTED_CHANGE    0, then a RetainedChange (only in snapshots)
  * 45 CHANGE              0, then a RetainedChange
  * 46 DELETION_OFFSET     streamId, offset (where the topics of that deleted built-in stream begin)
  * 47 DELETION_NUMBER     number (of the last StreamDeletion whose retained messages are removed)
- * 48 REFERENCED_WILL     offset (a retained record of the entry whose content stays in the log)
  * 70 REPLACEMENTS        length, then LoggedReplacements (the first change of its entry; changes nothing)
  * 71 REPLACEMENT_SPAN    logStartOffset, startOffset, endOffset (see ReplacementSpans)
+ * 72 WILL_RESERVED       reservationId, string topic, sizeBytes
+ * 73 WILL_RELEASED       reservationId
  * </pre>
  */
 public final class RetainedPart implements StatePart {
   private static final byte RETAINED_RECORDS = 8;
-  private static final byte UNRETAINED_WILL = 12;
   private static final byte RETAINED_PUBLISHER = 40;
   private static final byte COMMITTED_CHANGE = 42;
   private static final byte CHANGE = 45;
   private static final byte DELETION_OFFSET = 46;
   private static final byte DELETION_NUMBER = 47;
-  private static final byte REFERENCED_WILL = 48;
   static final byte REPLACEMENTS = 70;
   private static final byte REPLACEMENT_SPAN = 71;
+  private static final byte WILL_RESERVED = 72;
+  private static final byte WILL_RELEASED = 73;
 
   private final ChangeDispatcher changes;
   private final RetainedTable table;
@@ -59,8 +59,8 @@ public final class RetainedPart implements StatePart {
   private RetainedTable.@Nullable Policy entryPolicy;
 
   private long firstRetainedOffset;
-  private final Long2ObjectHashMap<RetainedForm> formsByOffset = new Long2ObjectHashMap<>();
-  private final Long2LongHashMap publishersByOffset = new Long2LongHashMap(Publication.NO_CLIENT);
+  private final Long2ObjectHashMap<Function<RetainedChange.Update, RetainedChange.Update>>
+      amendmentsByOffset = new Long2ObjectHashMap<>();
 
   public RetainedPart(ChangeDispatcher changes, TopicTemplate template) {
     this.changes = changes;
@@ -114,11 +114,10 @@ public final class RetainedPart implements StatePart {
         reader.wrap(records, firstRetainedOffset),
         Objects.requireNonNull(entryPolicy),
         appendTime,
-        offset -> formsByOffset.getOrDefault(offset, RetainedForm.COMPLETE),
-        publishersByOffset::get,
+        update ->
+            amendmentsByOffset.getOrDefault(update.getOffset(), Function.identity()).apply(update),
         replacements);
-    publishersByOffset.clear();
-    formsByOffset.clear();
+    amendmentsByOffset.clear();
     entryPolicy = null;
   }
 
@@ -134,12 +133,20 @@ public final class RetainedPart implements StatePart {
     }
   }
 
-  /** Has the table store the will at {@code offset} of the current entry in {@code form}. */
-  public void markWillForm(long offset, RetainedForm form, WireWriter log) {
-    if (form != RetainedForm.COMPLETE) {
-      byte type = form == RetainedForm.REFERENCE ? REFERENCED_WILL : UNRETAINED_WILL;
-      changes.logAndApply(changes.startChange(type, offset), log);
-    }
+  /**
+   * Has {@link #applyRecords} pass the update of the current entry's record at {@code offset}
+   * through {@code amendment}.
+   */
+  public void amendUpdate(long offset, UnaryOperator<RetainedChange.Update> amendment) {
+    amendmentsByOffset.merge(offset, amendment, Function::andThen);
+  }
+
+  void addWillReservation(WillReservations.Reservation reservation, WireWriter log) {
+    changes.logAndApply(writeReservation(reservation, changes.clearScratch()), log);
+  }
+
+  public void removeWillReservation(long reservationId, WireWriter log) {
+    changes.logAndApply(changes.startChange(WILL_RELEASED, reservationId), log);
   }
 
   /** Records who published the retained record at {@code offset} of the current entry. */
@@ -176,13 +183,13 @@ public final class RetainedPart implements StatePart {
   public byte[] listChangeTypes() {
     return new byte[] {
       RETAINED_RECORDS,
-      UNRETAINED_WILL,
       RETAINED_PUBLISHER,
       COMMITTED_CHANGE,
       CHANGE,
       DELETION_OFFSET,
       DELETION_NUMBER,
-      REFERENCED_WILL,
+      WILL_RESERVED,
+      WILL_RELEASED,
       REPLACEMENTS,
       REPLACEMENT_SPAN
     };
@@ -197,13 +204,22 @@ public final class RetainedPart implements StatePart {
         entryPolicy =
             new RetainedTable.Policy(input.readUnsignedVarint(), input.readUnsignedVarint());
       }
-      case UNRETAINED_WILL -> formsByOffset.put(id, RetainedForm.OMITTED);
-      case RETAINED_PUBLISHER -> putPublisher(id, input.readLong());
+      case RETAINED_PUBLISHER -> {
+        long clientKey = input.readLong();
+        amendUpdate(
+            id, update -> new RetainedChange.Update(update.stored(), update.policy(), clientKey));
+      }
+      case WILL_RESERVED ->
+          table
+              .getWills()
+              .addReservation(
+                  new WillReservations.Reservation(
+                      id, input.readString(), input.readUnsignedVarint()));
+      case WILL_RELEASED -> table.getWills().removeReservation(id);
       case COMMITTED_CHANGE -> restoreChange(RetainedChange.CODEC.read(input));
       case CHANGE -> table.addChange(RetainedChange.CODEC.read(input));
       case DELETION_OFFSET -> deletionOffsets.put((int) id, input.readUnsignedVarint());
       case DELETION_NUMBER -> deletionNumber = id;
-      case REFERENCED_WILL -> formsByOffset.put(id, RetainedForm.REFERENCE);
       case REPLACEMENT_SPAN ->
           spans.addSpan(
               new ReplacementSpans.Span(input.readUnsignedVarint(), input.readUnsignedVarint()),
@@ -220,6 +236,10 @@ public final class RetainedPart implements StatePart {
       StateChanges.startChange(DELETION_NUMBER, deletionNumber, log);
     }
     deletionOffsets.forEach((streamId, offset) -> writeDeletionOffset(streamId, offset, log));
+    List<WillReservations.Reservation> wills = table.getWills().listReservations();
+    snapshot.addTableEntries(
+        wills.stream().mapToLong(WillReservations.Reservation::id).toArray(),
+        index -> writeReservation(wills.get(index), log));
     spans.listSpans().forEach(span -> writeSpan(span, 0, log));
     snapshot.addItems(
         table.listChanges(),
@@ -231,12 +251,6 @@ public final class RetainedPart implements StatePart {
     return table.getSizeBytes() + table.getExtraBytes();
   }
 
-  private void putPublisher(long offset, long clientKey) {
-    if (clientKey != Publication.NO_CLIENT) {
-      publishersByOffset.put(offset, clientKey);
-    }
-  }
-
   private static WireWriter writeDeletionOffset(int streamId, long offset, WireWriter log) {
     return StateChanges.startChange(DELETION_OFFSET, streamId, log).writeUnsignedVarint(offset);
   }
@@ -246,5 +260,12 @@ public final class RetainedPart implements StatePart {
     return StateChanges.startChange(REPLACEMENT_SPAN, logStartOffset, log)
         .writeUnsignedVarint(span.startOffset())
         .writeUnsignedVarint(span.endOffset());
+  }
+
+  private static WireWriter writeReservation(
+      WillReservations.Reservation reservation, WireWriter log) {
+    return StateChanges.startChange(WILL_RESERVED, reservation.id(), log)
+        .writeString(reservation.topic())
+        .writeUnsignedVarint(reservation.sizeBytes());
   }
 }

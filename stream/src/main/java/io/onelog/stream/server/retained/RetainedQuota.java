@@ -1,5 +1,6 @@
 package io.onelog.stream.server.retained;
 
+import io.onelog.core.codec.WireWriter;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.stream.mapping.Publication;
@@ -22,8 +23,9 @@ import java.util.Queue;
  * a deletion                          any size
  * a new topic                         maxBytes
  * a larger replacement                1.25 * maxBytes, so that values may vary in a full table
- * a replacement that is no larger     the table's capacity of 2 * maxBytes
- * a will, which cannot be refused     the capacity; beyond it, in a smaller {@link RetainedForm}
+ * a replacement that is no larger     any size
+ * the reservation of a will           2 * maxBytes, with the other reservations
+ * a will                              any size, because its CONNECT has reserved the space
  * </pre>
  *
  * <p>The shards of a node also share a memory budget, of which new topics may take 80% and larger
@@ -32,7 +34,8 @@ import java.util.Queue;
  * <p>One key may have 1/16 of {@code maxBytes}, and one MQTT client half, with the same headroom
  * for replacements. Each may always have one message. Many large owners together must not exclude
  * the others either, so a key or client above {@link #MAX_SMALL_OWNER_BYTES} grows only within
- * three quarters of the shard's limit and of the budget's. These limits hold for wills too.
+ * three quarters of the shard's limit and of the budget's. Twice these limits hold for the
+ * reservations of wills.
  *
  * <p>Pending {@link Tombstones} accumulate while the catch-all stream is unavailable. At their
  * limit, a record on a topic without a message is refused, even a deletion. So is a will, which its
@@ -45,6 +48,11 @@ public final class RetainedQuota {
   private static final int NEW_TOPIC_PERCENT = 80;
   private static final int REPLACEMENT_PERCENT = 90;
 
+  /**
+   * Wills get more room than publishes, so that a device whose publishes are refused can connect.
+   */
+  private static final int WILL_LIMIT_FACTOR = 2;
+
   /** An uncommitted change of {@code topic}, which is committed with {@code endOffset}. */
   private record Reservation(
       String topic,
@@ -54,6 +62,7 @@ public final class RetainedQuota {
       long oldBytes,
       long endOffset) {}
 
+  private final RetainedPart part;
   private final RetainedTable table;
   private final TopicTemplate template;
   private final long maxBytes;
@@ -63,17 +72,13 @@ public final class RetainedQuota {
   private final RetainedUsage reservedUsage;
 
   public RetainedQuota(
-      RetainedTable table, TopicTemplate template, long maxBytes, StateBudget.Account account) {
+      RetainedPart part, TopicTemplate template, long maxBytes, StateBudget.Account account) {
     this.account = account;
     this.reservedUsage = new RetainedUsage(template);
-    this.table = table;
+    this.part = part;
+    this.table = part.getTable();
     this.template = template;
     this.maxBytes = maxBytes;
-  }
-
-  /** Returns the size that a table never exceeds under a quota of {@code maxBytes}. */
-  public static long getCapacityBytes(long maxBytes) {
-    return 2 * maxBytes;
   }
 
   /**
@@ -99,7 +104,7 @@ public final class RetainedQuota {
       }
       batchUsage.addBytes(topic, clientKey, newBytes - oldBytes);
       usedBytes += newBytes - oldBytes;
-      long excessBytes = usedBytes - getLimitBytes(maxBytes, oldBytes, newBytes);
+      long excessBytes = Math.max(0, usedBytes) - getLimitBytes(maxBytes, oldBytes, newBytes);
       if (newBytes > 0
           && excessBytes > 0
           && excessBytes > table.getExpiredUsage(nowMs).getTotalBytes()) {
@@ -128,36 +133,58 @@ public final class RetainedQuota {
         && getLatestSizeBytes(findRetainedTopic(records)) == 0;
   }
 
-  /**
-   * Reserves space for the will in {@code records}, and returns the most complete form that fits. A
-   * reference always fits in the space of the message that it replaces.
-   */
-  public RetainedForm reserveWill(
-      RecordReader records, long clientKey, long endOffset, long nowMs) {
+  /** Accounts for the will in {@code records}, which is stored whatever the table's size. */
+  public void admitWill(RecordReader records, long clientKey, long endOffset) {
+    String topic = records.next() ? findRetainedTopic(records) : "";
+    if (!topic.isEmpty()) {
+      addReservation(topic, clientKey, StoredMessageCodec.measureRecord(topic, records), endOffset);
+    }
+  }
+
+  /** Logs a reservation for the will in {@code records}, or returns false if that does not fit. */
+  public boolean tryReserveWill(
+      long reservationId, RecordReader records, long clientKey, long nowMs, WireWriter log) {
     String topic = records.next() ? findRetainedTopic(records) : "";
     if (topic.isEmpty()) {
-      return RetainedForm.COMPLETE;
+      return true;
     }
     long sizeBytes = StoredMessageCodec.measureRecord(topic, records);
-    if (sizeBytes == 0 || fitsWill(topic, clientKey, sizeBytes, nowMs)) {
-      addReservation(topic, clientKey, sizeBytes, endOffset);
-      return RetainedForm.COMPLETE;
+    if (!fitsWill(topic, clientKey, sizeBytes, nowMs)) {
+      return false;
     }
-    long referenceBytes = StoredMessageCodec.measureTopic(topic);
-    boolean fitsReference =
-        getLatestSizeBytes(topic) > 0 || fitsWill(topic, clientKey, referenceBytes, nowMs);
-    addReservation(topic, clientKey, fitsReference ? referenceBytes : 0, endOffset);
-    return fitsReference ? RetainedForm.REFERENCE : RetainedForm.OMITTED;
+    part.addWillReservation(new WillReservations.Reservation(reservationId, topic, sizeBytes), log);
+    account.setUsedBytes(getChargedBytes());
+    return true;
   }
 
   private boolean fitsWill(String topic, long clientKey, long sizeBytes, long nowMs) {
-    long oldBytes = getLatestSizeBytes(topic);
+    long oldBytes = Math.max(getLatestSizeBytes(topic), table.getWills().getReservedBytes(topic));
     long addedBytes = sizeBytes - oldBytes;
-    return addedBytes <= Math.max(0, account.getFreeBytes())
-        && getUsedBytes() + addedBytes - table.getExpiredUsage(nowMs).getTotalBytes()
-            <= getCapacityBytes(maxBytes)
-        && fitsKeyAndClient(
-            topic, clientKey, oldBytes, sizeBytes, new RetainedUsage(template), nowMs);
+    if (addedBytes <= 0) {
+      return true;
+    }
+    if (addedBytes > account.getFreeBytes()) {
+      account.countRefusal();
+      return false;
+    }
+    RetainedUsage willUsage = table.getWills().getExcessUsage();
+    RetainedUsage expiredUsage = table.getExpiredUsage(nowMs);
+    long keyBytes = -expiredUsage.getKeyBytes(topic);
+    long clientBytes = -expiredUsage.getClientBytes(clientKey);
+    for (RetainedUsage usage : List.of(table.getUsage(), reservedUsage, willUsage)) {
+      keyBytes += usage.getKeyBytes(topic);
+      clientBytes += usage.getClientBytes(clientKey);
+    }
+    long capacityBytes = WILL_LIMIT_FACTOR * maxBytes;
+    long oldClientBytes = getLatestClientKey(topic) == clientKey ? getLatestSizeBytes(topic) : 0;
+    boolean isLargeOwner =
+        Math.max(0, Math.max(keyBytes - oldBytes, clientBytes - oldClientBytes)) + sizeBytes
+            > MAX_SMALL_OWNER_BYTES;
+    long usedBytes = getUsedBytes() + willUsage.getTotalBytes() - expiredUsage.getTotalBytes();
+    return usedBytes + addedBytes <= (isLargeOwner ? capacityBytes * 3 / 4 : capacityBytes)
+        && (!isLargeOwner || account.hasRoom(addedBytes, REPLACEMENT_PERCENT))
+        && fitsLimit(capacityBytes / KEY_LIMIT_DIVISOR, keyBytes, oldBytes, sizeBytes)
+        && fitsLimit(capacityBytes / CLIENT_LIMIT_DIVISOR, clientBytes, oldClientBytes, sizeBytes);
   }
 
   /** Returns the size of the table once the accepted records are committed. */
@@ -254,7 +281,7 @@ public final class RetainedQuota {
     if (oldBytes == 0) {
       return maxBytes;
     }
-    return newBytes > oldBytes ? maxBytes + maxBytes / 4 : getCapacityBytes(maxBytes);
+    return newBytes > oldBytes ? maxBytes + maxBytes / 4 : Long.MAX_VALUE;
   }
 
   private long getLatestSizeBytes(String topic) {

@@ -25,9 +25,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.LongFunction;
-import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -51,8 +50,8 @@ public final class RetainedTable {
    * The conditions under which the leader accepted a retained record.
    *
    * @param nowMs messages that had expired by then make room for the record
-   * @param maxBytes the size of the table above which the record is not stored. {@link
-   *     RetainedQuota} lets only wills reach it.
+   * @param maxBytes the size of the table above which the record is not stored. Only earlier
+   *     releases logged a limit.
    */
   public record Policy(long nowMs, long maxBytes) {
     public static final Policy UNLIMITED = new Policy(Long.MIN_VALUE, Long.MAX_VALUE);
@@ -76,6 +75,7 @@ public final class RetainedTable {
   private final Long2LongHashMap clientKeysByOffset = new Long2LongHashMap(Publication.NO_CLIENT);
   private final TopicTemplate template;
   private final RetainedUsage usage;
+  private final WillReservations wills;
 
   /** The sizes of {@link #expiringMessages} up to {@link #lastExpired}, which is null for none. */
   private RetainedUsage expiredUsage;
@@ -86,6 +86,7 @@ public final class RetainedTable {
   public RetainedTable(TopicTemplate template) {
     this.template = template;
     usage = new RetainedUsage(template);
+    wills = new WillReservations(template, this::getSizeBytes);
     expiredUsage = new RetainedUsage(template);
   }
 
@@ -101,7 +102,7 @@ public final class RetainedTable {
    * Returns the memory that the table takes beyond {@link #getSizeBytes()}, which the quota counts.
    */
   public long getExtraBytes() {
-    return releasedBytes + tombstones.getChargedBytes();
+    return releasedBytes + tombstones.getChargedBytes() + wills.getChargedBytes();
   }
 
   public boolean isQuotaReleased(String topic) {
@@ -127,6 +128,10 @@ public final class RetainedTable {
 
   public boolean hasExpiryBefore(long timeMs) {
     return expiringMessages.hasExpiryBefore(timeMs);
+  }
+
+  WillReservations getWills() {
+    return wills;
   }
 
   RetainedUsage getUsage() {
@@ -178,8 +183,8 @@ public final class RetainedTable {
   }
 
   /**
-   * Queues the change of each retained record that {@code records} has yet to read. {@code getForm}
-   * and {@code getClientKey} take its offset.
+   * Queues the change of each retained record that {@code records} has yet to read. {@code
+   * completeUpdate} adds what the entry's changes say about it.
    *
    * @param replacements if not null, gets the messages that the records replace
    */
@@ -187,8 +192,7 @@ public final class RetainedTable {
       RecordReader records,
       Policy policy,
       AppendTime appendTime,
-      LongFunction<RetainedForm> getForm,
-      LongUnaryOperator getClientKey,
+      UnaryOperator<Update> completeUpdate,
       @Nullable List<ReplacedMessage> replacements) {
     while (records.next()) {
       TimedMessage timed =
@@ -203,14 +207,11 @@ public final class RetainedTable {
         if (replacements != null) {
           addReplacedMessage(offset, topic, replacements);
         }
-        RetainedForm form = getForm.apply(offset);
         Stored stored =
-            form == RetainedForm.REFERENCE
-                ? StoredMessageCodec.encodeReference(retained)
-                : StoredMessageCodec.encodeMessage(
-                    retained, StoredMessageCodec.measureRecord(topic, records));
+            StoredMessageCodec.encodeMessage(
+                retained, StoredMessageCodec.measureRecord(topic, records));
         uncommitted.addChange(
-            new Update(stored, form.adjustPolicy(policy), getClientKey.applyAsLong(offset)));
+            completeUpdate.apply(new Update(stored, policy, Publication.NO_CLIENT)));
       }
     }
   }
@@ -526,6 +527,7 @@ public final class RetainedTable {
       clientKeysByOffset.put(stored.offset(), clientKey);
     }
     usage.addBytes(stored.topic(), clientKey, stored.sizeBytes());
+    wills.onMessageChanged(stored.topic());
   }
 
   /** Removes the message of {@code topic} without a replacement. */
@@ -540,6 +542,7 @@ public final class RetainedTable {
     Stored stored = messagesByTopic.remove(topic);
     if (stored != null) {
       messagesByOffset.remove(stored.offset());
+      wills.onMessageChanged(topic);
       expiringMessages.removeMessage(stored);
       long clientKey = clientKeysByOffset.remove(stored.offset());
       if (releasedOffsets.remove(stored.offset())) {

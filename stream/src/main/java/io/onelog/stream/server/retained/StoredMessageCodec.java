@@ -9,7 +9,8 @@ import io.onelog.stream.server.retained.RetainedTable.Stored;
 
 /** Converts between retained messages and their form in a {@link RetainedTable}. */
 public final class StoredMessageCodec {
-  static final RecordCodec<RetainedMessage> MESSAGE_CODEC = RecordCodec.of(RetainedMessage.class);
+  public static final RecordCodec<RetainedMessage> MESSAGE_CODEC =
+      RecordCodec.of(RetainedMessage.class);
 
   /** The heap cost of a message beyond its topic and record. */
   private static final int OVERHEAD_BYTES = 200;
@@ -24,7 +25,7 @@ public final class StoredMessageCodec {
   }
 
   /** Returns the size of an entry for {@code topic} without content. */
-  static long measureTopic(String topic) {
+  public static long measureTopic(String topic) {
     return (long) OVERHEAD_BYTES + topic.length();
   }
 
@@ -36,19 +37,6 @@ public final class StoredMessageCodec {
     boolean isDeletion = retained.message().payload().length == 0;
     return createStored(
         retained, sizeBytes, isDeletion ? new byte[0] : MESSAGE_CODEC.encode(retained));
-  }
-
-  /** Returns the {@link RetainedForm#REFERENCE} of {@code retained}. */
-  static Stored encodeReference(RetainedMessage retained) {
-    MqttMessage message = retained.message();
-    MessageProperties properties =
-        MessageProperties.NONE.withExpirySeconds(message.properties().expirySeconds());
-    RetainedMessage reference =
-        new RetainedMessage(
-            retained.offset(),
-            retained.expiryStartMs(),
-            new MqttMessage(message.topic(), message.qos(), true, new byte[0], properties));
-    return createStored(reference, measureTopic(message.topic()), MESSAGE_CODEC.encode(reference));
   }
 
   private static Stored createStored(RetainedMessage retained, long sizeBytes, byte[] encoded) {

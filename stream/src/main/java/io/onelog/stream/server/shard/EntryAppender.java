@@ -12,7 +12,6 @@ import io.onelog.stream.record.BatchWriter;
 import io.onelog.stream.server.retained.LoggedReplacements;
 import io.onelog.stream.server.retained.ReplacedMessage;
 import io.onelog.stream.server.retained.RetainedChange;
-import io.onelog.stream.server.retained.RetainedQuota;
 import io.onelog.stream.server.retained.RetainedTable;
 import io.onelog.stream.server.shard.EntryBufferPool.EntryBuffer;
 import java.nio.ByteBuffer;
@@ -146,7 +145,7 @@ final class EntryAppender {
     RetainedTable.Policy policy =
         new RetainedTable.Policy(
             state.getRetainedTable().computeRemovalTimeMs(context.loop().getClock()),
-            RetainedQuota.getCapacityBytes(context.config().maxRetainedBytes()));
+            Long.MAX_VALUE);
     state
         .getRetainedPart()
         .markRetainedRecords(entry.batches().getEndOffset(), policy, entry.changes());

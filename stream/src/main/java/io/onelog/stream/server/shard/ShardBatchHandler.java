@@ -17,13 +17,11 @@ import io.onelog.stream.protocol.WriteOperationType;
 import io.onelog.stream.record.BatchWriter;
 import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.server.fence.SessionFenceTable;
-import io.onelog.stream.server.retained.RetainedForm;
 import io.onelog.stream.server.retained.RetainedQuota;
 import io.onelog.stream.server.shard.EntryBufferPool.EntryBuffer;
 import io.onelog.stream.server.shard.ShardMetrics.ShardBatchRefusal;
 import io.onelog.stream.server.state.LongRowTable;
 import io.onelog.stream.server.writer.WriterTable;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.LongHashSet;
@@ -165,7 +163,7 @@ final class ShardBatchHandler {
   private OperationStatus admitOperation(
       WriteOperation operation, EntryBuffer entry, ShardBatch batch) {
     WriteOperationType type = operation.getType();
-    if (type == WriteOperationType.OPEN_SESSION || type == WriteOperationType.CLOSE_SESSION) {
+    if (type.isUnfenced()) {
       return ACCEPTED;
     }
     if (!passFence(operation, entry)) {
@@ -222,6 +220,19 @@ final class ShardBatchHandler {
           state
               .getSessions()
               .raiseSessionEpoch(sessionId, operation.getConnectionEpoch(), entry.changes());
+      case RESERVE_WILL -> {
+        if (!retainedQuota.tryReserveWill(
+            sessionId,
+            readRecord(operation, channel),
+            operation.getClientKey(),
+            computeRemovalTimeMs(),
+            entry.changes())) {
+          context.metrics().refusedRetainedMessages.increment();
+          return OperationStatus.RETAINED_QUOTA_EXCEEDED;
+        }
+      }
+      case RELEASE_WILL ->
+          state.getRetainedPart().removeWillReservation(sessionId, entry.changes());
       case CLOSE_SESSION -> state.getSessions().closeSession(sessionId, entry.changes());
     }
     return ACCEPTED;
@@ -243,26 +254,30 @@ final class ShardBatchHandler {
 
   private boolean reserveRetainedSpace(
       WriteOperation operation, EntryBuffer entry, ShardBatch channel) {
-    BatchWriter batch = context.scratchBatch();
-    batch.reset(0, 0);
-    batch.appendRecord(channel.getRecordTimestamp(), operation.getBody());
-    ByteBuffer records = batch.finish();
-    if (channel.isFromSessionShard()
-        && retainedQuota.isWillDeferred(context.recordReader().wrap(records.duplicate()))) {
-      return false;
-    }
-    RecordReader record = context.recordReader().wrap(records);
     long endOffset = entry.batches().getEndOffset() + 1;
     long clientKey = operation.getClientKey();
-    long nowMs = state.getRetainedTable().computeRemovalTimeMs(context.loop().getClock());
     if (channel.isFromSessionShard()) {
-      RetainedForm form = retainedQuota.reserveWill(record, clientKey, endOffset, nowMs);
-      state.getRetainedPart().markWillForm(endOffset - 1, form, entry.changes());
-    } else if (!retainedQuota.tryReserve(record, clientKey, endOffset, nowMs)) {
+      if (retainedQuota.isWillDeferred(readRecord(operation, channel))) {
+        return false;
+      }
+      retainedQuota.admitWill(readRecord(operation, channel), clientKey, endOffset);
+    } else if (!retainedQuota.tryReserve(
+        readRecord(operation, channel), clientKey, endOffset, computeRemovalTimeMs())) {
       return false;
     }
     state.getRetainedPart().markRetainedPublisher(endOffset - 1, clientKey, entry.changes());
     return true;
+  }
+
+  private RecordReader readRecord(WriteOperation operation, ShardBatch channel) {
+    BatchWriter batch = context.scratchBatch();
+    batch.reset(0, 0);
+    batch.appendRecord(channel.getRecordTimestamp(), operation.getBody());
+    return context.recordReader().wrap(batch.finish());
+  }
+
+  private long computeRemovalTimeMs() {
+    return state.getRetainedTable().computeRemovalTimeMs(context.loop().getClock());
   }
 
   /** Returns whether the operation's connection may write, and raises the fence to its epoch. */

@@ -20,7 +20,6 @@ final class ShardMetrics {
   final Counter fencedOperations;
   final Counter expiredProducers;
   final Counter refusedRetainedMessages;
-  final Counter unretainedWills;
   final Counter expiredArrivals;
   final StageSampler publishAppendStage;
   final StageSampler publishCommitStage;
@@ -45,7 +44,6 @@ final class ShardMetrics {
     produceAppendStage = new StageSampler(environment, Stage.PRODUCE_APPEND);
     produceCommitStage = new StageSampler(environment, Stage.PRODUCE_COMMIT);
     refusedRetainedMessages = registry.counter("onelog.stream.refused.retained");
-    unretainedWills = registry.counter("onelog.stream.unretained.wills");
     expiredArrivals = registry.counter("onelog.stream.expired.arrivals");
     receivedFrames = LoopCounter.register(registry, "onelog.stream.received.frames");
     appendedEntries = LoopCounter.register(registry, "onelog.stream.appended.entries");

@@ -198,9 +198,10 @@ final class StreamShard
       state = state.reduceIfSealed(template);
     }
     EntryAppender appender = new EntryAppender(context, replica, state, this::getConfig);
+    commitRetainedChanges();
     RetainedQuota quota =
         new RetainedQuota(
-            getRetainedTable(),
+            state.getRetainedPart(),
             template,
             context.config().maxRetainedBytes(),
             accounts.retainedMessages());
@@ -391,12 +392,9 @@ final class StreamShard
 
   private void commitRetainedChanges() {
     if (state.getRetainedPart().isUsed()) {
-      int unretainedCount = state.getRetainedTable().commitChanges(replica.getCommitOffset());
+      state.getRetainedTable().commitChanges(replica.getCommitOffset());
       if (leadership != null) {
         leadership.retainedQuota().releaseCommitted(replica.getCommitOffset());
-        if (unretainedCount > 0) {
-          context.metrics().unretainedWills.increment(unretainedCount);
-        }
       }
     }
     updateAccounts();

@@ -67,8 +67,7 @@ class RetainedTableTest {
         new RecordReader((_, _) -> InputStream.nullInputStream()).wrap(batch.finish()),
         policy,
         AppendTime.fromTimestamp(0),
-        _ -> RetainedForm.COMPLETE,
-        _ -> clientKey,
+        update -> new RetainedChange.Update(update.stored(), policy, clientKey),
         replacements);
   }
 

@@ -40,6 +40,8 @@ public final class ConnectArbiter {
     ADMIT,
     /** The client id has had a connection at or above the epoch limit. */
     CONFLICT,
+    /** The request waits for the reservation of its will. */
+    SUSPENDED,
     /** The session's connection has yet to get its answer, or to allow the takeover. */
     AWAIT_OWNER,
     /** An earlier CONNECT goes first, or a closed client must not displace a connection. */
@@ -58,6 +60,11 @@ public final class ConnectArbiter {
     final boolean needsRepetition;
 
     long blockedSinceNanos;
+
+    /** Whether it waits for {@link #resumeConnects}, and has not yet asked for a takeover. */
+    boolean isSuspended;
+
+    boolean isResumed;
 
     HeldConnect(
         GatewayChannel channel, SessionRequest.Connect request, long arrivalNanos, long nowNanos) {
@@ -110,14 +117,37 @@ public final class ConnectArbiter {
   public boolean admitConnect(GatewayChannel channel, SessionRequest.Connect request) {
     long nowNanos = loop.getMonotonicNanos();
     long arrivalNanos = channel.getClock().toLeaderNanos(request.arrivalNanos());
-    Verdict verdict = judgeRequest(channel, request, arrivalNanos, nowNanos);
+    Verdict verdict = judgeRequest(channel, request, arrivalNanos, nowNanos, false);
     switch (verdict) {
       case ADMIT -> connectTimes.recordConnect(request, arrivalNanos, nowNanos);
       case CONFLICT -> sendConflict(channel, request);
-      case AWAIT_OWNER, BLOCKED ->
+      case SUSPENDED, AWAIT_OWNER, BLOCKED ->
           holdConnect(new HeldConnect(channel, request, arrivalNanos, nowNanos));
     }
     return verdict == Verdict.ADMIT;
+  }
+
+  /**
+   * Holds {@code request} until {@link #resumeConnects}. It keeps its turn among CONNECTs whose
+   * clients do not wait.
+   */
+  void suspendConnect(GatewayChannel channel, SessionRequest.Connect request) {
+    long nowNanos = loop.getMonotonicNanos();
+    HeldConnect held =
+        new HeldConnect(
+            channel, request, channel.getClock().toLeaderNanos(request.arrivalNanos()), nowNanos);
+    held.isSuspended = true;
+    checkHeldConnect(held);
+  }
+
+  /** Has the suspended requests of {@code clientId} handled again. */
+  void resumeConnects(String clientId) {
+    heldByClientId.getOrDefault(clientId, List.of()).forEach(held -> held.isResumed = true);
+    requestCheck(clientId);
+  }
+
+  boolean hasHeldConnect(String clientId) {
+    return !heldByClientId.getOrDefault(clientId, List.of()).isEmpty();
   }
 
   public void handleAnnouncement(
@@ -161,7 +191,11 @@ public final class ConnectArbiter {
   }
 
   private Verdict judgeRequest(
-      GatewayChannel channel, SessionRequest.Connect request, long arrivalNanos, long nowNanos) {
+      GatewayChannel channel,
+      SessionRequest.Connect request,
+      long arrivalNanos,
+      long nowNanos,
+      boolean isSuspended) {
     String clientId = request.options().clientId();
     Session session = state.findSession(clientId);
     if (session != null && session.isOwnedBy(channel.getGatewayId(), request.connectionId())) {
@@ -173,6 +207,9 @@ public final class ConnectArbiter {
     long latestEpoch = getLatestEpoch(clientId, session);
     if (latestEpoch > 0 && latestEpoch >= request.epochLimit()) {
       return Verdict.CONFLICT;
+    }
+    if (isSuspended) {
+      return Verdict.SUSPENDED;
     }
     if (session != null && session.isConnected()) {
       if (!takeoverBarrier.checkOrPrepareTakeover(session, arrivalNanos)) {
@@ -210,7 +247,11 @@ public final class ConnectArbiter {
     GatewayChannel channel = held.channel;
     SessionRequest.Connect request = held.request;
     long nowNanos = loop.getMonotonicNanos();
-    switch (judgeRequest(channel, request, held.arrivalNanos, nowNanos)) {
+    Verdict verdict =
+        held.isSuspended && held.isResumed
+            ? Verdict.ADMIT
+            : judgeRequest(channel, request, held.arrivalNanos, nowNanos, held.isSuspended);
+    switch (verdict) {
       case ADMIT -> {
         if (held.needsRepetition) {
           channel.sendEvent(new SessionEvent.RepeatRequest(request.connectionId()));
@@ -219,7 +260,7 @@ public final class ConnectArbiter {
         }
       }
       case CONFLICT -> sendConflict(channel, request);
-      case AWAIT_OWNER -> {
+      case SUSPENDED, AWAIT_OWNER -> {
         held.blockedSinceNanos = nowNanos;
         holdConnect(held);
       }

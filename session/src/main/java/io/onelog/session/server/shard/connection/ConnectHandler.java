@@ -41,6 +41,7 @@ public final class ConnectHandler {
   private final OperationLog log;
   private final AttachmentTable attachments;
   private final ConnectArbiter arbiter;
+  private final WillReserver willReserver;
   private final SessionLifecycle lifecycle;
   private final Predecessors predecessors;
   private final PublishDrains drains;
@@ -54,6 +55,7 @@ public final class ConnectHandler {
       OperationLog log,
       AttachmentTable attachments,
       ConnectArbiter arbiter,
+      WillReserver willReserver,
       SessionLifecycle lifecycle,
       Predecessors predecessors,
       PublishDrains drains,
@@ -65,6 +67,7 @@ public final class ConnectHandler {
     this.log = log;
     this.attachments = attachments;
     this.arbiter = arbiter;
+    this.willReserver = willReserver;
     this.lifecycle = lifecycle;
     this.predecessors = predecessors;
     this.drains = drains;
@@ -80,8 +83,18 @@ public final class ConnectHandler {
     CloseReason refusal = findRefusal(request.options(), session);
     if (refusal != null) {
       refuseConnect(channel, request.connectionId(), refusal);
-    } else if (arbiter.admitConnect(channel, request)) {
-      acceptConnect(session, channel, request);
+      return;
+    }
+    switch (willReserver.reserveWill(request.options())) {
+      case RESERVED -> {
+        if (arbiter.admitConnect(channel, request)) {
+          acceptConnect(session, channel, request);
+        }
+      }
+      case PENDING -> arbiter.suspendConnect(channel, request);
+      case QUOTA_EXCEEDED ->
+          refuseConnect(channel, request.connectionId(), CloseReason.RETAINED_QUOTA_EXCEEDED);
+      case BUSY -> refuseConnect(channel, request.connectionId(), CloseReason.SERVER_BUSY);
     }
   }
 

@@ -173,6 +173,7 @@ public final class WillPublisher {
   private void clearWill(DueWill will, List<ShardId> openedShards) {
     olderAccessEpochs.remove(will.connectionEpoch());
     log.appendOperation(new SessionOperation.CompleteWill(will.connectionEpoch(), openedShards));
+    state.getWillReservations().markClientChanged(will.clientId());
     usedShards.closeEndedSession(SessionIds.getWillId(will.connectionEpoch()));
     // Until this commit, a new leader would publish the will.
     log.runAfterCommit(() -> predecessors.removeWill(will));

@@ -31,6 +31,7 @@ import io.onelog.session.server.shard.connection.SessionLifecycle;
 import io.onelog.session.server.shard.connection.SilenceTimer;
 import io.onelog.session.server.shard.connection.UsedShardManager;
 import io.onelog.session.server.shard.connection.WillPublisher;
+import io.onelog.session.server.shard.connection.WillReserver;
 import io.onelog.session.server.shard.delivery.DeliveryGuard;
 import io.onelog.session.server.shard.delivery.Dispatcher;
 import io.onelog.session.server.shard.delivery.ExpiryResolver;
@@ -74,6 +75,7 @@ public final class ShardLeader implements ShareTransport.Leader {
   private final UsedShardManager usedShards;
   private final SessionLifecycle lifecycle;
   private final ConnectArbiter arbiter;
+  private final WillReserver willReserver;
   private final PublishDrains drains;
   private final ConnectHandler connects;
   private final OwnershipConfirmer ownership;
@@ -157,6 +159,7 @@ public final class ShardLeader implements ShareTransport.Leader {
     wills = new WillPublisher(context, state, log, fences, usedShards, predecessors);
     drains = new PublishDrains(context, state, log, predecessors, wills, usedShards);
     arbiter = new ConnectArbiter(context, state, attachments, this::admitRequest);
+    willReserver = new WillReserver(context, state, log, fences, predecessors, arbiter);
     lifecycle =
         new SessionLifecycle(
             context, state, log, attachments, arbiter, wills, usedShards, deliveries);
@@ -169,6 +172,7 @@ public final class ShardLeader implements ShareTransport.Leader {
             log,
             attachments,
             arbiter,
+            willReserver,
             lifecycle,
             predecessors,
             drains,
@@ -184,7 +188,11 @@ public final class ShardLeader implements ShareTransport.Leader {
     deferredRequestJob = new BudgetedJob(context.loop(), this::handleDeferredRequests);
     lifecycleJob =
         new BudgetedJob(
-            context.loop(), () -> !closed && replica.isWritable() && lifecycle.checkNextSession());
+            context.loop(),
+            () ->
+                !closed
+                    && replica.isWritable()
+                    && (lifecycle.checkNextSession() || willReserver.checkNextClient()));
   }
 
   /** Returns the number of sessions in the shard, connected or not. */
