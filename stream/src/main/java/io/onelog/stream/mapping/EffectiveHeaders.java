@@ -44,10 +44,13 @@ final class EffectiveHeaders {
       String key = KeyEncoding.forTemplate(template).encode(record.getKey());
       List<String> hashes =
           List.of(origin.split(String.valueOf(OriginHeader.SEPARATOR), MAX_HASH_COUNT));
-      int topicHash =
-          OriginHeader.hashTopic(
-              new Slice().wrap(template.formatTopic(key, subtopic).getBytes(UTF_8)));
-      boolean isPublishCopy = hashes.getFirst().equals(Integer.toString(topicHash));
+      // Earlier releases accepted a topic with control characters in its key level.
+      boolean isPublishCopy =
+          hashes.getFirst().equals(hashTopic(template, key, subtopic))
+              || (MqttStrings.hasDisallowedCharacter(record.getKey())
+                  && hashes
+                      .getFirst()
+                      .equals(hashTopic(template, record.getKey().toString(), subtopic)));
       copiedHashes = isPublishCopy ? List.of() : hashes.subList(1, hashes.size());
     }
   }
@@ -74,5 +77,11 @@ final class EffectiveHeaders {
         && !copiedHashes.isEmpty()
         && copiedHashes.contains(
             Integer.toString(OriginHeader.hashHeader(header, record.getHeaderValue())));
+  }
+
+  private static String hashTopic(TopicTemplate template, String key, @Nullable String subtopic) {
+    return Integer.toString(
+        OriginHeader.hashTopic(
+            new Slice().wrap(template.formatTopic(key, subtopic).getBytes(UTF_8))));
   }
 }

@@ -19,7 +19,7 @@ import java.util.HexFormat;
  * ordinary key. So every topic that a device publishes to is also the topic that it is read from.
  */
 public enum KeyEncoding {
-  /** The key is one topic level. */
+  /** The key is one topic level. One with {@link DisallowedCharacters} is not valid text. */
   LEVEL,
   /** The key is the whole topic. */
   TOPIC;
@@ -70,7 +70,10 @@ public enum KeyEncoding {
 
   /** Each level of the mutual recursion with {@link #decodeInPlace} halves the length. */
   private boolean needsEscape(Slice key) {
-    boolean isValidText = this == LEVEL ? MqttStrings.isLevel(key) : MqttStrings.isTopic(key);
+    boolean isValidText =
+        this == LEVEL
+            ? MqttStrings.isLevel(key) && !MqttStrings.hasDisallowedCharacter(key)
+            : MqttStrings.isTopic(key);
     return !isValidText || decodeInPlace(new Slice().wrap(key, 0, key.getLength()));
   }
 

@@ -35,6 +35,15 @@ class KeyEncodingTest {
   }
 
   @Test
+  void shouldTellControlCharacterFromItsPercentEncoding() {
+    assertThat(KeyEncoding.LEVEL.encode(new Slice().wrap("a\nb".getBytes(UTF_8))))
+        .isEqualTo("%x610a62");
+    assertThat(KeyEncoding.LEVEL.decode("%x610a62").toString()).isEqualTo("a\nb");
+    assertThat(KeyEncoding.LEVEL.encode(new Slice().wrap("a%0Ab".getBytes(UTF_8))))
+        .isEqualTo("a%0Ab");
+  }
+
+  @Test
   void shouldMapNullKey() {
     assertThat(KeyEncoding.LEVEL.encode(new Slice())).isEqualTo("%null");
     assertThat(KeyEncoding.LEVEL.decode("%null").isNull()).isTrue();
