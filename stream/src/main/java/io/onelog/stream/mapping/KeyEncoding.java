@@ -51,6 +51,21 @@ public enum KeyEncoding {
         : key.toString();
   }
 
+  /**
+   * Returns the {@link #LEVEL} text of the key that had {@code level} as its text while control
+   * characters counted as valid text.
+   */
+  public static String convertLegacyLevel(String level) {
+    byte[] bytes = level.getBytes(UTF_8);
+    Slice innermost = new Slice().wrap(bytes);
+    boolean isEscape = true;
+    while (isEscape && !innermost.isNull()) {
+      isEscape = LEVEL.decodeInPlace(innermost);
+    }
+    boolean wasOrdinaryKey = !innermost.isNull() && MqttStrings.isLevel(innermost);
+    return wasOrdinaryKey ? LEVEL.encode(new Slice().wrap(bytes)) : level;
+  }
+
   /** Turns {@code text} into a view of its key, and returns whether it was an escape. */
   boolean decodeInPlace(Slice text) {
     if (text.hasContent(NULL_BYTES)) {

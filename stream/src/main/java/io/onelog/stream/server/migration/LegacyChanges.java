@@ -36,11 +36,14 @@ import java.util.TreeMap;
  * 12 UNRETAINED_WILL   offset (a retained record of the entry that only removes its topic's message)
  * 15 UNSUFFIXED_FENCE  floorEpoch, minEpoch, int64 clientKey
  * 41 RETAINED_REMOVAL  0, then a RetainedChange.Removal
+ * 42 RESTORED_RETAINED 0, then a RetainedChange with RetainedTopicsV1 (only in snapshots)
+ * 45 RETAINED_CHANGE   0, then a RetainedChange with RetainedTopicsV1
  * 48 REFERENCED_WILL   offset (a retained record of the entry whose content stays in the log)
  * 49 REPLACEMENTS      length, then references to replaced retained messages
  * </pre>
  */
-public record LegacyChanges(ChangeDispatcher changes, RetainedPart retained)
+public record LegacyChanges(
+    ChangeDispatcher changes, RetainedPart retained, RetainedTopicsV1 topics)
     implements ChangeHandler {
   private static final byte WRITER_FENCED = 1;
   private static final byte ID_HELD = 4;
@@ -49,6 +52,8 @@ public record LegacyChanges(ChangeDispatcher changes, RetainedPart retained)
   private static final byte END_OF_RESENDS = 14;
   public static final byte UNSUFFIXED_FENCE = 15;
   private static final byte RETAINED_REMOVAL = 41;
+  private static final byte RESTORED_RETAINED = 42;
+  private static final byte RETAINED_CHANGE = 45;
   private static final byte REPLACEMENTS = 49;
   private static final byte UNRETAINED_WILL = 12;
   private static final byte REFERENCED_WILL = 48;
@@ -67,6 +72,8 @@ public record LegacyChanges(ChangeDispatcher changes, RetainedPart retained)
       RETAINED_TABLE,
       UNSUFFIXED_FENCE,
       RETAINED_REMOVAL,
+      RESTORED_RETAINED,
+      RETAINED_CHANGE,
       REPLACEMENTS
     };
   }
@@ -85,7 +92,7 @@ public record LegacyChanges(ChangeDispatcher changes, RetainedPart retained)
                   .writeUnsignedVarint(input.readUnsignedVarint())
                   .writeLong(MessageFingerprint.UNKNOWN),
               discardedLog);
-      case RETAINED_TABLE -> RetainedSnapshotV1.readSnapshot(input, retained);
+      case RETAINED_TABLE -> RetainedSnapshotV1.readSnapshot(input, retained, topics);
       case UNSUFFIXED_FENCE ->
           changes.logAndApply(
               changes
@@ -94,7 +101,12 @@ public record LegacyChanges(ChangeDispatcher changes, RetainedPart retained)
                   .writeLong(input.readLong())
                   .writeLong(FenceGeneration.ANY_SUFFIX),
               discardedLog);
-      case RETAINED_REMOVAL -> retained.logChange(REMOVAL_CODEC.read(input), discardedLog);
+      case RETAINED_REMOVAL ->
+          retained.logChange(topics.convertChange(REMOVAL_CODEC.read(input)), discardedLog);
+      case RESTORED_RETAINED ->
+          retained.restoreChange(topics.convertChange(RetainedChange.CODEC.read(input)));
+      case RETAINED_CHANGE ->
+          retained.logChange(topics.convertChange(RetainedChange.CODEC.read(input)), discardedLog);
       case UNRETAINED_WILL ->
           retained.amendUpdate(id, update -> replaceContent(update, update.stored(), 0));
       case REFERENCED_WILL ->

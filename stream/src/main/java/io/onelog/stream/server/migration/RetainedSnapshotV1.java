@@ -29,21 +29,24 @@ public final class RetainedSnapshotV1 {
    * unsigned varint count, Stored and Policy of each uncommitted change
    * </pre>
    */
-  public static void readSnapshot(WireReader input, RetainedPart retained) {
+  public static void readSnapshot(
+      WireReader input, RetainedPart retained, RetainedTopicsV1 topics) {
     for (int count = input.readLength(); count > 0; count--) {
       Stored stored = STORED_CODEC.read(input);
       if (retained.getTable().hasMessage(stored.topic())) {
         throw new DecodeException("the snapshot repeats topic=" + stored.topic());
       }
       retained.restoreChange(
-          new Update(limitUserProperties(stored), Policy.UNLIMITED, Publication.NO_CLIENT));
+          topics.convertChange(
+              new Update(limitUserProperties(stored), Policy.UNLIMITED, Publication.NO_CLIENT)));
     }
     for (int count = input.readLength(); count > 0; count--) {
       retained.restoreChange(
-          new Update(
-              limitUserProperties(STORED_CODEC.read(input)),
-              POLICY_CODEC.read(input),
-              Publication.NO_CLIENT));
+          topics.convertChange(
+              new Update(
+                  limitUserProperties(STORED_CODEC.read(input)),
+                  POLICY_CODEC.read(input),
+                  Publication.NO_CLIENT)));
     }
   }
 

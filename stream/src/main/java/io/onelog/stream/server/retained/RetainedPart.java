@@ -26,27 +26,27 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  *  8 RETAINED_RECORDS    firstOffset, nowMs, maxBytes (the entry has retained records from there on)
  * 40 RETAINED_PUBLISHER  offset, int64 clientKey (of a retained record of the entry)
- * 42 COMMITTED_CHANGE    0, then a RetainedChange (only in snapshots)
- * 45 CHANGE              0, then a RetainedChange
  * 46 DELETION_OFFSET     streamId, offset (where the topics of that deleted built-in stream begin)
  * 47 DELETION_NUMBER     number (of the last StreamDeletion whose retained messages are removed)
  * 70 REPLACEMENTS        length, then LoggedReplacements (the first change of its entry; changes nothing)
  * 71 REPLACEMENT_SPAN    logStartOffset, startOffset, endOffset (see ReplacementSpans)
  * 72 WILL_RESERVED       reservationId, string topic, sizeBytes
  * 73 WILL_RELEASED       reservationId
+ * 74 COMMITTED_CHANGE    0, then a RetainedChange (only in snapshots)
+ * 75 CHANGE              0, then a RetainedChange
  * </pre>
  */
 public final class RetainedPart implements StatePart {
   private static final byte RETAINED_RECORDS = 8;
   private static final byte RETAINED_PUBLISHER = 40;
-  private static final byte COMMITTED_CHANGE = 42;
-  private static final byte CHANGE = 45;
   private static final byte DELETION_OFFSET = 46;
   private static final byte DELETION_NUMBER = 47;
   static final byte REPLACEMENTS = 70;
   private static final byte REPLACEMENT_SPAN = 71;
   private static final byte WILL_RESERVED = 72;
   private static final byte WILL_RELEASED = 73;
+  private static final byte COMMITTED_CHANGE = 74;
+  private static final byte CHANGE = 75;
 
   private final ChangeDispatcher changes;
   private final RetainedTable table;

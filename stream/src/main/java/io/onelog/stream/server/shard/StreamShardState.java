@@ -13,6 +13,7 @@ import io.onelog.stream.server.fence.SessionFenceTable;
 import io.onelog.stream.server.migration.LegacyAppendRanges;
 import io.onelog.stream.server.migration.LegacyChanges;
 import io.onelog.stream.server.migration.LegacyProducerChanges;
+import io.onelog.stream.server.migration.RetainedTopicsV1;
 import io.onelog.stream.server.producer.ProducerPart;
 import io.onelog.stream.server.producer.ProducerTable;
 import io.onelog.stream.server.retained.RetainedPart;
@@ -46,7 +47,7 @@ final class StreamShardState {
     parts = List.of(writers, sessions, clientFences, producers, legacyRanges, compaction, retained);
     parts.forEach(changes::addHandler);
     changes.addHandler(seal);
-    changes.addHandler(new LegacyChanges(changes, retained));
+    changes.addHandler(new LegacyChanges(changes, retained, new RetainedTopicsV1(template)));
     changes.addHandler(new LegacyProducerChanges(producers));
   }
 

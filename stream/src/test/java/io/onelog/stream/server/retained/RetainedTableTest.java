@@ -25,6 +25,7 @@ import io.onelog.stream.record.BatchWriter;
 import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.record.Slice;
 import io.onelog.stream.server.migration.RetainedSnapshotV1;
+import io.onelog.stream.server.migration.RetainedTopicsV1;
 import io.onelog.stream.server.state.ChangeDispatcher;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -235,7 +236,8 @@ class RetainedTableTest {
             () ->
                 RetainedSnapshotV1.readSnapshot(
                     new WireReader(snapshot.getView()),
-                    new RetainedPart(new ChangeDispatcher(), TopicTemplate.CATCH_ALL)))
+                    new RetainedPart(new ChangeDispatcher(), TopicTemplate.CATCH_ALL),
+                    new RetainedTopicsV1(TopicTemplate.CATCH_ALL)))
         .isInstanceOf(DecodeException.class);
   }
 
