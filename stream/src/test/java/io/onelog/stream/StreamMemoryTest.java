@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.net.Connection;
 import io.onelog.metadata.capacity.HeapShare;
+import io.onelog.stream.client.FenceClient;
 import io.onelog.stream.client.PublishClient;
 import io.onelog.stream.client.PublishOutcome;
 import io.onelog.stream.mapping.MessageProperties;
@@ -166,27 +167,26 @@ class StreamMemoryTest {
   }
 
   @Test
-  void shouldPublishButNotRetainAWillThatDoesNotFit() {
+  void shouldRefuseReservationOfWillThatDoesNotFitAndRetainTheReservedOne() {
     cluster.shrinkFollower(HeapShare.RETAINED_MESSAGES.computeRequiredHeapBytes(400));
-    PublishClient wills =
-        cluster.getService(cluster.waitForLeader()).createFenceClient(0, 1).getPublishClient();
+    FenceClient fences = cluster.getService(cluster.waitForLeader()).createFenceClient(0, 1);
+    PublishClient wills = fences.getPublishClient();
     for (String key : List.of("a", "b")) {
       var will =
           new MqttMessage(
               "devices/" + key + "/readings", 1, true, key.getBytes(UTF_8), MessageProperties.NONE);
       Publication publication = new Publication().setMessage(will);
-      wills.publish(
-          wills.resolve(publication),
-          publication,
-          7,
-          1,
-          PublishClient.NO_PACKET_ID,
-          (_, _) -> {},
-          0);
+      var shard = wills.resolve(publication);
+      boolean isReserved =
+          cluster.waitForResult(
+              done -> fences.reserveWill(shard, key.charAt(0), publication, done));
+      if (isReserved) {
+        wills.publish(shard, publication, 7, 1, PublishClient.NO_PACKET_ID, (_, _) -> {}, 0);
+      }
     }
     cluster.simulator.runFor(Duration.ofSeconds(2));
 
-    assertThat(cluster.readValues()).containsExactly("a", "b");
+    assertThat(cluster.readValues()).containsExactly("a");
     for (int nodeId = 0; nodeId < StreamCluster.STORAGE_NODE_COUNT; nodeId++) {
       var replica = (RetainedSource) cluster.getReplica(nodeId).getStateMachine();
       assertThat(replica.getRetainedTable().getCount()).isOne();

@@ -96,9 +96,7 @@ public sealed interface RetainedChange {
     }
   }
 
-  /**
-   * Removes the earliest {@link #EXPIRY_BATCH_COUNT} messages that expired before {@code nowMs}.
-   */
+  /** Removes one batch of the earliest messages that expired before {@code nowMs}. */
   @TypeId(8)
   record Expiry(long endOffset, long nowMs) implements RetainedChange {
     @Override

@@ -186,13 +186,13 @@ public final class ShardLeader implements ShareTransport.Leader {
     holds = new HoldReporter(context, state, cursors::isPinned, sweeper::startSweeps);
     silenceTimer = new SilenceTimer(context.config().timeouts());
     deferredRequestJob = new BudgetedJob(context.loop(), this::handleDeferredRequests);
-    lifecycleJob =
-        new BudgetedJob(
-            context.loop(),
-            () ->
-                !closed
-                    && replica.isWritable()
-                    && (lifecycle.checkNextSession() || willReserver.checkNextClient()));
+    lifecycleJob = new BudgetedJob(context.loop(), this::runLifecycleStep);
+  }
+
+  private boolean runLifecycleStep() {
+    return !closed
+        && replica.isWritable()
+        && (lifecycle.checkNextSession() || willReserver.checkNextClient());
   }
 
   /** Returns the number of sessions in the shard, connected or not. */
