@@ -4,7 +4,7 @@ import io.onelog.cli.logging.LogConfigurator;
 import io.onelog.metadata.NodeRefusedException;
 import io.onelog.metadata.NodeRole;
 import io.onelog.server.CompilerThreads;
-import io.onelog.server.Server;
+import io.onelog.server.process.Server;
 import io.onelog.server.StartupChecks;
 import io.onelog.server.config.NodeConfig;
 import io.onelog.server.config.NodeConfigReader;

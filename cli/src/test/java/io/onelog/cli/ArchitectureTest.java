@@ -1,6 +1,7 @@
 package io.onelog.cli;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClass;
@@ -116,6 +117,11 @@ class ArchitectureTest {
         .dependOnClassesThat()
         .resideInAnyPackage(serverPackages)
         .check(CLASSES);
+  }
+
+  @Test
+  void shouldHaveNoPackageCycle() {
+    slices().matching("io.onelog.(**)").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test

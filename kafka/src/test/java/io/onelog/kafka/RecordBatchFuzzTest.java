@@ -1,5 +1,7 @@
 package io.onelog.kafka;
 
+import io.onelog.kafka.compression.KafkaDecompressor;
+import io.onelog.kafka.compression.KafkaCompressor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;

@@ -2,7 +2,7 @@ package io.onelog.server;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
-import io.onelog.core.NativeFunction;
+import io.onelog.core.os.NativeFunction;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;

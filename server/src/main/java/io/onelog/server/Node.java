@@ -264,7 +264,7 @@ public final class Node {
   }
 
   /** Starts answering the HTTP API's queries, and returns the client that sends them. */
-  QueryClient startQueries() {
+  public QueryClient startQueries() {
     StorageAccess access = storage == null ? null : storage.getAccess();
     RetentionMonitor retention = storage == null ? null : storage.getRetentionMonitor();
     new QueryServer(environment, metadata, clock, access, retention, config.dataDirectory())
@@ -285,7 +285,7 @@ public final class Node {
     return readableView;
   }
 
-  NodeConfig getConfig() {
+  public NodeConfig getConfig() {
     return config;
   }
 

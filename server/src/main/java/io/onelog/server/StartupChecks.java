@@ -1,6 +1,6 @@
 package io.onelog.server;
 
-import io.onelog.kafka.KafkaCompressor;
+import io.onelog.kafka.compression.KafkaCompressor;
 import io.onelog.metadata.NodeRole;
 import io.onelog.server.config.ConfigException;
 import io.onelog.server.config.NodeConfig;

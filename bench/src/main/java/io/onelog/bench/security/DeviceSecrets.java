@@ -35,7 +35,7 @@ public final class DeviceSecrets {
     };
   }
 
-  static String derivePassword(Credentials credentials, String clientId) {
+  public static String derivePassword(Credentials credentials, String clientId) {
     return signText(credentials.deviceSecret().getBytes(UTF_8), clientId);
   }
 

@@ -3,7 +3,7 @@ package io.onelog.cli.admin;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.onelog.cli.client.Output;
 import io.onelog.core.codec.WireWriter;
-import io.onelog.kafka.KafkaDecompressor;
+import io.onelog.kafka.compression.KafkaDecompressor;
 import io.onelog.server.api.Bytes;
 import io.onelog.server.api.RecordView;
 import io.onelog.storage.Entry;

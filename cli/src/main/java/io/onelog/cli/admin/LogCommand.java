@@ -7,7 +7,7 @@ import io.onelog.cli.client.ExitCodes;
 import io.onelog.cli.client.Output;
 import io.onelog.cli.client.Quantities;
 import io.onelog.cli.client.Table;
-import io.onelog.kafka.KafkaDecompressor;
+import io.onelog.kafka.compression.KafkaDecompressor;
 import io.onelog.metadata.identity.IdentityFile;
 import io.onelog.server.api.Bytes;
 import io.onelog.storage.Entry;

@@ -1,10 +1,9 @@
 package io.onelog.core.time;
 
-import static io.onelog.core.Invariants.checkInvariant;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
-import io.onelog.core.NativeFunction;
+import io.onelog.core.os.NativeFunction;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.time.Duration;
@@ -58,7 +57,9 @@ public final class BootClock {
   private static long readNanos(NativeFunction getTime, int clockId) {
     long[] timespec = new long[2];
     int result = getTime.call(clockId, MemorySegment.ofArray(timespec));
-    checkInvariant(result == 0, "clock_gettime failed for clockId=%s", clockId);
+    if (result != 0) {
+      throw new IllegalStateException("clock_gettime failed for clockId=" + clockId);
+    }
     return TimeUnit.SECONDS.toNanos(timespec[0]) + timespec[1];
   }
 }

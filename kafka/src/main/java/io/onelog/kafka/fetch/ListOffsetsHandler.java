@@ -2,7 +2,7 @@ package io.onelog.kafka.fetch;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.loop.EventLoop;
-import io.onelog.kafka.KafkaDecompressor;
+import io.onelog.kafka.compression.KafkaDecompressor;
 import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.cluster.ShardAccess;
 import io.onelog.kafka.cluster.ShardLoops;

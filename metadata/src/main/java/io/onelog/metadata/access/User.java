@@ -88,7 +88,7 @@ public record User(
     return new User(name, roles, login, newQuota, loginVersion, firstLoginVersion);
   }
 
-  User withLoginVersions(long newLoginVersion, long newFirstLoginVersion) {
+  public User withLoginVersions(long newLoginVersion, long newFirstLoginVersion) {
     return new User(name, roles, login, quota, newLoginVersion, newFirstLoginVersion);
   }
 }

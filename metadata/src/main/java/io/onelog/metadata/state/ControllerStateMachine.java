@@ -13,7 +13,6 @@ import io.onelog.metadata.UpgradeState;
 import io.onelog.metadata.VoterSet;
 import io.onelog.metadata.access.AccessChange;
 import io.onelog.metadata.access.AccessControl;
-import io.onelog.metadata.access.AccessEditor;
 import io.onelog.metadata.state.ControllerRecord.CommandBatch;
 import io.onelog.metadata.state.NodeSession.AppliedBatch;
 import java.util.ArrayList;

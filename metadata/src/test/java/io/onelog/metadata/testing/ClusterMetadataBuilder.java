@@ -19,7 +19,7 @@ import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.metadata.access.AccessChange;
 import io.onelog.metadata.access.AccessControl;
-import io.onelog.metadata.access.AccessEditor;
+import io.onelog.metadata.state.AccessEditor;
 import io.onelog.metadata.capacity.HeapShare;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -3,7 +3,7 @@ package io.onelog.server.admin;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.ShardId;
-import io.onelog.kafka.KafkaDecompressor;
+import io.onelog.kafka.compression.KafkaDecompressor;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.replication.ReadListener;

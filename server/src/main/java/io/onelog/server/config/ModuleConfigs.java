@@ -9,7 +9,6 @@ import io.onelog.metadata.ratis.RatisConfig;
 import io.onelog.mqtt.MqttConfig;
 import io.onelog.mqtt.ReleaseConfig;
 import io.onelog.replication.ReplicationConfig;
-import io.onelog.server.http.HttpConfig;
 import io.onelog.session.SessionConfig;
 import io.onelog.storage.StorageConfig;
 import io.onelog.storage.disk.LocalFileSystem;

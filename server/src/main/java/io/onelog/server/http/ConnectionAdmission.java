@@ -1,5 +1,6 @@
 package io.onelog.server.http;
 
+import io.onelog.server.config.HttpConfig;
 import static java.util.Comparator.comparingLong;
 
 import io.micrometer.core.instrument.Counter;

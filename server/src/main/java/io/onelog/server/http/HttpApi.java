@@ -1,5 +1,6 @@
 package io.onelog.server.http;
 
+import io.onelog.server.config.HttpConfig;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.UnpooledByteBufAllocator;

@@ -1,5 +1,6 @@
 package io.onelog.server.http;
 
+import io.onelog.server.config.HttpConfig;
 import static io.netty.handler.codec.http.HttpVersion.HTTP_1_1;
 
 import io.netty.buffer.ByteBuf;

@@ -1,5 +1,6 @@
 package io.onelog.server.http;
 
+import io.onelog.server.config.HttpConfig;
 import io.onelog.server.http.ApiException.Code;
 import java.security.SecureRandom;
 import java.util.Base64;

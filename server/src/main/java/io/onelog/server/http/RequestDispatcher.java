@@ -1,5 +1,6 @@
 package io.onelog.server.http;
 
+import io.onelog.server.config.HttpConfig;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;

@@ -2,7 +2,7 @@ package io.onelog.server.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.onelog.kafka.KafkaDecompressor;
+import io.onelog.kafka.compression.KafkaDecompressor;
 import io.onelog.stream.record.RecordReader;
 import java.util.Arrays;
 import org.apache.kafka.common.compress.Compression;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import io.onelog.core.time.AppendTime;
-import io.onelog.kafka.KafkaDecompressor;
+import io.onelog.kafka.compression.KafkaDecompressor;
 import io.onelog.replication.EntryVisitor;
 import io.onelog.replication.ReadListener;
 import io.onelog.replication.RecordSource;

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.onelog.server.StartupChecks;
-import io.onelog.server.http.HttpConfig;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Collectors;

@@ -1,5 +1,6 @@
 package io.onelog.server.http;
 
+import io.onelog.server.config.HttpConfig;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

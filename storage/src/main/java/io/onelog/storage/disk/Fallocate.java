@@ -4,7 +4,7 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import io.onelog.core.NativeFunction;
+import io.onelog.core.os.NativeFunction;
 import java.lang.foreign.Arena;
 import java.nio.file.Path;
 import java.util.List;

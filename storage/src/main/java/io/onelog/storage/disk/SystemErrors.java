@@ -3,7 +3,7 @@ package io.onelog.storage.disk;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
-import io.onelog.core.NativeFunction;
+import io.onelog.core.os.NativeFunction;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.util.List;

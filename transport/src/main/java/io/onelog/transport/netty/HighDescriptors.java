@@ -3,7 +3,7 @@ package io.onelog.transport.netty;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import io.netty.channel.unix.Socket;
-import io.onelog.core.NativeFunction;
+import io.onelog.core.os.NativeFunction;
 import java.lang.foreign.Linker;
 import java.util.List;
 

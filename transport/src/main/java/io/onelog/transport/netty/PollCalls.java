@@ -3,7 +3,7 @@ package io.onelog.transport.netty;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import io.onelog.core.NativeFunction;
+import io.onelog.core.os.NativeFunction;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.util.List;

@@ -1,4 +1,4 @@
-package io.onelog.kafka;
+package io.onelog.kafka.compression;
 
 import java.io.IOException;
 import java.io.InputStream;

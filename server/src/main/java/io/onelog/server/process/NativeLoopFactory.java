@@ -1,5 +1,6 @@
-package io.onelog.server;
+package io.onelog.server.process;
 
+import io.onelog.server.LoopFactory;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.transport.netty.LoopGroup;
 import io.onelog.transport.netty.NativeEventLoop;

@@ -1,4 +1,4 @@
-package io.onelog.kafka;
+package io.onelog.kafka.compression;
 
 import com.github.luben.zstd.Zstd;
 import io.onelog.stream.record.Compression;

@@ -1,4 +1,4 @@
-package io.onelog.kafka;
+package io.onelog.kafka.compression;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;

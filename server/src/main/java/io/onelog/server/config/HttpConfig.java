@@ -1,4 +1,4 @@
-package io.onelog.server.http;
+package io.onelog.server.config;
 
 import java.time.Duration;
 

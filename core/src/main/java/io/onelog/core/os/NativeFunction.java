@@ -1,4 +1,4 @@
-package io.onelog.core;
+package io.onelog.core.os;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 

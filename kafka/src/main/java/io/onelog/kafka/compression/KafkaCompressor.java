@@ -1,4 +1,4 @@
-package io.onelog.kafka;
+package io.onelog.kafka.compression;
 
 import io.onelog.stream.record.Compression;
 import io.onelog.stream.record.Compressor;

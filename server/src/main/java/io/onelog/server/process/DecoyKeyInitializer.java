@@ -1,4 +1,4 @@
-package io.onelog.server;
+package io.onelog.server.process;
 
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.Command;

@@ -1,4 +1,4 @@
-package io.onelog.server;
+package io.onelog.server.process;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.onelog.core.Environment;

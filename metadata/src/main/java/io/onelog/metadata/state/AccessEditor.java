@@ -1,5 +1,10 @@
-package io.onelog.metadata.access;
+package io.onelog.metadata.state;
 
+import io.onelog.metadata.access.AccessChange;
+import io.onelog.metadata.access.AccessRule;
+import io.onelog.metadata.access.Subject;
+import io.onelog.metadata.access.AccessControl;
+import io.onelog.metadata.access.User;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.CommandResult.Status;
 import java.util.Collections;

@@ -1,5 +1,9 @@
-package io.onelog.server;
+package io.onelog.server.process;
 
+import io.onelog.server.Node;
+import io.onelog.server.UserAuthenticators;
+import io.onelog.server.GatewayRole;
+import io.onelog.server.BuildName;
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.Gauge;
@@ -25,7 +29,7 @@ import io.onelog.server.api.ClusterQueries;
 import io.onelog.server.config.NodeConfig;
 import io.onelog.server.http.HttpApi;
 import io.onelog.server.http.HttpAuthenticator;
-import io.onelog.server.http.HttpConfig;
+import io.onelog.server.config.HttpConfig;
 import io.onelog.server.http.Logins;
 import io.onelog.server.http.MainLoop;
 import io.onelog.server.http.PendingResetAuthenticator;

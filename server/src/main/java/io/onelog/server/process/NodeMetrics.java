@@ -1,5 +1,6 @@
-package io.onelog.server;
+package io.onelog.server.process;
 
+import io.onelog.server.Node;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;

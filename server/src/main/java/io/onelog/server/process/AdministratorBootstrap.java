@@ -1,4 +1,4 @@
-package io.onelog.server;
+package io.onelog.server.process;
 
 import static java.util.Objects.requireNonNull;
 

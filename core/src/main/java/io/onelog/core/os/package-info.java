@@ -1,0 +1,5 @@
+/** Calls into the C library. */
+@NullMarked
+package io.onelog.core.os;
+
+import org.jspecify.annotations.NullMarked;

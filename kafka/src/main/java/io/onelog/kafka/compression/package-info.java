@@ -1,0 +1,5 @@
+/** The codecs of record batches. */
+@NullMarked
+package io.onelog.kafka.compression;
+
+import org.jspecify.annotations.NullMarked;
