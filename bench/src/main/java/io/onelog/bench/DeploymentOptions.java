@@ -4,8 +4,8 @@ import static io.onelog.core.Ranges.checkRange;
 
 import io.onelog.bench.cluster.ClusterFile;
 import io.onelog.bench.cluster.MetricScraper;
-import io.onelog.bench.control.Deployment;
 import io.onelog.bench.cluster.PasswordImport;
+import io.onelog.bench.control.Deployment;
 import io.onelog.bench.workload.Addresses;
 import io.onelog.bench.workload.Credentials;
 import io.onelog.bench.workload.RunPlan;

@@ -1,10 +1,10 @@
 package io.onelog.kafka;
 
-import io.onelog.kafka.compression.KafkaDecompressor;
-import io.onelog.kafka.compression.KafkaCompressor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import io.onelog.kafka.compression.KafkaCompressor;
+import io.onelog.kafka.compression.KafkaDecompressor;
 import io.onelog.metadata.BatchConfig;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.stream.mapping.RecordDecoder;

@@ -67,6 +67,7 @@ class SettingExtremesTest {
       retention.unread.max.ms 0 MAX
       retention.unread.max.bytes 0 MAX
       mqtt.message.expiry.seconds 4294967295
+      mqtt.message.expiry.from timestamp
       mqtt.topic.template $streams/events/{key}/#
       cleanup.policy compact
       segment.bytes 1048576 MAX

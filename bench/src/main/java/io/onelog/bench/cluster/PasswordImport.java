@@ -1,9 +1,9 @@
 package io.onelog.bench.cluster;
 
-import io.onelog.bench.security.DeviceSecrets;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.onelog.bench.security.DeviceSecrets;
 import io.onelog.bench.workload.RunPlan;
 import java.io.IOException;
 import java.net.HttpURLConnection;

@@ -2,12 +2,12 @@ package io.onelog.kafka.fetch;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.loop.EventLoop;
-import io.onelog.kafka.compression.KafkaDecompressor;
 import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.cluster.ShardAccess;
 import io.onelog.kafka.cluster.ShardLoops;
 import io.onelog.kafka.cluster.ShardResolver;
 import io.onelog.kafka.cluster.ShardTasks;
+import io.onelog.kafka.compression.KafkaDecompressor;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.kafka.protocol.KafkaRequest;

@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
-import io.onelog.kafka.compression.KafkaCompressor;
 import io.onelog.kafka.KafkaConfig;
-import io.onelog.kafka.compression.KafkaDecompressor;
 import io.onelog.kafka.KafkaService;
+import io.onelog.kafka.compression.KafkaCompressor;
+import io.onelog.kafka.compression.KafkaDecompressor;
 import io.onelog.kafka.protocol.ConnectionLimits;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.ClusterSettings;

@@ -1,12 +1,12 @@
 package io.onelog.metadata.state;
 
-import io.onelog.metadata.access.AccessChange;
-import io.onelog.metadata.access.AccessRule;
-import io.onelog.metadata.access.Subject;
-import io.onelog.metadata.access.AccessControl;
-import io.onelog.metadata.access.User;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.CommandResult.Status;
+import io.onelog.metadata.access.AccessChange;
+import io.onelog.metadata.access.AccessControl;
+import io.onelog.metadata.access.AccessRule;
+import io.onelog.metadata.access.Subject;
+import io.onelog.metadata.access.User;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -14,6 +14,7 @@ import io.onelog.metadata.state.ControllerEntry;
 import io.onelog.metadata.state.ControllerRecord;
 import io.onelog.metadata.state.ControllerStateMachine;
 import io.onelog.testkit.Simulator;
+import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -63,9 +64,9 @@ class VoterReconcilerTest {
         Proxy.newProxyInstance(
             getClass().getClassLoader(),
             new Class<?>[] {type},
-            (_, method, _) -> {
-              calledMethods.add(method.getName());
-              return method.getReturnType() == boolean.class ? Boolean.TRUE : null;
-            }));
+            (_, method, _) ->
+                method.getReturnType() == Endpoint.class
+                    ? Endpoint.ofNode(0)
+                    : calledMethods.add(method.getName())));
   }
 }

@@ -1,16 +1,16 @@
 package io.onelog.metadata.state;
 
-import io.onelog.metadata.access.AccessOperation;
-import io.onelog.metadata.access.AccessChange;
-import io.onelog.metadata.access.AccessRule;
-import io.onelog.metadata.access.Resource;
-import io.onelog.metadata.access.Subject;
-import io.onelog.metadata.access.AccessControl;
-import io.onelog.metadata.access.User;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.onelog.metadata.CommandResult.Status;
+import io.onelog.metadata.access.AccessChange;
+import io.onelog.metadata.access.AccessControl;
+import io.onelog.metadata.access.AccessOperation;
+import io.onelog.metadata.access.AccessRule;
+import io.onelog.metadata.access.Resource;
+import io.onelog.metadata.access.Subject;
+import io.onelog.metadata.access.User;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

@@ -1,11 +1,11 @@
 package io.onelog.server.http;
 
-import io.onelog.server.config.HttpConfig;
 import static java.util.Comparator.comparingLong;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.onelog.server.config.HttpConfig;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.Collections;

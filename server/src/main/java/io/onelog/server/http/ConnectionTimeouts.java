@@ -1,10 +1,10 @@
 package io.onelog.server.http;
 
-import io.onelog.server.config.HttpConfig;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.onelog.server.config.HttpConfig;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;

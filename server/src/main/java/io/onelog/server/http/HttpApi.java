@@ -1,6 +1,5 @@
 package io.onelog.server.http;
 
-import io.onelog.server.config.HttpConfig;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.UnpooledByteBufAllocator;
@@ -13,6 +12,7 @@ import io.netty.channel.PreferHeapByteBufAllocator;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.onelog.server.config.HttpConfig;
 import io.onelog.server.config.ListenerAddress;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,6 +1,5 @@
 package io.onelog.server.http;
 
-import io.onelog.server.config.HttpConfig;
 import static io.netty.handler.codec.http.HttpVersion.HTTP_1_1;
 
 import io.netty.buffer.ByteBuf;
@@ -19,6 +18,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.ssl.SslHandler;
 import io.onelog.core.net.PeerIdentity;
+import io.onelog.server.config.HttpConfig;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;

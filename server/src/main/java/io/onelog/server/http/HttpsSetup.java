@@ -1,6 +1,5 @@
 package io.onelog.server.http;
 
-import io.onelog.server.config.HttpConfig;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandler;
 import io.onelog.core.net.PeerIdentity;

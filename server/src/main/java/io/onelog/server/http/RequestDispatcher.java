@@ -1,9 +1,9 @@
 package io.onelog.server.http;
 
-import io.onelog.server.config.HttpConfig;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
+import io.onelog.server.config.HttpConfig;
 import io.onelog.server.http.ApiException.Code;
 import java.io.IOException;
 import java.net.URI;

@@ -1,7 +1,7 @@
 package io.onelog.server.process;
 
-import io.onelog.server.LoopFactory;
 import io.onelog.core.loop.EventLoop;
+import io.onelog.server.LoopFactory;
 import io.onelog.transport.netty.LoopGroup;
 import io.onelog.transport.netty.NativeEventLoop;
 import java.time.Duration;

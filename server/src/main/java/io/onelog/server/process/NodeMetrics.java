@@ -1,6 +1,5 @@
 package io.onelog.server.process;
 
-import io.onelog.server.Node;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
@@ -12,6 +11,7 @@ import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.ShardInfo;
+import io.onelog.server.Node;
 import io.onelog.transport.netty.NativeEventLoop;
 import java.nio.file.Path;
 import java.util.function.BiPredicate;

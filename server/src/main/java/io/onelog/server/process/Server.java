@@ -1,9 +1,5 @@
 package io.onelog.server.process;
 
-import io.onelog.server.Node;
-import io.onelog.server.UserAuthenticators;
-import io.onelog.server.GatewayRole;
-import io.onelog.server.BuildName;
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.Gauge;
@@ -23,13 +19,17 @@ import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ratis.RatisConsensusLog;
 import io.onelog.metadata.service.VersionMarker;
 import io.onelog.mqtt.ReleaseConfig;
+import io.onelog.server.BuildName;
+import io.onelog.server.GatewayRole;
+import io.onelog.server.Node;
+import io.onelog.server.UserAuthenticators;
 import io.onelog.server.api.ApiContext;
 import io.onelog.server.api.ApiRoutes;
 import io.onelog.server.api.ClusterQueries;
+import io.onelog.server.config.HttpConfig;
 import io.onelog.server.config.NodeConfig;
 import io.onelog.server.http.HttpApi;
 import io.onelog.server.http.HttpAuthenticator;
-import io.onelog.server.config.HttpConfig;
 import io.onelog.server.http.Logins;
 import io.onelog.server.http.MainLoop;
 import io.onelog.server.http.PendingResetAuthenticator;

@@ -1,6 +1,5 @@
 package io.onelog.server.http;
 
-import io.onelog.server.config.HttpConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,6 +9,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpVersion;
 import io.onelog.core.net.PeerIdentity;
+import io.onelog.server.config.HttpConfig;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,10 +1,10 @@
 package io.onelog.server.http;
 
-import io.onelog.server.config.HttpConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.onelog.server.config.HttpConfig;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.List;

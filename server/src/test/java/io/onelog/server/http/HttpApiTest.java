@@ -1,12 +1,12 @@
 package io.onelog.server.http;
 
-import io.onelog.server.config.HttpConfig;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.onelog.core.HostPort;
+import io.onelog.server.config.HttpConfig;
 import io.onelog.server.config.ListenerAddress;
 import java.io.BufferedReader;
 import java.io.IOException;

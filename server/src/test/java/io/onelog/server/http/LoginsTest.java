@@ -1,9 +1,9 @@
 package io.onelog.server.http;
 
-import io.onelog.server.config.HttpConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.onelog.server.config.HttpConfig;
 import org.junit.jupiter.api.Test;
 
 class LoginsTest {

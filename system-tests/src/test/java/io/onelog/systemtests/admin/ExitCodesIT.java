@@ -75,12 +75,16 @@ class ExitCodesIT {
       1 0 0 3 3 node undrain 1
       1 1 1 3 3 node remove 1
       1 1 1 1 3 node accept-loss 0 --yes
-      1 1 1 1 3 node set-address 0 127.0.0.1:1
+      1 1 1 1 3 node set-address 0 127.0.0.1:1 --wait-timeout=0
       1 0 0 0 0 node restore --data-dir=backup
       1 0 0 0 0 cluster init --data-dir=backup
-      1 1 1 1 3 cluster start-without 0
+      1 1 1 1 3 cluster start-without 0 --wait-timeout=0
       1 1 1 1 3 node can-stop 0
       1 1 1 1 3 node can-stop 0 --wait --wait-timeout=0
+      1 1 1 1 3 node reserve-stop 9
+      1 0 0 3 3 node cancel-stop 0
+      1 0 0 0 3 upgrade status
+      1 0 0 3 3 upgrade finalize
       1 0 0 3 3 node balance on
       1 0 0 3 3 node move readings 0 --to=0,1,2
       1 0 0 0 3 voter list

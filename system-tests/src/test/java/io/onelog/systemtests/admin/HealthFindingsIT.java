@@ -116,6 +116,16 @@ class HealthFindingsIT {
   }
 
   @Test
+  void shouldReportNodeWithOtherShardLoopCount() throws Exception {
+    ClusterNode node = CLUSTER.getNode(3);
+
+    restartWithPrefix(node, List.of("env", "ONELOG_TUNING_TRANSPORT_SHARD_LOOP_COUNT=7"));
+    awaitFindings(observer, DEGRADED_EXIT_CODE, "node_incompatible");
+
+    restartWithPrefix(node, List.of());
+  }
+
+  @Test
   void shouldReportVoterThatCannotOpenItsLog() throws Exception {
     ClusterNode voter = CLUSTER.getNode(2);
     Path directory = voter.getDataDirectory().resolve("controller");

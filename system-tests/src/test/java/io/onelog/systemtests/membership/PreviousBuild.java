@@ -16,18 +16,17 @@ import javax.tools.ToolProvider;
 
 /**
  * The build from which an upgrade starts: the checkout that {@code PREVIOUS_BUILD} names, or else a
- * copy of this build that is compiled with {@link ClusterVersion#NEWEST} lowered by one. The copy's
- * decoders reject every frame, entry and file of the newest version.
+ * copy of this build that is compiled with {@link ClusterVersion#NEWEST} lowered. The copy's
+ * decoders reject every frame, entry and file of a later version.
  */
 final class PreviousBuild {
-  static final int VERSION = ClusterVersion.NEWEST.getNumber() - 1;
-
   private static final String CLASS_PATH = ClusterVersion.class.getName().replace('.', '/');
 
   private PreviousBuild() {}
 
-  /** Returns the launcher. A copy is created in {@code directory}. */
-  static String createLauncher(Path directory) throws IOException, InterruptedException {
+  /** Returns the launcher. A copy is created in {@code directory}, with {@code version}. */
+  static String createLauncher(Path directory, ClusterVersion version)
+      throws IOException, InterruptedException {
     String configuredDirectory = System.getenv("PREVIOUS_BUILD");
     if (configuredDirectory != null) {
       return new Checkout(Path.of(configuredDirectory)).getLauncher();
@@ -41,8 +40,7 @@ final class PreviousBuild {
     Path sourceFile =
         Files.writeString(
             directory.resolve("ClusterVersion.java"),
-            source.replace(
-                "NEWEST = " + ClusterVersion.NEWEST, "NEWEST = " + ClusterVersion.of(VERSION)));
+            source.replace("NEWEST = " + ClusterVersion.NEWEST, "NEWEST = " + version));
     assertThat(
             ToolProvider.getSystemJavaCompiler()
                 .run(

@@ -2,6 +2,7 @@ package io.onelog.systemtests.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.onelog.core.codec.ClusterVersion;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,12 +15,15 @@ import org.junit.jupiter.api.Test;
 class RollingUpgradeIT {
   private static final List<Integer> NODE_IDS = List.of(0, 1, 2);
   private static final String NEW_BUILD = OperatedCluster.LAUNCHER;
+  private static final int NEW_VERSION = ClusterVersion.NEWEST.getNumber();
 
   @Test
   void shouldUpgradeRollBackAndFinalizeUnderLoad() throws Exception {
     try (OperatedCluster cluster = new OperatedCluster("RollingUpgradeIT");
         AuditedLoad load = new AuditedLoad(cluster)) {
-      String oldBuild = PreviousBuild.createLauncher(cluster.getDirectory().resolve("previous"));
+      String oldBuild =
+          PreviousBuild.createLauncher(
+              cluster.getDirectory().resolve("previous"), ClusterVersion.OLDEST);
       cluster.selectBuild(oldBuild);
       for (int nodeId : NODE_IDS) {
         cluster.addNode(nodeId);
@@ -27,7 +31,7 @@ class RollingUpgradeIT {
       cluster.runSuccessfully("node wait 0 1 2");
 
       restartNodes(cluster, load, NEW_BUILD, List.of(0));
-      assertThat(cluster.runCommand("health").output()).contains("nodes run different builds");
+      assertThat(cluster.runCommand("health --json").output()).contains("builds_differ");
       assertRefusal(cluster, "upgrade finalize", "node 1 runs build", "cluster versions up to 1");
       restartNodes(cluster, load, NEW_BUILD, List.of(1));
       killAndRestartNode(cluster, load, NEW_BUILD, 0);
@@ -39,9 +43,12 @@ class RollingUpgradeIT {
       assertThat(cluster.runSuccessfully("upgrade status")).endsWith("The cluster version is 1.\n");
 
       restartNodes(cluster, load, NEW_BUILD, NODE_IDS);
-      assertThat(cluster.runSuccessfully("upgrade status")).contains("finalize` raises it to 2");
+      assertThat(cluster.runSuccessfully("upgrade status"))
+          .contains("finalize` raises it to " + NEW_VERSION);
+      assertThat(cluster.runCommand("health --json").output()).contains("upgrade_pending");
       load.ensureRunning(0, 1, 2);
-      assertThat(cluster.runSuccessfully("upgrade finalize")).contains("The cluster version is 2.");
+      assertThat(cluster.runSuccessfully("upgrade finalize"))
+          .contains("The cluster version is " + NEW_VERSION);
 
       cluster.runSuccessfully("node reserve-stop 0 --wait");
       killAndRestartNode(cluster, load, NEW_BUILD, 1);
@@ -101,7 +108,8 @@ class RollingUpgradeIT {
     assertThat(cluster.waitForExit(nodeId)).isEqualTo(2);
     assertThat(cluster.getPath(nodeId, ".log"))
         .content()
-        .containsPattern("has cluster version 2, and build .* supports versions up to 1");
+        .containsPattern(
+            "has cluster version " + NEW_VERSION + ", and build .* supports versions up to 1");
     assertThat(readModificationTimes(cluster.getPath(nodeId, ""))).isEqualTo(expectedTimes);
   }
 
