@@ -1,5 +1,6 @@
 package io.onelog.stream.protocol;
 
+import io.onelog.core.codec.ProtocolConstant;
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.stream.record.Slice;
@@ -17,7 +18,7 @@ import java.nio.ByteBuffer;
  */
 public final class ShardBatch extends ChannelHeader {
   /** A leader questions a writer's clock that seems to be further behind its own. */
-  public static final long MAX_CLOCK_LAG_MILLIS = 2000;
+  @ProtocolConstant public static final long MAX_CLOCK_LAG_MILLIS = 2000;
 
   private static final WireReader NO_INPUT = new WireReader(new byte[0]);
 
