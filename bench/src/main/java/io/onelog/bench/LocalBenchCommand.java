@@ -13,6 +13,7 @@ import io.onelog.bench.cluster.ProcessScope;
 import io.onelog.bench.fault.FaultContext;
 import io.onelog.bench.fault.FaultPlan;
 import io.onelog.bench.fault.LoadPeriod;
+import io.onelog.bench.workload.PayloadFormat;
 import io.onelog.bench.workload.Workload;
 import io.onelog.bench.workload.WorkloadKind;
 import java.io.IOException;
@@ -84,7 +85,7 @@ final class LocalBenchCommand extends AbstractBenchCommand {
       try (ApiClient api =
           new ApiClient(runOptions.deploymentOptions.createCredentials(), REQUEST_TIMEOUT)) {
         FaultContext context = new FaultContext(brokers, api, output::println);
-        prepareRun(context);
+        prepareRun(context, workload.payloadFormat());
         faults.prepareCluster(context);
         RunOptions.Outcome outcome =
             runOptions.runWorkload(workload, output, () -> injectFaults(faults, context, workload));
@@ -95,13 +96,14 @@ final class LocalBenchCommand extends AbstractBenchCommand {
     }
   }
 
-  private void prepareRun(FaultContext context) throws IOException, InterruptedException {
+  private void prepareRun(FaultContext context, PayloadFormat payloadFormat)
+      throws IOException, InterruptedException {
     ClusterFile cluster = context.brokers().getClusterFile();
     if (generatorCpus != null) {
       CpuAffinity.confineCurrentProcess(generatorCpus);
     }
     if (preloadSeconds > 0) {
-      preloadReadings(cluster, context.progress());
+      preloadReadings(cluster, payloadFormat, context.progress());
     }
     Integer deadNodeId = faultOptions.deadNodeId;
     if (deadNodeId != null) {
@@ -111,11 +113,13 @@ final class LocalBenchCommand extends AbstractBenchCommand {
     }
   }
 
-  private void preloadReadings(ClusterFile cluster, Consumer<String> progress)
+  private void preloadReadings(
+      ClusterFile cluster, PayloadFormat payloadFormat, Consumer<String> progress)
       throws IOException, InterruptedException {
     Workload workload =
         new WorkloadOptions()
             .setRate(500_000)
+            .setPayloadFormat(payloadFormat)
             .setGroupCount(0)
             .setWarmupSeconds(0)
             .setDurationSeconds(preloadSeconds)

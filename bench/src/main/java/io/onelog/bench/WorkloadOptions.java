@@ -3,8 +3,11 @@ package io.onelog.bench;
 import static java.util.Objects.requireNonNullElse;
 
 import io.onelog.bench.workload.GeneratorMode;
+import io.onelog.bench.workload.PayloadFormat;
 import io.onelog.bench.workload.Workload;
 import io.onelog.bench.workload.WorkloadKind;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -45,9 +48,16 @@ public final class WorkloadOptions {
   private int rampSeconds;
 
   @Option(
+      names = "--payload",
+      paramLabel = "FORMAT",
+      description =
+          "random: incompressible readings. json: a meter's values in about 400 bytes. Default: random; fleet-json: json.")
+  private @Nullable PayloadFormat payloadFormat;
+
+  @Option(
       names = "--payload-bytes",
       paramLabel = "N",
-      description = "Size of a reading. Default: ${DEFAULT-VALUE}.")
+      description = "Size of a random reading. Default: ${DEFAULT-VALUE}.")
   private int payloadBytes = 400;
 
   @Option(
@@ -162,6 +172,12 @@ public final class WorkloadOptions {
   private long retentionBytes;
 
   @Option(
+      names = "--topic-setting",
+      paramLabel = "NAME=VALUE",
+      description = "A setting of the readings topic, such as compression.type=zstd. Repeatable.")
+  private Map<String, String> topicSettings = new TreeMap<>();
+
+  @Option(
       names = "--producers",
       paramLabel = "N",
       description = "Producers of the stream workload. Default: ${DEFAULT-VALUE}.")
@@ -203,6 +219,11 @@ public final class WorkloadOptions {
 
   public WorkloadOptions setWarmupSeconds(int warmupSeconds) {
     this.warmupSeconds = warmupSeconds;
+    return this;
+  }
+
+  public WorkloadOptions setPayloadFormat(PayloadFormat payloadFormat) {
+    this.payloadFormat = payloadFormat;
     return this;
   }
 
@@ -252,6 +273,9 @@ public final class WorkloadOptions {
         warmupSeconds,
         rampSeconds,
         durationSeconds,
+        requireNonNullElse(
+            payloadFormat,
+            kind == WorkloadKind.FLEET_JSON ? PayloadFormat.JSON : PayloadFormat.RANDOM),
         payloadBytes,
         qos0Percent,
         requireNonNullElse(qos2Percent, Math.min(defaults.qos2Percent(), 100 - qos0Percent)),
@@ -269,6 +293,7 @@ public final class WorkloadOptions {
         fetchMinBytes,
         scannerCount,
         retentionBytes,
+        new TreeMap<>(topicSettings),
         producerCount,
         lingerMs,
         batchBytes,

@@ -120,12 +120,12 @@ public final class GroupTracker {
     if (!validPayload && keyDevice < 0) {
       return false; // Written by another client or run.
     }
-    if (!validPayload || keyDevice != PayloadCodec.getDevice(payload)) {
+    if (!validPayload || keyDevice != codec.getDevice(payload)) {
       String cause = validPayload ? " has a wrong key" : " has a wrong size or checksum";
       findings.add(scope, FindingKind.CORRUPTED, 1, describe(record) + cause);
       return false;
     }
-    int sequence = PayloadCodec.getSequence(payload);
+    int sequence = codec.getSequence(payload);
     if (!sequences.recordMessage((int) keyDevice, sequence)) {
       return false;
     }

@@ -90,9 +90,7 @@ public final class Coordinator {
 
   private Timeline prepareWorkers(WorkerPool pool) throws IOException, InterruptedException {
     fetchEndOffsets(); // Reports an unreachable broker before any worker is awaited.
-    if (workload.retentionBytes() > 0) {
-      KafkaClients.setRetentionBytes(plan, deployment.timeout());
-    }
+    KafkaClients.applyTopicSettings(plan, deployment.timeout());
     startWorkers(pool);
     long[] startOffsets = fetchEndOffsets();
     List<Assignment> assignments =

@@ -8,7 +8,6 @@ import io.onelog.bench.audit.FindingKind;
 import io.onelog.bench.audit.Findings;
 import io.onelog.bench.metrics.Counter;
 import io.onelog.bench.task.TaskContext;
-import io.onelog.bench.workload.PayloadCodec;
 import io.onelog.bench.workload.RunPlan;
 import java.util.HashSet;
 import java.util.Set;
@@ -67,13 +66,13 @@ final class CommandReceiver {
     String receivedTopic = packet.variableHeader().topicName();
     int expectedDevice = task.plan().workload().broadcast() ? RunPlan.BROADCAST_DEVICE : device;
     if (!context.commandCodec().isValid(payload)
-        || PayloadCodec.getDevice(payload) != expectedDevice
+        || context.commandCodec().getDevice(payload) != expectedDevice
         || !receivedTopic.equals(topic)) {
       String example = "device=" + device + " topic=" + receivedTopic + " bytes=" + payload.length;
       task.findings().add(Findings.COMMANDS, FindingKind.CORRUPTED, 1, example);
       return;
     }
-    int sequence = PayloadCodec.getSequence(payload);
+    int sequence = context.commandCodec().getSequence(payload);
     if (context.commands().recordMessage(device, sequence)) {
       long dueNanos = task.commandSchedule().getDueNanos(device, sequence);
       long nowNanos = task.clock().getElapsedNanos();

@@ -109,12 +109,12 @@ public final class SubscriberTask implements LoadTask {
       return;
     }
     if (!codec.isValid(payload)
-        || !topic.equals(topicPrefix + PayloadCodec.getDevice(payload) + "/readings")) {
+        || !topic.equals(topicPrefix + codec.getDevice(payload) + "/readings")) {
       reportFault(FindingKind.CORRUPTED, "topic=" + topic + " bytes=" + payload.length);
       return;
     }
-    int device = PayloadCodec.getDevice(payload);
-    int sequence = PayloadCodec.getSequence(payload);
+    int device = codec.getDevice(payload);
+    int sequence = codec.getSequence(payload);
     if (readings.recordMessage(device, sequence)) {
       latency.recordLatency(
           context.readingSchedule().getDueNanos(device, sequence),

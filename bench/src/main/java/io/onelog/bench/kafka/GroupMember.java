@@ -42,6 +42,7 @@ final class GroupMember implements ConsumerRebalanceListener {
   private final GroupTracker tracker;
   private final Consumer<byte[], byte[]> consumer;
   private final LatencyRecorder latency;
+  private final PayloadCodec codec;
 
   /** The next offset of each assigned partition. */
   private final Map<TopicPartition, Long> positions = new HashMap<>();
@@ -55,6 +56,7 @@ final class GroupMember implements ConsumerRebalanceListener {
     this.context = context;
     this.scope = Findings.getGroupScope(group);
     this.tracker = tracker;
+    this.codec = context.plan().createReadingCodec();
     this.consumer = consumer;
     this.latency = context.metrics().createRecorder(Latency.CONSUMER);
   }
@@ -154,8 +156,8 @@ final class GroupMember implements ConsumerRebalanceListener {
       synchronized (tracker) {
         for (ConsumerRecord<byte[], byte[]> record : records.records(partition)) {
           if (tracker.recordRead(record, position)) {
-            int device = PayloadCodec.getDevice(record.value());
-            int sequence = PayloadCodec.getSequence(record.value());
+            int device = codec.getDevice(record.value());
+            int sequence = codec.getSequence(record.value());
             latency.recordLatency(
                 context.readingSchedule().getDueNanos(device, sequence), nowNanos);
             readingCount++;

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -62,21 +63,30 @@ public final class KafkaClients {
     }
   }
 
-  /** Sets the workload's {@code retentionBytes} on each partition of the readings topic. */
-  public static void setRetentionBytes(RunPlan plan, Duration timeout)
+  /** Sets the workload's {@code topicSettings} and {@code retentionBytes} on the readings topic. */
+  public static void applyTopicSettings(RunPlan plan, Duration timeout)
       throws IOException, InterruptedException {
     var topic = new ConfigResource(ConfigResource.Type.TOPIC, RunPlan.READINGS_TOPIC);
-    var entry =
-        new ConfigEntry(
-            TopicConfig.RETENTION_BYTES_CONFIG, Long.toString(plan.workload().retentionBytes()));
-    try (Admin admin = createAdmin(plan, "retention")) {
+    Map<String, String> settings = new TreeMap<>(plan.workload().topicSettings());
+    if (plan.workload().retentionBytes() > 0) {
+      settings.put(
+          TopicConfig.RETENTION_BYTES_CONFIG, Long.toString(plan.workload().retentionBytes()));
+    }
+    if (settings.isEmpty()) {
+      return;
+    }
+    List<AlterConfigOp> changes =
+        settings.entrySet().stream()
+            .map(setting -> new ConfigEntry(setting.getKey(), setting.getValue()))
+            .map(entry -> new AlterConfigOp(entry, AlterConfigOp.OpType.SET))
+            .toList();
+    try (Admin admin = createAdmin(plan, "settings")) {
       admin
-          .incrementalAlterConfigs(
-              Map.of(topic, List.of(new AlterConfigOp(entry, AlterConfigOp.OpType.SET))))
+          .incrementalAlterConfigs(Map.of(topic, changes))
           .all()
           .get(timeout.toMillis(), TimeUnit.MILLISECONDS);
     } catch (ExecutionException | TimeoutException e) {
-      throw new IOException("cannot set " + entry.name() + "=" + entry.value() + ": " + e, e);
+      throw new IOException("cannot set " + settings + ": " + e, e);
     }
   }
 

@@ -5,6 +5,7 @@ import io.onelog.bench.audit.Finding;
 import io.onelog.bench.audit.FindingKind;
 import io.onelog.bench.metrics.Counter;
 import io.onelog.bench.metrics.Latency;
+import io.onelog.bench.workload.PayloadFormat;
 import io.onelog.bench.workload.Workload;
 import java.util.Formatter;
 import java.util.List;
@@ -43,13 +44,15 @@ public final class SummaryFormatter {
   private void appendWorkload() {
     Workload workload = report.plan().workload();
     output.format(
-        "%n%s: %,d %s, %,d readings/s of %,d bytes, %,d commands/s, %d groups, %d s after %d s of"
+        "%n%s: %,d %s, %,d readings/s of %s, %,d commands/s, %d groups, %d s after %d s of"
             + " warm-up%n",
         workload.kind(),
         workload.deviceCount(),
         workload.hasDevices() ? "devices" : "keys",
         workload.rate(),
-        workload.payloadBytes(),
+        workload.payloadFormat() == PayloadFormat.JSON
+            ? "JSON"
+            : "%,d bytes".formatted(workload.payloadBytes()),
         workload.commandRate(),
         workload.groupCount(),
         workload.durationSeconds(),

@@ -69,10 +69,12 @@ public record RunPlan(
   }
 
   public PayloadCodec createReadingCodec() {
-    return new PayloadCodec(runId, workload.payloadBytes());
+    return workload.payloadFormat() == PayloadFormat.JSON
+        ? new JsonPayloadCodec(runId)
+        : new RandomPayloadCodec(runId, workload.payloadBytes());
   }
 
   public PayloadCodec createCommandCodec() {
-    return new PayloadCodec(~runId, workload.commandBytes());
+    return new RandomPayloadCodec(~runId, workload.commandBytes());
   }
 }

@@ -3,6 +3,7 @@ package io.onelog.bench.workload;
 import static io.onelog.core.Ranges.checkMinimum;
 import static io.onelog.core.Ranges.checkRange;
 
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -18,6 +19,7 @@ public record Workload(
     int warmupSeconds,
     int rampSeconds,
     int durationSeconds,
+    PayloadFormat payloadFormat,
     int payloadBytes,
     int qos0Percent,
     int qos2Percent,
@@ -35,6 +37,7 @@ public record Workload(
     int fetchMinBytes,
     int scannerCount,
     long retentionBytes,
+    Map<String, String> topicSettings,
     int producerCount,
     int lingerMs,
     int batchBytes,
@@ -53,14 +56,14 @@ public record Workload(
     checkRange("--warmup", warmupSeconds, 0, MAX_SECONDS);
     checkRange("--ramp", rampSeconds, 0, warmupSeconds);
     checkRange("--duration", durationSeconds, 1, MAX_SECONDS);
-    checkRange("--payload-bytes", payloadBytes, PayloadCodec.HEADER_BYTES, MAX_PAYLOAD_BYTES);
+    checkRange("--payload-bytes", payloadBytes, RandomPayloadCodec.HEADER_BYTES, MAX_PAYLOAD_BYTES);
     checkRange("--qos0-percent", qos0Percent, 0, 100);
     checkRange("--qos2-percent", qos2Percent, 0, 100 - qos0Percent);
     checkRange("--max-in-flight", maxInFlight, 1, 65_534);
     checkRange("--keep-alive", keepAliveSeconds, 1, 65_535);
     checkRange("--reconnect-window-ms", reconnectWindowMs, 0, 3_600_000);
     checkRange("--command-rate", commandRate, 0, kind == WorkloadKind.STREAM ? 0 : 10_000_000);
-    checkRange("--command-bytes", commandBytes, PayloadCodec.HEADER_BYTES, MAX_PAYLOAD_BYTES);
+    checkRange("--command-bytes", commandBytes, RandomPayloadCodec.HEADER_BYTES, MAX_PAYLOAD_BYTES);
     checkRange("--groups", groupCount, 0, 1_000);
     checkRange("--consumers-per-group", consumersPerGroup, 1, 1_000);
     checkRange("--fetch-min-bytes", fetchMinBytes, 1, Integer.MAX_VALUE);

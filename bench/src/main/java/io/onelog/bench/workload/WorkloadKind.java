@@ -10,6 +10,8 @@ public enum WorkloadKind {
   FLEET(new Defaults(2_000_000, 200_000, 0, 1, 20, 2_000)),
   /** {@link #FLEET} with every device at QoS 2. */
   FLEET_EXACTLY_ONCE(new Defaults(2_000_000, 200_000, 0, 1, 100, 2_000)),
+  /** {@link #FLEET} with JSON readings. */
+  FLEET_JSON(new Defaults(2_000_000, 200_000, 0, 1, 20, 2_000)),
   /** Idempotent Kafka producers instead of devices; the device count is the number of keys. */
   STREAM(new Defaults(36_000, 200_000, 1, 1, 100, 0));
 
@@ -35,7 +37,7 @@ public enum WorkloadKind {
 
   /** Returns the default total rate. A smaller fleet keeps the rate of each device. */
   public int getDefaultRate(int deviceCount) {
-    if (this == FLEET || this == FLEET_EXACTLY_ONCE) {
+    if (this == FLEET || this == FLEET_EXACTLY_ONCE || this == FLEET_JSON) {
       return (int) Math.ceilDiv((long) defaults.rate() * deviceCount, defaults.deviceCount());
     }
     return defaults.rate();

@@ -20,7 +20,6 @@ import io.onelog.bench.audit.Finding;
 import io.onelog.bench.audit.FindingKind;
 import io.onelog.bench.metrics.Counter;
 import io.onelog.bench.workload.DeviceRange;
-import io.onelog.bench.workload.PayloadCodec;
 import io.onelog.bench.workload.RunPlan;
 import io.onelog.bench.workload.WorkloadKind;
 import java.util.ArrayDeque;
@@ -275,11 +274,11 @@ class DeviceTest implements Connector {
     return packets;
   }
 
-  private static String describePublish(MqttPublishMessage packet) {
+  private String describePublish(MqttPublishMessage packet) {
     return "PUBLISH %d #%d%s"
         .formatted(
             packet.variableHeader().packetId(),
-            PayloadCodec.getSequence(ByteBufUtil.getBytes(packet.payload())),
+            context.readingCodec().getSequence(ByteBufUtil.getBytes(packet.payload())),
             packet.fixedHeader().isDup() ? " DUP" : "");
   }
 }

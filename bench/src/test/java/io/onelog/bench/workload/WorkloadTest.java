@@ -3,14 +3,20 @@ package io.onelog.bench.workload;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.onelog.bench.TestPlans;
+import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IntSummaryStatistics;
+import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.zip.Deflater;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class WorkloadTest {
   private final RunPlan dense =
@@ -78,10 +84,27 @@ class WorkloadTest {
   }
 
   @Test
-  void shouldDetectAnyChangedByteOfPayload() {
-    PayloadCodec codec = dense.createReadingCodec();
+  void shouldCreateJsonReadingsWhoseEnergyOnlyRises() throws IOException {
+    PayloadCodec codec = new JsonPayloadCodec(1);
+    List<Long> energies = new ArrayList<>();
+    for (int sequence = 0; sequence < 1000; sequence += 7) {
+      byte[] payload = codec.encode(1_999_999, sequence);
+      assertThat(payload).hasSizeBetween(370, 430);
+      energies.add(new ObjectMapper().readTree(payload).get("import_wh").asLong());
+    }
+
+    assertThat(energies).isSorted().doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @EnumSource(PayloadFormat.class)
+  void shouldDetectAnyChangedByteOfPayload(PayloadFormat format) {
+    PayloadCodec codec =
+        format == PayloadFormat.JSON ? new JsonPayloadCodec(1) : dense.createReadingCodec();
     byte[] payload = codec.encode(3, 7);
 
+    assertThat(codec.getDevice(payload)).isEqualTo(3);
+    assertThat(codec.getSequence(payload)).isEqualTo(7);
     assertThat(codec.isValid(payload)).isTrue();
     for (int index = 0; index < payload.length; index++) {
       byte[] changed = payload.clone();
