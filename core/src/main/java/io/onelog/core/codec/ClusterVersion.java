@@ -10,13 +10,15 @@ public enum ClusterVersion {
   /** The first formats from which nodes upgrade one by one. */
   V1(1),
   /** Adds stop leases. */
-  V2(2);
+  V2(2),
+  /** Adds sites, repair, object storage and the built-in event streams. */
+  V3(3);
 
   /** The version of data that states none. */
   public static final ClusterVersion OLDEST = V1;
 
   /** The last version that this build decodes, and that of the clusters which it creates. */
-  public static final ClusterVersion NEWEST = V2;
+  public static final ClusterVersion NEWEST = V3;
 
   private static final List<ClusterVersion> ALL = List.of(values());
 
