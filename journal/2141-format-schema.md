@@ -16,3 +16,5 @@ The first extractor also listed the Kafka protocol's constants, and missed field
 
 **Cost.** A refactored encoder fails the test although its bytes are equal, and its author edits the line. A changed meaning or computation passes; only
 `RollingUpgradeIT` with a real previous build can find that. A version stays a draft, which is not compared, while several changes share it.
+
+**The first cluster versions, 1 and 2, were fixed in 69f98f07.** Every later build must roll from that one.
