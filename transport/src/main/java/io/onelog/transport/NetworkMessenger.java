@@ -83,8 +83,23 @@ public final class NetworkMessenger extends EndpointMessenger {
         new EndpointRelay(this, environment, new Endpoint(getLocalEndpoint().nodeId(), instance));
     EndpointMessenger previous = getProcess().endpoints().put(instance, relay.getEndpoint());
     checkInvariant(previous == null, "instance=%d is already attached", instance);
-    getLoop().execute(() -> relays.put(instance, relay));
+    getLoop().execute(() -> addRelay(instance, relay));
     return relay.getEndpoint();
+  }
+
+  /** Peers may connect while the node starts, so the endpoint first gets each link's state. */
+  private void addRelay(int instance, EndpointRelay relay) {
+    relays.put(instance, relay);
+    for (PeerLink link : links.values()) {
+      if (link.getLane() != Lane.LIVE) {
+        continue;
+      }
+      if (isConnected(link.getNodeId())) {
+        relay.forwardEvent(link, LinkEvent.CONNECTED);
+      } else if (link.isRefused()) {
+        relay.forwardRefusalState(link.getNodeId(), true);
+      }
+    }
   }
 
   @Override

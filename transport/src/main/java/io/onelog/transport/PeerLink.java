@@ -43,6 +43,10 @@ final class PeerLink {
     return nodeId;
   }
 
+  Lane getLane() {
+    return lane;
+  }
+
   /** As {@link Messenger#isRefusingConnections}. */
   boolean isRefused() {
     return isRefused;

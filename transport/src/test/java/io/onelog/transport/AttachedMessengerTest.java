@@ -83,6 +83,23 @@ class AttachedMessengerTest {
   }
 
   @Test
+  void shouldKnowLinksThatPrecedeItsAttachment() {
+    Node first = startNode(simulator, 0, 1);
+    startNode(simulator, 1, 1);
+    HostPort closedPort = new HostPort("host1", PORT + 1);
+    first.main().probeNode(1, closedPort);
+    first.main().probeNode(2, closedPort);
+    simulator.runFor(TIMEOUT);
+
+    Messenger late = first.main().attachEndpoint(first.process().getEnvironment(), LOOP_COUNT);
+    simulator.runFor(TIMEOUT);
+
+    assertThat(late.isConnected(1)).isTrue();
+    assertThat(late.isConnected(2)).isFalse();
+    assertThat(late.isRefusingConnections(Endpoint.ofNode(2))).isTrue();
+  }
+
+  @Test
   void shouldApplyTheFilterOfTheMainLoop() {
     Node first = startNode(simulator, 0, 1);
     Node second = startNode(simulator, 1, 1);
