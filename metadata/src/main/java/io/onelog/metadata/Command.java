@@ -74,10 +74,15 @@ public sealed interface Command {
 
   /**
    * Deletes the records below the committed {@code offset} of a shard that the sender leads in
-   * {@code leaderEpoch}, and that cannot commit a log-start entry.
+   * {@code leaderEpoch}, and counts those that the readers at {@code unreadPositions} lose.
    */
   @TypeId(1252)
-  record RaiseLogStart(ShardId shardId, int leaderEpoch, long offset) implements Command {}
+  record RaiseLogStart(
+      ShardId shardId,
+      int leaderEpoch,
+      long offset,
+      @Since(ClusterVersion.V3) List<UnreadPosition> unreadPositions)
+      implements Command {}
 
   /**
    * Creates a stream with the cluster's replication factor. The result's value is the stream id.

@@ -146,6 +146,18 @@ public interface ShardStateMachine {
     return false;
   }
 
+  /** Returns the index of the last entry that has changed which copies are served, or 0. */
+  default long getCompactionIndex() {
+    return 0;
+  }
+
+  /**
+   * Returns the greatest log start below which the state refers to all the records that are kept.
+   */
+  default long getCompactedEndOffset() {
+    return 0;
+  }
+
   /** Returns the records of {@code log}, preceded by the copies that compaction has kept. */
   default RecordSource extendRecords(Replica log) {
     return log;

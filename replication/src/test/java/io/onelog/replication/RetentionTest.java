@@ -206,16 +206,37 @@ class RetentionTest {
         .containsExactly("group billing", "client charger");
 
     configureStream(config -> config.withMaxUnreadMs(SHORT_RETENTION_MS));
-    assertThat(
-            cluster
-                .getNode(leaderId)
-                .metadataClient()
-                .getMetadata()
-                .getReaders()
-                .listUnreadRecords(UnreadTotal.Cause.RECORDS_DELETED))
+    assertThat(listUnreadDeletions())
         .containsExactly(
             new UnreadRecords("group billing", SHARD.streamId(), 877),
             new UnreadRecords("client charger", SHARD.streamId(), 500));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldCountUnreadRecordsIfLeaderCrashesAsTheirDeletionTakesEffect(boolean isExplicit) {
+    cluster.writeBatches(100);
+    commitGroupOffset(123);
+    if (isExplicit) {
+      cluster.getReplica(leaderId).advanceLogStart(1000, _ -> {});
+    } else {
+      StreamConfig config =
+          requireNonNull(cluster.getCluster().getMetadata().getStream(SHARD.streamId())).config();
+      executeCommand(
+          new Command.UpdateStreamConfig(
+              SHARD.streamId(),
+              config,
+              config.withRetentionMs(SHORT_RETENTION_MS).withMaxUnreadMs(SHORT_RETENTION_MS)));
+    }
+    cluster.runUntil(() -> cluster.getReplica(leaderId).getLogStartOffset() > 0);
+    cluster.getHost(leaderId).losePower();
+    cluster.runFor(SEVERAL_CHECKS);
+
+    Replica leader = cluster.waitForWritableLeader();
+    assertThat(leader.getLogStartOffset()).isEqualTo(1000);
+    assertThat(leader.isStateCurrent()).isTrue();
+    assertThat(listUnreadDeletions())
+        .containsExactly(new UnreadRecords("group billing", SHARD.streamId(), 877));
   }
 
   @Test
@@ -240,6 +261,8 @@ class RetentionTest {
 
     assertThat(cluster.getEventCount(leaderId, ReplicationEvent.UNREAD_RECORDS_DELETED))
         .isEqualTo(177);
+    assertThat(listUnreadDeletions())
+        .containsExactly(new UnreadRecords("group billing", SHARD.streamId(), 177));
   }
 
   @Test
@@ -302,6 +325,7 @@ class RetentionTest {
   void shouldResumeWritesIfBacklogOfFullFollowerExceedsItsReserve() {
     List<Integer> survivorIds = releaseGroupAfterDeathOnFullDisks(200);
 
+    assertThat(survivorIds).allMatch(nodeId -> cluster.getReplica(nodeId).isStateCurrent());
     assertThat(survivorIds)
         .allMatch(nodeId -> cluster.getNode(nodeId).store().getWriteCapacity().admitsWrite(true));
     assertThat(survivorIds).anyMatch(nodeId -> cluster.getReplica(nodeId).isWritable());
@@ -477,6 +501,14 @@ class RetentionTest {
         requireNonNull(cluster.getCluster().getMetadata().getStream(SHARD.streamId())).config();
     executeCommand(new Command.UpdateStreamConfig(SHARD.streamId(), config, change.apply(config)));
     cluster.runFor(SEVERAL_CHECKS);
+  }
+
+  private List<UnreadRecords> listUnreadDeletions() {
+    return cluster
+        .getCluster()
+        .getMetadata()
+        .getReaders()
+        .listUnreadRecords(UnreadTotal.Cause.RECORDS_DELETED);
   }
 
   private void commitGroupOffset(long offset) {

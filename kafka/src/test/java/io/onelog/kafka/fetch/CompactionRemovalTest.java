@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.loop.EventLoop;
 import io.onelog.kafka.testing.KafkaCluster;
+import io.onelog.metadata.Command;
 import io.onelog.replication.Replica;
 import io.onelog.storage.SegmentSummary;
 import io.onelog.testkit.SimulatedDisk;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.PrimitiveIterator;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -21,6 +24,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compaction removes only what the readers and the current settings allow. */
 class CompactionRemovalTest extends CompactedTopicFixture {
+  private static final int FULL_DISK_BYTES = 48 << 10;
+
   @ParameterizedTest
   @ValueSource(strings = {"compact", "compact,delete"})
   void shouldKeepEveryRecordForGroupAmongCompactedRecords(String policy) {
@@ -232,6 +237,41 @@ class CompactionRemovalTest extends CompactedTopicFixture {
   }
 
   @Test
+  void shouldResumeWritesIfMemberDiesWhileLaggingFollowerIsFull() {
+    createTopic();
+    commitOffset(0);
+    SplittableRandom random = new SplittableRandom(1);
+    IntStream.range(0, 60).forEach(index -> writeRandomValue("k" + index % 2, random));
+    compactOtherKeys();
+    int leaderId = getLeaderId();
+    int laggingId = (leaderId + 1) % KafkaCluster.NODE_COUNT;
+    int deadId = (leaderId + 2) % KafkaCluster.NODE_COUNT;
+    setFreeDiskBytes(laggingId, FULL_DISK_BYTES);
+    cluster.runFor(SEVERAL_CHECKS);
+    IntStream.range(0, 10).forEach(_ -> writeRandomValue("late", random));
+    cluster.runFor(SEVERAL_CHECKS);
+    cluster.crashNode(deadId);
+    cluster.runFor(SEVERAL_CHECKS);
+    assertThat(cluster.getNodes().getShard(shardId).isr()).doesNotContain(laggingId);
+
+    cluster
+        .getNodes()
+        .getMetadataCluster()
+        .executeCommand(leaderId, new Command.ReleaseGroup("slow", null));
+    cluster.runFor(SEVERAL_CHECKS.multipliedBy(4));
+
+    assertThat(cluster.getNodes().getShard(shardId).isr()).contains(laggingId);
+    writeRecord("last", "x");
+    assertConsistent(readAll());
+  }
+
+  private void writeRandomValue(String key, SplittableRandom random) {
+    byte[] value = new byte[50_000];
+    random.nextBytes(value);
+    writeRecord(key, HexFormat.of().formatHex(value));
+  }
+
+  @Test
   void shouldFreeChunksOfFailedPass() {
     startPassOnNearlyFullDisks();
 
@@ -296,9 +336,13 @@ class CompactionRemovalTest extends CompactedTopicFixture {
 
   private void setFreeDiskBytes(long freeBytes) {
     for (int nodeId = 0; nodeId < KafkaCluster.NODE_COUNT; nodeId++) {
-      SimulatedDisk disk = cluster.getProcess(nodeId).getHost().getDisk();
-      disk.setCapacityBytes(disk.getUsedBytes() + freeBytes);
+      setFreeDiskBytes(nodeId, freeBytes);
     }
+  }
+
+  private void setFreeDiskBytes(int nodeId, long freeBytes) {
+    SimulatedDisk disk = cluster.getProcess(nodeId).getHost().getDisk();
+    disk.setCapacityBytes(disk.getUsedBytes() + freeBytes);
   }
 
   private double getCopiedBytes() {

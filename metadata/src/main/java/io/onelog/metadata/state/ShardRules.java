@@ -62,6 +62,7 @@ final class ShardRules {
         || shard.leaderEpoch() != command.leaderEpoch()) {
       return createNotLeaderFailure(nodeId, command.shardId(), command.leaderEpoch());
     }
+    UnreadReports.countDeletion(state, shard.minLogStartOffset(), command);
     state.putShard(command.shardId(), shard.withMinLogStartOffset(command.offset()));
     return CommandResult.OK;
   }

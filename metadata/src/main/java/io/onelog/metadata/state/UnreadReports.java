@@ -112,6 +112,24 @@ final class UnreadReports {
     return CommandResult.OK;
   }
 
+  /** The records below {@code countedOffset} have been counted, so a repetition adds nothing. */
+  static void countDeletion(
+      ControllerState state, long countedOffset, Command.RaiseLogStart command) {
+    List<UnreadRecords> unread =
+        command.unreadPositions().stream()
+            .map(
+                position ->
+                    new UnreadRecords(
+                        position.holder(),
+                        command.shardId().streamId(),
+                        position.countDeletedRecords(countedOffset, command.offset())))
+            .filter(records -> records.recordCount() > 0)
+            .toList();
+    if (command.offset() > countedOffset && !unread.isEmpty()) {
+      addToTotals(state, Cause.RECORDS_DELETED, unread);
+    }
+  }
+
   static void expireTotals(ControllerState state) {
     List<UnreadTotal> totals = new ArrayList<>(state.getReaders().unreadTotals());
     if (totals.removeIf(total -> state.runningTimeMs - total.updatedAtMs() > MAX_AGE.toMillis())) {

@@ -4,17 +4,16 @@ import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.UnreadRecords;
-import io.onelog.metadata.UnreadTotal;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Sends the records that one loop has deleted unread to the controller, one report at a time. */
+/**
+ * Reports the records that one loop has deleted unread without the controller, one report at a
+ * time.
+ */
 public final class UnreadDeletionReporter {
-  private static final Logger LOGGER = LoggerFactory.getLogger(UnreadDeletionReporter.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
   /** The controller keeps no more totals. */
@@ -47,16 +46,6 @@ public final class UnreadDeletionReporter {
     submitReport(
         new Command.ReportUnreadDeletions(
             loop.getRandom().nextLong(), List.copyOf(unsentRecords.values())));
-    // A reader that already has a total was logged when that began.
-    client
-        .getMetadata()
-        .getReaders()
-        .listUnreadRecords(UnreadTotal.Cause.RECORDS_DELETED)
-        .forEach(known -> unsentRecords.remove(known.getReader()));
-    if (!unsentRecords.isEmpty()) {
-      LOGGER.warn(
-          "Deleted records that had not been read: {}", List.copyOf(unsentRecords.values()));
-    }
     unsentRecords.clear();
   }
 

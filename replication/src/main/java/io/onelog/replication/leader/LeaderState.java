@@ -5,7 +5,6 @@ import static io.onelog.core.Invariants.checkInvariant;
 import io.onelog.core.time.AppendTime;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
-import io.onelog.replication.RemovedRecords;
 import io.onelog.replication.ResultCallback;
 import io.onelog.replication.RetentionGuard;
 import io.onelog.replication.ShardStateMachine;
@@ -36,7 +35,7 @@ public final class LeaderState {
   private final GroupCommit groupCommit;
   private final RoundClock roundClock;
   private final ReplicaLog log;
-  private final UnreadDeletionCounter unreadDeletions;
+  private final LogStartCommitter logStartCommitter;
   private final ShardLog storedLog;
   private final ShardStateMachine stateMachine;
   private final int epoch;
@@ -83,7 +82,7 @@ public final class LeaderState {
     this.groupCommit = groupCommit;
     this.roundClock = context.getSharedState().getRoundClock();
     this.log = log;
-    this.unreadDeletions = new UnreadDeletionCounter(context, log.getShardId());
+    this.logStartCommitter = new LogStartCommitter(context, this);
     this.storedLog = log.getStoredLog();
     this.stateMachine = log.getDriver().getStateMachine();
     this.epoch = shard.leaderEpoch();
@@ -193,23 +192,14 @@ public final class LeaderState {
     return replicateEncodedEntry();
   }
 
-  /** Appends a log-start entry. A ready leader is required. */
+  /** Deletes the committed records below {@code offset}. A ready leader is required. */
   public void advanceLogStart(long offset, ResultCallback callback) {
-    flushStateMachine();
+    logStartCommitter.commitLogStart(offset, List.of(), callback);
+  }
 
-    long startOffset = log.getLogStartOffset();
-    long endOffset = Math.min(offset, log.getCommitOffset());
-    RemovedRecords compacted = log.getStateMachine().getRecordsAwaitingRemoval();
-    long index = appendLogStart(endOffset);
-    commitWaiters.addWaiter(
-        index,
-        context.getTickNanos(),
-        isCommitted -> {
-          if (isCommitted) {
-            unreadDeletions.countForGroups(startOffset, endOffset, compacted);
-          }
-          callback.onResult(isCommitted);
-        });
+  void commitLogStartEntry(long offset, ResultCallback callback) {
+    flushStateMachine();
+    commitWaiters.addWaiter(appendLogStart(offset), context.getTickNanos(), callback);
   }
 
   /**
@@ -234,8 +224,8 @@ public final class LeaderState {
         EntryType.LOG_START, ByteBuffer.allocate(Long.BYTES).putLong(0, offset));
   }
 
-  UnreadDeletionCounter getUnreadDeletions() {
-    return unreadDeletions;
+  LogStartCommitter getLogStartCommitter() {
+    return logStartCommitter;
   }
 
   /** Starts a round whose answer proves that a quorum had not yet voted in a later epoch. */
@@ -309,6 +299,7 @@ public final class LeaderState {
     lostOffsetSearch.onTick();
     baseOffsetInitializer.retryIfWaiting();
     damagedLogRecovery.onTick();
+    logStartCommitter.logMissingLogStart();
     leaderTransfer.onTick(hasDiskSpace(), !ready && !log.getDriver().isCurrent());
     advanceCommit();
     int failedCount = confirmations.failExpired(context::isResponseOverdue);
@@ -383,6 +374,7 @@ public final class LeaderState {
     ready = false;
     lostOffsetSearch.close();
     damagedLogRecovery.close();
+    logStartCommitter.close();
     links.forEach(FollowerLink::close);
     if (wasReady) {
       stateMachine.onLeadershipLost();

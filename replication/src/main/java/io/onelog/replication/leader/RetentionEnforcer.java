@@ -1,13 +1,11 @@
 package io.onelog.replication.leader;
 
-import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.UnreadPosition;
 import io.onelog.metadata.UnreadRecords;
-import io.onelog.replication.RemovedRecords;
-import io.onelog.replication.ResultCallback;
 import io.onelog.replication.RetentionGuard;
 import io.onelog.replication.RetentionHold;
 import io.onelog.replication.context.ReplicationContext;
@@ -41,11 +39,11 @@ public final class RetentionEnforcer {
   private final LeaderState leaderState;
   private final ReplicaLog log;
   private final RetentionGuard guard;
+  private final LogStartCommitter committer;
   private List<RetentionHold> holds = List.of();
   private boolean awaitsGuard;
   private boolean holdLogged;
   private long pendingLogStartOffset;
-  private boolean isPendingAtController;
 
   public RetentionEnforcer(
       ReplicationContext context, LeaderState leaderState, RetentionGuard guard) {
@@ -53,6 +51,7 @@ public final class RetentionEnforcer {
     this.leaderState = leaderState;
     this.log = leaderState.getLog();
     this.guard = guard;
+    this.committer = leaderState.getLogStartCommitter();
   }
 
   /** Returns the readers that limited the last check, the slowest first. */
@@ -64,7 +63,7 @@ public final class RetentionEnforcer {
   public long getPendingLogStartOffset() {
     return pendingLogStartOffset > 0
             && (leaderState.hasResponsiveMember()
-                || (isPendingAtController && deletesThroughController()))
+                || (committer.hasCommandInFlight() && committer.dependsOnController()))
         ? pendingLogStartOffset
         : 0;
   }
@@ -157,22 +156,8 @@ public final class RetentionEnforcer {
   }
 
   private boolean canDelete() {
-    return deletesThroughController()
+    return committer.dependsOnController()
         || (leaderState.isReady() && context.getMetadataClient().isControllerReachable());
-  }
-
-  /**
-   * Without a member the shard commits nothing, and a follower with a full disk cannot become one
-   * before a deletion. Compaction changes the shard's state, and so needs the entry.
-   */
-  private boolean deletesThroughController() {
-    StreamInfo stream = context.getMetadata().getStream(log.getShardId().streamId());
-    return !leaderState.hasResponsiveMember()
-        && context.getMetadataClient().isControllerReachable()
-        && stream != null
-        && !stream.config().cleanup().isCompacted()
-        && log.getDriver().isCurrent()
-        && !log.getStateMachine().keepsCompactedRecords();
   }
 
   /** Returns the log start offset that {@code limits} and the groups' current offsets allow. */
@@ -268,40 +253,12 @@ public final class RetentionEnforcer {
     long startOffset = log.getLogStartOffset();
     pendingLogStartOffset = offset > startOffset ? offset : 0;
     if (offset > startOffset) {
-      commitLogStart(
+      committer.commitLogStart(
           offset,
-          isCommitted -> {
-            pendingLogStartOffset = 0;
-            if (isCommitted) {
-              for (Position session : sessions) {
-                leaderState
-                    .getUnreadDeletions()
-                    .countForHolder(
-                        session.holder(), offset - Math.max(startOffset, session.offset()));
-              }
-            }
-          });
+          sessions.stream()
+              .map(session -> new UnreadPosition(session.holder(), session.offset(), 0))
+              .toList(),
+          _ -> pendingLogStartOffset = 0);
     }
-  }
-
-  private void commitLogStart(long offset, ResultCallback callback) {
-    isPendingAtController = deletesThroughController();
-    if (!isPendingAtController) {
-      leaderState.advanceLogStart(offset, callback);
-      return;
-    }
-    long startOffset = log.getLogStartOffset();
-    context
-        .getMetadataClient()
-        .submit(
-            new Command.RaiseLogStart(log.getShardId(), leaderState.getEpoch(), offset),
-            result -> {
-              if (result.isOk()) {
-                leaderState
-                    .getUnreadDeletions()
-                    .countForGroups(startOffset, offset, RemovedRecords.NONE);
-              }
-              callback.onResult(result.isOk());
-            });
   }
 }

@@ -152,6 +152,7 @@ public final class ReplicaLog {
    * retainedIndex}, and asks for a snapshot if only the lack of one keeps a segment.
    */
   public void deleteObsoleteSegments(long startOffset, long retainedIndex) {
+    driver.adoptLogStart(startOffset);
     long lastObsoleteIndex = findLastObsoleteIndex(startOffset, retainedIndex);
     long deletableEndOffset = driver.getDeletableEndOffset();
     long lastCoveredIndex =

@@ -127,6 +127,17 @@ public final class StateMachineDriver {
         : Long.MAX_VALUE;
   }
 
+  /**
+   * Applies as much of the committed log start {@code offset} as the state's copies allow. A
+   * follower with a full disk needs the space before it can receive the log-start entry.
+   */
+  void adoptLogStart(long offset) {
+    if (isCurrent() && stateMachine.getCompactionIndex() <= log.getCommitIndex()) {
+      logStartOffset =
+          Math.max(logStartOffset, Math.min(offset, stateMachine.getCompactedEndOffset()));
+    }
+  }
+
   void setSnapshotLogStartOffset(long offset) {
     snapshotLogStartOffset = offset;
   }

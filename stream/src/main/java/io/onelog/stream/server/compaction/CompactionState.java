@@ -47,6 +47,16 @@ public record CompactionState(
   }
 
   /**
+   * Returns the greatest log start that the last pass covers, or 0 if {@code stream} forbids it.
+   */
+  public long getCoveredEndOffset(StreamConfig stream) {
+    long endOffset = getLatestIndex().endOffset();
+    return getLatestIndex().coversLogStart(endOffset) && lastPass.ages().areAllowedBy(stream)
+        ? endOffset
+        : 0;
+  }
+
+  /**
    * Returns the result that the next pass continues, and whose end the log start may reach. If
    * {@code stream} no longer allows the last pass's removals, that is only what readers get now.
    */

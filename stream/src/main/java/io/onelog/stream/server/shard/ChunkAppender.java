@@ -13,11 +13,16 @@ import io.onelog.stream.server.compaction.PassIdentity;
 import io.onelog.stream.server.compaction.PassResult;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /** Appends the results of compaction as entries of their own, for one leader epoch. */
 record ChunkAppender(
-    Replica replica, StreamShardState state, EntryAppender appender, Supplier<StreamConfig> config)
+    Replica replica,
+    StreamShardState state,
+    EntryAppender appender,
+    Supplier<StreamConfig> config,
+    LongConsumer resultIndexListener)
     implements CompactionLog {
   @Override
   public CompactionState getState() {
@@ -54,11 +59,13 @@ record ChunkAppender(
   public void appendPassResult(PassIdentity pass, PassResult result) {
     appendChange(
         log -> state.getCompactionPart().endPass(pass, result, replica.getLogStartOffset(), log));
+    resultIndexListener.accept(replica.getLastIndex());
   }
 
   void appendLossRecord() {
     appendChange(
         log -> state.getCompactionPart().recordLostEntries(replica.getLogStartOffset(), log));
+    resultIndexListener.accept(replica.getLastIndex());
   }
 
   private void appendChange(Consumer<WireWriter> change) {

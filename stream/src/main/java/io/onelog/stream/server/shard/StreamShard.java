@@ -15,6 +15,7 @@ import io.onelog.storage.Entry;
 import io.onelog.stream.record.RecordBatch;
 import io.onelog.stream.server.compaction.CompactedChunkIndex;
 import io.onelog.stream.server.compaction.CompactedRecords;
+import io.onelog.stream.server.compaction.CompactionState;
 import io.onelog.stream.server.retained.RetainedChange;
 import io.onelog.stream.server.retained.RetainedQuota;
 import io.onelog.stream.server.retained.RetainedRemover;
@@ -43,6 +44,7 @@ final class StreamShard
 
   private StreamShardState state;
   private @Nullable Leadership leadership;
+  private long compactionIndex;
 
   /** The parts that exist only while this replica is a ready leader. */
   record Leadership(
@@ -122,7 +124,11 @@ final class StreamShard
       return;
     }
     deferredChanges.applyTo(state);
+    CompactionState compaction = state.getCompaction();
     state.apply(changes);
+    if (!state.getCompaction().equals(compaction)) {
+      compactionIndex = entry.getIndex();
+    }
     state = state.reduceIfSealed(template);
     if (state.getRetainedPart().hasRetainedRecords()) {
       AppendTime appendTime = RecordTimes.fromEntry(entry).getAppendTime(entry.getBaseOffset());
@@ -153,6 +159,7 @@ final class StreamShard
   @Override
   public SlicedTask beginRestore(@Nullable ByteBuffer snapshot) {
     deferredChanges.clear();
+    compactionIndex = 0;
     state = new StreamShardState(template);
     SlicedTask restore = snapshot == null ? SlicedTask.COMPLETE : state.beginRestore(snapshot);
     return sliceBytes -> {
@@ -264,13 +271,23 @@ final class StreamShard
   @Override
   public long compactLog(StreamConfig config) {
     return leadership == null
-        ? 0
-        : context
-            .compactor()
-            .compactLog(
-                replica,
-                new ChunkAppender(replica, state, leadership.appender(), this::getConfig),
-                config);
+        ? state.getCompaction().getCoveredEndOffset(config)
+        : context.compactor().compactLog(replica, createChunkAppender(leadership), config);
+  }
+
+  private ChunkAppender createChunkAppender(Leadership current) {
+    return new ChunkAppender(
+        replica, state, current.appender(), this::getConfig, index -> compactionIndex = index);
+  }
+
+  @Override
+  public long getCompactionIndex() {
+    return compactionIndex;
+  }
+
+  @Override
+  public long getCompactedEndOffset() {
+    return state.getCompaction().getCoveredEndOffset(getConfig());
   }
 
   @Override
@@ -288,7 +305,7 @@ final class StreamShard
     if (leadership == null) {
       state.getCompactionPart().recordLostEntries(replica.getLogStartOffset(), new WireWriter());
     } else {
-      new ChunkAppender(replica, state, leadership.appender(), this::getConfig).appendLossRecord();
+      createChunkAppender(leadership).appendLossRecord();
     }
   }
 
