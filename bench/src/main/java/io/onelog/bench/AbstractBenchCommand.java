@@ -1,5 +1,6 @@
 package io.onelog.bench;
 
+import io.onelog.bench.fault.NetworkNamespace;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -27,9 +28,18 @@ abstract class AbstractBenchCommand implements Callable<Integer> {
    */
   abstract boolean execute(PrintWriter output) throws IOException, InterruptedException;
 
+  /** Returns whether the command changes packet filters, and so must run in its own namespace. */
+  boolean needsNetworkNamespace() {
+    return false;
+  }
+
   @Override
   public final Integer call() throws InterruptedException {
     try {
+      if (needsNetworkNamespace() && !NetworkNamespace.isEntered()) {
+        return NetworkNamespace.runLauncher(
+            spec.root().commandLine().getParseResult().originalArgs());
+      }
       return execute(spec.commandLine().getOut()) ? EXIT_OK : EXIT_AUDIT_FAILED;
     } catch (IllegalArgumentException | IOException | UncheckedIOException e) {
       spec.commandLine().getErr().println("onelog bench: " + e.getMessage());

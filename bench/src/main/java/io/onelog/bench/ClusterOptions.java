@@ -1,9 +1,12 @@
 package io.onelog.bench;
 
+import static io.onelog.core.Ranges.checkMinimum;
+
 import io.onelog.bench.cluster.Checkout;
 import io.onelog.bench.cluster.ClusterSpec;
 import io.onelog.bench.cluster.CpuAffinity;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -55,13 +58,43 @@ final class ClusterOptions {
   @Option(names = "--gateways", paramLabel = "N", description = "Passed to onelog local.")
   private @Nullable Integer gatewayCount;
 
+  @Option(
+      names = "--devices-on-gateways",
+      description = "Devices connect only to the nodes of --gateways.")
+  boolean usesOnlyGateways;
+
+  @Option(
+      names = "--sites",
+      paramLabel = "N",
+      description = "Assign the nodes in turn to this many sites. Kafka clients are in the first.")
+  int siteCount;
+
+  @Option(
+      names = "--site-round-trip",
+      paramLabel = "MS",
+      description = "The round trip between sites. Default: ${DEFAULT-VALUE}.")
+  private int siteRoundTripMs = 10;
+
   @Option(names = "--shards", paramLabel = "N", description = "Passed to onelog local.")
   private @Nullable Integer shardCount;
 
   @Option(names = "--port-offset", paramLabel = "N", description = "Passed to onelog local.")
   private @Nullable Integer portOffset;
 
-  ClusterSpec createSpec() throws InterruptedException {
+  /** Returns the round trip between two sites, which is zero without sites. */
+  Duration getSiteRoundTrip() {
+    return Duration.ofMillis(siteCount > 1 ? siteRoundTripMs : 0);
+  }
+
+  ClusterSpec createSpec(boolean usesGroupIds) throws InterruptedException {
+    checkMinimum("--sites", siteCount, 0);
+    checkMinimum("--site-round-trip", siteRoundTripMs, 0);
+    if (peer != null && siteCount > 0) {
+      throw new IllegalArgumentException("--sites cannot be combined with --peer");
+    }
+    if (usesOnlyGateways && (gatewayCount == null || gatewayCount == 0)) {
+      throw new IllegalArgumentException("--devices-on-gateways needs --gateways");
+    }
     if (peer != null && !cpusByNode.isEmpty()) {
       throw new IllegalArgumentException("--broker-cpus cannot be combined with --peer");
     }
@@ -76,7 +109,8 @@ final class ClusterOptions {
     peerSettings.forEach(setting -> addArgument(arguments, "--set", setting));
     Checkout checkout =
         checkoutDirectory == null ? Checkout.findCurrent() : new Checkout(checkoutDirectory);
-    return new ClusterSpec(checkout, peer, arguments, new HashMap<>(environment), cpusByNode);
+    return new ClusterSpec(
+        checkout, peer, arguments, new HashMap<>(environment), cpusByNode, siteCount, usesGroupIds);
   }
 
   private static void addArgument(List<String> arguments, String option, @Nullable Object value) {

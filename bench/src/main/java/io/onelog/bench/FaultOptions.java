@@ -49,7 +49,8 @@ final class FaultOptions {
       paramLabel = "KIND",
       description =
           "Inject one fault, then report the longest stalls and the needless elections: kill,"
-              + " freeze, stop (SIGTERM), restart, partition (under unshare -rn) or none.")
+              + " freeze, stop (SIGTERM), restart, partition, silent-site, slow-cpu, packet-loss, packet-delay,"
+              + " cut-link, kill-two or none.")
   private SingleFault.@Nullable Kind kind;
 
   @Option(
@@ -71,7 +72,7 @@ final class FaultOptions {
       names = "--fault-duration",
       paramLabel = "SECONDS",
       description =
-          "Time until a freeze or partition ends, or a killed node starts. Default: ${DEFAULT-VALUE}.")
+          "Time until the fault ends, a killed node starts, or the second node is killed. Default: ${DEFAULT-VALUE}.")
   private int durationSeconds = 5;
 
   @Option(
@@ -81,6 +82,10 @@ final class FaultOptions {
           "During the measurement, restart each node on the build in this checkout or unpacked release,"
               + " and then on the original one again. Needs a --duration of about 60 s for each restart.")
   @Nullable Path upgradeDirectory;
+
+  boolean affectsNetwork() {
+    return kind != null && kind.affectsNetwork();
+  }
 
   /** Throws {@link IllegalArgumentException} if the options are invalid or exclude each other. */
   FaultPlan createPlan(boolean usesPeer) {

@@ -10,9 +10,11 @@ import io.onelog.bench.cluster.ClusterFile;
 import io.onelog.bench.cluster.ClusterSpec;
 import io.onelog.bench.cluster.CpuAffinity;
 import io.onelog.bench.cluster.ProcessScope;
+import io.onelog.bench.fault.EmulatedNetwork;
 import io.onelog.bench.fault.FaultContext;
 import io.onelog.bench.fault.FaultPlan;
 import io.onelog.bench.fault.LoadPeriod;
+import io.onelog.bench.fault.NetworkNamespace;
 import io.onelog.bench.workload.PayloadFormat;
 import io.onelog.bench.workload.Workload;
 import io.onelog.bench.workload.WorkloadKind;
@@ -63,6 +65,11 @@ final class LocalBenchCommand extends AbstractBenchCommand {
   @Mixin private final RunOptions runOptions = new RunOptions();
 
   @Override
+  boolean needsNetworkNamespace() {
+    return clusterOptions.getSiteRoundTrip().isPositive() || faultOptions.affectsNetwork();
+  }
+
+  @Override
   boolean execute(PrintWriter output) throws IOException, InterruptedException {
     if (clusterOptions.peer != null && clusterOptions.peer.startsWith("bare-")) {
       runOptions.workloadOptions.setGroupCount(0).setCommandRate(0);
@@ -70,21 +77,33 @@ final class LocalBenchCommand extends AbstractBenchCommand {
     if (faultOptions.upgradeDirectory != null) {
       runOptions.workloadOptions.setTimesByConnection();
     }
+    if (clusterOptions.siteCount > 1) {
+      runOptions.workloadOptions.setSpansSites();
+    }
     Workload workload = runOptions.workloadOptions.createWorkload(kind);
     checkMinimum("--preload", preloadSeconds, 0);
     if (generatorCpus != null) {
       CpuAffinity.checkCpuList("--generator-cpus", generatorCpus);
     }
     FaultPlan faults = faultOptions.createPlan(clusterOptions.peer != null);
-    ClusterSpec clusterSpec = clusterOptions.createSpec();
+    ClusterSpec clusterSpec = clusterOptions.createSpec(needsNetworkNamespace());
+    if (needsNetworkNamespace()) {
+      NetworkNamespace.enableLoopback();
+      EmulatedNetwork.markConnections();
+    }
     faults.prepareHost(clusterSpec.environment());
     try (ProcessScope scope = new ProcessScope("onelog-benchmark.", keepsDirectory)) {
       output.println("Starting a cluster in " + scope.getDirectory());
       BrokerProcesses brokers = BrokerProcesses.start(scope, clusterSpec);
-      runOptions.deploymentOptions.setStartedCluster(brokers.getClusterFile());
+      runOptions.deploymentOptions.setStartedCluster(selectAddresses(brokers.getClusterFile()));
       try (ApiClient api =
-          new ApiClient(runOptions.deploymentOptions.createCredentials(), REQUEST_TIMEOUT)) {
-        FaultContext context = new FaultContext(brokers, api, output::println);
+              new ApiClient(runOptions.deploymentOptions.createCredentials(), REQUEST_TIMEOUT);
+          EmulatedNetwork network =
+              new EmulatedNetwork(brokers, clusterOptions.getSiteRoundTrip())) {
+        if (needsNetworkNamespace()) {
+          network.start();
+        }
+        FaultContext context = new FaultContext(brokers, api, network, output::println);
         prepareRun(context, workload.payloadFormat());
         faults.prepareCluster(context);
         RunOptions.Outcome outcome =
@@ -94,6 +113,10 @@ final class LocalBenchCommand extends AbstractBenchCommand {
         return outcome.passed();
       }
     }
+  }
+
+  private ClusterFile selectAddresses(ClusterFile cluster) {
+    return clusterOptions.usesOnlyGateways ? cluster.withGatewayOnlyMqtt() : cluster;
   }
 
   private void prepareRun(FaultContext context, PayloadFormat payloadFormat)
@@ -109,7 +132,8 @@ final class LocalBenchCommand extends AbstractBenchCommand {
     if (deadNodeId != null) {
       checkRange("--dead-node", deadNodeId, 0, cluster.nodes().size() - 1);
       context.killNodeAndAwaitFailover(deadNodeId);
-      runOptions.deploymentOptions.setStartedCluster(cluster.withoutNode(deadNodeId));
+      runOptions.deploymentOptions.setStartedCluster(
+          selectAddresses(cluster.withoutNode(deadNodeId)));
     }
   }
 

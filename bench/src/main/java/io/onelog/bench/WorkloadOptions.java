@@ -99,6 +99,14 @@ public final class WorkloadOptions {
   private int keepAliveSeconds = 60;
 
   @Option(
+      names = "--response-timeout",
+      paramLabel = "SECONDS",
+      description =
+          "A device closes a connection that answers no CONNECT, PUBLISH or PINGREQ for this long."
+              + " Default: 30 for CONNECT and PINGREQ, and none for PUBLISH.")
+  private int responseTimeoutSeconds;
+
+  @Option(
       names = "--reconnect-window-ms",
       paramLabel = "MS",
       description =
@@ -116,6 +124,11 @@ public final class WorkloadOptions {
       description =
           "Also time the messages during which their device stayed connected, and apply the gates to those.")
   private boolean timesByConnection;
+
+  @Option(
+      names = "--across-sites",
+      description = "The cluster spans sites, so the gate of acknowledgments is 100 ms.")
+  private boolean spansSites;
 
   @Option(
       names = "--command-rate",
@@ -242,6 +255,10 @@ public final class WorkloadOptions {
     return this;
   }
 
+  void setSpansSites() {
+    spansSites = true;
+  }
+
   void setTimesByConnection() {
     timesByConnection = true;
   }
@@ -281,9 +298,11 @@ public final class WorkloadOptions {
         requireNonNullElse(qos2Percent, Math.min(defaults.qos2Percent(), 100 - qos0Percent)),
         requireNonNullElse(maxInFlight, defaults.maxInFlight()),
         keepAliveSeconds,
+        responseTimeoutSeconds,
         reconnectWindowMs,
         reconnectStorm,
         timesByConnection,
+        spansSites,
         requireNonNullElse(commandRate, defaults.commandRate()),
         commandBytes,
         broadcast,

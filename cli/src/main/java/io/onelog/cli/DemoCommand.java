@@ -46,7 +46,8 @@ final class DemoCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Path directory = Files.createTempDirectory("onelog-demo");
-    LocalLayout layout = new LocalLayout(directory, NODE_COUNT, 0, SHARD_COUNT, portOffset, false);
+    LocalLayout layout =
+        new LocalLayout(directory, NODE_COUNT, 0, 0, SHARD_COUNT, portOffset, false);
     System.out.printf("Starting %d nodes in %s%n", NODE_COUNT, directory);
     Report report;
     try (LocalCluster cluster = LocalCluster.start(layout)) {

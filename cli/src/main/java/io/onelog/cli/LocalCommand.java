@@ -30,6 +30,12 @@ final class LocalCommand implements Callable<Integer> {
   @Option(names = "--gateways", paramLabel = "N", description = "Additional gateway-only nodes.")
   private int gatewayCount;
 
+  @Option(
+      names = "--sites",
+      paramLabel = "N",
+      description = "Assigns the nodes in turn to the sites a, b, c and so on. 0 for none.")
+  private int siteCount;
+
   @Option(names = "--shards", paramLabel = "N", description = "Shards of each initial stream.")
   private int shardCount = ClusterSettings.DEFAULT.shardCount();
 
@@ -45,12 +51,17 @@ final class LocalCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     LocalLayout layout =
-        new LocalLayout(dataDirectory, nodeCount, gatewayCount, shardCount, portOffset, isSecure);
+        new LocalLayout(
+            dataDirectory, nodeCount, gatewayCount, siteCount, shardCount, portOffset, isSecure);
     try (LocalCluster cluster = LocalCluster.start(layout)) {
       for (LocalLayout.Node node : cluster.listNodes()) {
         System.out.printf(
-            "node %d  mqtt %s  kafka %s  http %s%n",
-            node.id(), node.mqtt(), Objects.requireNonNullElse(node.kafka(), "-"), node.http());
+            "node %d  mqtt %s  kafka %s  http %s%s%n",
+            node.id(),
+            node.mqtt(),
+            Objects.requireNonNullElse(node.kafka(), "-"),
+            node.http(),
+            node.site() == null ? "" : "  site " + node.site());
         var _ =
             cluster
                 .getProcess(node.id())

@@ -17,25 +17,32 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The files, ports and roles of a cluster on loopback. The first {@code nodeCount} nodes are
- * combined nodes, and the rest are gateways.
+ * combined nodes, and the rest are gateways. Nodes are assigned in turn to the {@code siteCount}
+ * sites a, b, c and so on.
  */
 record LocalLayout(
     Path directory,
     int nodeCount,
     int gatewayCount,
+    int siteCount,
     int shardCount,
     int portOffset,
     boolean isSecure) {
   private static final int VOTER_COUNT = 3;
+  private static final int MAX_SITES = 26;
   private static final int MAX_PORT = 65_535;
 
   /** More nodes would make the HTTP ports run into the Kafka ports. */
   private static final int MAX_TOTAL_NODES = 1000;
 
-  /** One entry of {@code cluster.json}. A gateway has no Kafka address. */
+  /**
+   * One entry of {@code cluster.json}. A gateway has no Kafka address, and {@code site} is null
+   * without sites.
+   */
   record Node(
       int id,
       List<NodeRole> roles,
+      @Nullable String site,
       String mqtt,
       @Nullable String kafka,
       String http,
@@ -51,6 +58,7 @@ record LocalLayout(
     try {
       checkRange("--nodes", nodeCount, ShardInfo.MIN_ISR_SIZE, MAX_TOTAL_NODES);
       checkRange("--gateways", gatewayCount, 0, MAX_TOTAL_NODES - nodeCount);
+      checkRange("--sites", siteCount, 0, Math.min(nodeCount, MAX_SITES));
       checkRange("--shards", shardCount, 1, ClusterSettings.MAX_SHARDS_PER_STREAM);
       checkRange(
           "--port-offset",
@@ -85,7 +93,7 @@ record LocalLayout(
         node_id = %1$d
         roles = [%2$s]
         data_dir = "node-%1$d"
-        pid_file = "node-%1$d.pid"
+        pid_file = "node-%1$d.pid"%10$s
 
         [cluster]
         listen = "%3$s"
@@ -118,7 +126,8 @@ record LocalLayout(
                 shardCount,
                 node.mqtt(),
                 formatAddress(NodeConfigReader.DEFAULT_KAFKA_PORT, node.id()),
-                node.http())
+                node.http(),
+                node.site() == null ? "" : "\nrack = \"" + node.site() + "\"")
         + (isSecure ? LocalSecurity.formatConfig(node.id()) : "");
   }
 
@@ -136,6 +145,7 @@ record LocalLayout(
     return new Node(
         id,
         roles,
+        siteCount == 0 ? null : Character.toString('a' + id % siteCount),
         formatAddress(NodeConfigReader.DEFAULT_MQTT_PORT, id),
         id < nodeCount ? formatAddress(NodeConfigReader.DEFAULT_KAFKA_PORT, id) : null,
         formatAddress(NodeConfigReader.DEFAULT_HTTP_PORT, id),

@@ -37,9 +37,9 @@ public final class BrokerProcesses {
     this.initialCpus = CpuAffinity.readCurrentCpus();
     this.spec = spec;
     nodeLauncher =
-        spec.cpusByNode().isEmpty()
-            ? Path.of(spec.checkout().getLauncher())
-            : scope.getDirectory().resolve("confined-launcher");
+        NodeLauncher.isNeeded(spec)
+            ? scope.getDirectory().resolve("node-launcher")
+            : Path.of(spec.checkout().getLauncher());
   }
 
   /** Starts a cluster that lasts as long as {@code scope}, and waits until it is ready. */
@@ -60,6 +60,10 @@ public final class BrokerProcesses {
       }
       Thread.sleep(POLL_INTERVAL);
     }
+  }
+
+  public ClusterSpec getSpec() {
+    return spec;
   }
 
   public ClusterFile getClusterFile() {
@@ -136,16 +140,29 @@ public final class BrokerProcesses {
     Programs.runCommand("sh", "-c", "kill -CONT " + pid);
   }
 
+  /** Alternates SIGSTOP and SIGCONT for {@code duration}, each followed by {@code interval}. */
+  public void pauseNodeRepeatedly(int nodeId, Duration interval, Duration duration)
+      throws IOException, InterruptedException {
+    Programs.runCommand(
+        "sh",
+        "-c",
+        "for i in $(seq $3); do kill -STOP $1; sleep $2; kill -CONT $1; sleep $2; done",
+        "sh",
+        Long.toString(getProcess(nodeId).pid()),
+        Double.toString(interval.toMillis() / 1e3),
+        Long.toString(duration.dividedBy(interval.multipliedBy(2))));
+  }
+
   public Checkout getOriginalCheckout() {
     return spec.checkout();
   }
 
   /** Makes the nodes that start from now on run the build of {@code checkout}. */
   public void selectCheckout(Checkout checkout) throws IOException {
-    if (spec.cpusByNode().isEmpty()) {
-      nodeLauncher = Path.of(checkout.getLauncher());
+    if (NodeLauncher.isNeeded(spec)) {
+      NodeLauncher.writeScript(nodeLauncher, checkout, spec);
     } else {
-      CpuAffinity.writeLauncher(nodeLauncher, checkout.getLauncher(), spec.cpusByNode());
+      nodeLauncher = Path.of(checkout.getLauncher());
     }
   }
 
@@ -192,6 +209,11 @@ public final class BrokerProcesses {
     if (spec.peer() == null) {
       checkout.buildIfNeeded();
       command.addAll(List.of(checkout.getLauncher(), "local"));
+      if (spec.siteCount() > 0
+          && Programs.runCommand(checkout.getLauncher(), "local", "--help").contains("--sites")) {
+        // Without this option, a release gets its sites only from NodeLauncher.
+        command.add("--sites=" + spec.siteCount());
+      }
     } else {
       Programs.runCommand(checkout.getScript("peer"), "build");
       command.addAll(List.of(checkout.getScript("peer"), spec.peer()));
@@ -200,8 +222,8 @@ public final class BrokerProcesses {
     command.addAll(List.of("--data-dir", dataDirectory.toString()));
     command.addAll(spec.arguments());
     ProcessBuilder builder = createBuilder(command);
-    if (!spec.cpusByNode().isEmpty()) {
-      CpuAffinity.writeLauncher(nodeLauncher, checkout.getLauncher(), spec.cpusByNode());
+    if (NodeLauncher.isNeeded(spec)) {
+      NodeLauncher.writeScript(nodeLauncher, checkout, spec);
       // This variable overrides the command line, so it works with the launcher of any release.
       builder.environment().put("_JAVA_OPTIONS", "\"-Donelog.launcher=" + nodeLauncher + "\"");
     }

@@ -52,6 +52,20 @@ public record ClusterFile(List<Node> nodes, JsonNode security) {
     return new ClusterFile(remainingNodes, security);
   }
 
+  /** Returns a copy in which only the nodes without storage have an MQTT address. */
+  public ClusterFile withGatewayOnlyMqtt() {
+    return new ClusterFile(
+        nodes.stream()
+            .map(
+                node ->
+                    node.kafka() == null
+                        ? node
+                        : new Node(
+                            null, node.kafka(), node.http(), node.pidFile(), node.configFile()))
+            .toList(),
+        security);
+  }
+
   private static Node parseNode(Path file, JsonNode node) {
     return new Node(
         hasRole(node, "gateway") ? node.path("mqtt").textValue() : null,

@@ -3,9 +3,6 @@ package io.onelog.bench.cluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.util.ArrayList;
-import java.util.List;
 
 /** Confines processes to CPUs with {@code taskset}. */
 public final class CpuAffinity {
@@ -38,23 +35,5 @@ public final class CpuAffinity {
         "--cpu-list",
         cpus,
         Long.toString(ProcessHandle.current().pid()));
-  }
-
-  /**
-   * Writes a wrapper of {@code launcher} that starts node N on {@code cpusByNode[N]}. A node sizes
-   * its threads when it starts, so it cannot be confined afterwards.
-   */
-  static void writeLauncher(Path file, String launcher, List<String> cpusByNode)
-      throws IOException {
-    String command = "'" + launcher.replace("'", "'\\''") + "' \"$@\"";
-    List<String> lines = new ArrayList<>(List.of("#!/bin/sh", "unset _JAVA_OPTIONS", "case $3 in"));
-    for (int nodeId = 0; nodeId < cpusByNode.size(); nodeId++) {
-      lines.add(
-          "*/node-%d.toml) exec taskset --cpu-list %s %s ;;"
-              .formatted(nodeId, cpusByNode.get(nodeId), command));
-    }
-    lines.addAll(List.of("esac", "exec " + command));
-    Files.write(file, lines);
-    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rwx------"));
   }
 }

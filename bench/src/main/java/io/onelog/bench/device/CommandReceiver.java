@@ -1,5 +1,7 @@
 package io.onelog.bench.device;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.mqtt.MqttMessageType;
 import io.netty.handler.codec.mqtt.MqttPublishMessage;
@@ -10,7 +12,9 @@ import io.onelog.bench.metrics.Counter;
 import io.onelog.bench.task.TaskContext;
 import io.onelog.bench.workload.RunPlan;
 import java.util.HashSet;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** The receiver's half of one device's session. It outlives connections. */
 final class CommandReceiver {
@@ -21,10 +25,20 @@ final class CommandReceiver {
   /** The ids of QoS 2 commands that were executed and not yet released by PUBREL. */
   private final Set<Integer> heldPacketIds = new HashSet<>();
 
+  /** The address of each connection, by the time of its CONNACK. */
+  private final NavigableMap<Long, String> addressesByNanos = new TreeMap<>();
+
   CommandReceiver(LoopContext context, int device) {
     this.context = context;
     this.device = device;
     this.topic = context.task().plan().getCommandTopic(device);
+  }
+
+  void recordConnection(MqttClientConnection connection) {
+    // The run's clock is set only after the first connection.
+    long connectNanos =
+        addressesByNanos.isEmpty() ? Long.MIN_VALUE : context.task().clock().getElapsedNanos();
+    addressesByNanos.put(connectNanos, connection.getAddress());
   }
 
   /** Subscribes at the device's own QoS, but at least at QoS 1: no command may be lost. */
@@ -77,6 +91,9 @@ final class CommandReceiver {
       long dueNanos = task.commandSchedule().getDueNanos(device, sequence);
       long nowNanos = task.clock().getElapsedNanos();
       context.commandLatency().recordLatency(dueNanos, nowNanos);
+      task.metrics()
+          .recordCommandWait(
+              requireNonNull(addressesByNanos.floorEntry(dueNanos)).getValue(), dueNanos, nowNanos);
       context.storm().recordCommand(device, dueNanos, nowNanos);
       task.metrics().increment(Counter.COMMANDS_RECEIVED);
     }

@@ -94,6 +94,7 @@ final class Device implements MqttClientConnection.Listener {
       receiver.discardSession();
     }
     hasSession = true;
+    receiver.recordConnection(established);
     if (!subscribed) {
       receiver.subscribe(established);
     }
@@ -127,7 +128,9 @@ final class Device implements MqttClientConnection.Listener {
 
   @Override
   public void onClosed(boolean wasEstablished) {
-    if (connection != null && !wasEstablished) {
+    if (connection != null && connection.hasTimedOut()) {
+      context.balancer().recordTimeout(connection.getAddress());
+    } else if (connection != null && !wasEstablished) {
       context.balancer().recordFailure(connection.getAddress());
     }
     connection = null;

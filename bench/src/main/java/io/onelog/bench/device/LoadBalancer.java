@@ -8,14 +8,16 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Chooses MQTT addresses for the devices of one event loop, as a TCP load balancer with passive
- * health checks does: at random, but avoiding an address for a second after a failed attempt.
+ * health checks does: at random, but avoiding an address for a second after a failed attempt, and
+ * for ten after a timeout.
  */
 final class LoadBalancer {
   private static final long EXCLUSION_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final int MAX_DRAWS = 8;
+  private static final long TIMEOUT_EXCLUSION_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final int MAX_DRAWS = 32;
 
   private final List<String> addresses;
-  private final Map<String, Long> failureNanos = new HashMap<>();
+  private final Map<String, Long> exclusionEndNanos = new HashMap<>();
 
   LoadBalancer(List<String> addresses) {
     this.addresses = addresses;
@@ -24,14 +26,18 @@ final class LoadBalancer {
   String chooseAddress() {
     for (int draw = 1; ; draw++) {
       String address = addresses.get(ThreadLocalRandom.current().nextInt(addresses.size()));
-      Long failedAt = failureNanos.get(address);
-      if (failedAt == null || System.nanoTime() - failedAt > EXCLUSION_NANOS || draw == MAX_DRAWS) {
+      Long endNanos = exclusionEndNanos.get(address);
+      if (endNanos == null || System.nanoTime() - endNanos > 0 || draw == MAX_DRAWS) {
         return address;
       }
     }
   }
 
   void recordFailure(String address) {
-    failureNanos.put(address, System.nanoTime());
+    exclusionEndNanos.put(address, System.nanoTime() + EXCLUSION_NANOS);
+  }
+
+  void recordTimeout(String address) {
+    exclusionEndNanos.put(address, System.nanoTime() + TIMEOUT_EXCLUSION_NANOS);
   }
 }

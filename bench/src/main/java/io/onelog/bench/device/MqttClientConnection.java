@@ -45,6 +45,8 @@ final class MqttClientConnection extends SimpleChannelInboundHandler<MqttMessage
   private boolean established;
   private boolean closed;
   private boolean awaitingResponse = true;
+  private boolean hasTimedOut;
+  private final int responseTimeoutSeconds;
   private int keepAliveSeconds;
   private int secondsSinceSend;
   private int secondsSinceReceive;
@@ -57,6 +59,7 @@ final class MqttClientConnection extends SimpleChannelInboundHandler<MqttMessage
     this.connectPacket = connectPacket;
     this.listener = listener;
     this.keepAliveSeconds = context.plan().workload().keepAliveSeconds();
+    this.responseTimeoutSeconds = context.plan().workload().responseTimeoutSeconds();
   }
 
   String getAddress() {
@@ -65,6 +68,18 @@ final class MqttClientConnection extends SimpleChannelInboundHandler<MqttMessage
 
   boolean isEstablished() {
     return established && !closed;
+  }
+
+  boolean hasTimedOut() {
+    return hasTimedOut;
+  }
+
+  /** Call it when a PUBLISH that needs an answer is written. */
+  void expectResponse() {
+    if (responseTimeoutSeconds > 0 && !awaitingResponse) {
+      awaitingResponse = true;
+      secondsSinceReceive = 0;
+    }
   }
 
   boolean isWritable() {
@@ -107,7 +122,9 @@ final class MqttClientConnection extends SimpleChannelInboundHandler<MqttMessage
     secondsSinceSend++;
     secondsSinceReceive++;
     if (awaitingResponse) {
-      if (secondsSinceReceive > RESPONSE_TIMEOUT_SECONDS) {
+      if (secondsSinceReceive
+          > (responseTimeoutSeconds > 0 ? responseTimeoutSeconds : RESPONSE_TIMEOUT_SECONDS)) {
+        hasTimedOut = true;
         abort();
       }
     } else if (isEstablished()

@@ -141,6 +141,9 @@ final class ReadingPublisher {
   private void writePublish(MqttClientConnection connection, int sequence, boolean dup) {
     byte[] payload = context.readingCodec().encode(device, sequence);
     connection.write(MqttPackets.createPublish(topic, qos, getPacketId(sequence), dup, payload));
+    if (qos > 0) {
+      connection.expectResponse();
+    }
   }
 
   private void recordAcknowledgment(MqttClientConnection connection, int sequence) {

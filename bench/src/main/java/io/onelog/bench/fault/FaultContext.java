@@ -9,7 +9,8 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** The cluster that receives faults, and the consumer of the lines that describe them. */
-public record FaultContext(BrokerProcesses brokers, ApiClient api, Consumer<String> progress) {
+public record FaultContext(
+    BrokerProcesses brokers, ApiClient api, EmulatedNetwork network, Consumer<String> progress) {
   ClusterState fetchClusterState(int nodeId) throws IOException, InterruptedException {
     return api.fetchClusterState(brokers.getHttpAddress(nodeId));
   }

@@ -3,7 +3,9 @@ package io.onelog.bench.fault;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.bench.cluster.BrokerProcesses;
+import io.onelog.bench.cluster.ClusterSpec;
 import io.onelog.bench.cluster.ClusterState;
+import io.onelog.bench.metrics.Metrics;
 import io.onelog.bench.report.Report;
 import java.io.IOException;
 import java.time.Duration;
@@ -14,10 +16,14 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /** One fault, and the stalls and elections that it causes. See docs/performance-failover.md. */
 public final class SingleFault implements FaultPlan {
   private static final int VOTER_COUNT = 3;
+  private static final Duration PAUSE_INTERVAL = Duration.ofMillis(150);
+  private static final Duration DELAYED_ROUND_TRIP = Duration.ofMillis(200);
+  private static final int LOSS_PERCENT = 5;
 
   /** What happens to the target. */
   public enum Kind {
@@ -26,7 +32,26 @@ public final class SingleFault implements FaultPlan {
     STOP,
     RESTART,
     PARTITION,
-    NONE
+    /** The target's site exchanges no packet with other sites, Kafka clients or devices. */
+    SILENT_SITE,
+    /** The target is stopped half of the time. */
+    SLOW_CPU,
+    PACKET_LOSS,
+    PACKET_DELAY,
+    /** The last gateway-only node cannot reach the target. */
+    CUT_LINK,
+    /** The last two storage nodes are killed in turn. The second returns when the load ends. */
+    KILL_TWO,
+    NONE;
+
+    public boolean affectsNetwork() {
+      return List.of(PARTITION, SILENT_SITE, PACKET_LOSS, PACKET_DELAY, CUT_LINK).contains(this);
+    }
+
+    @Override
+    public String toString() {
+      return formatName(this).replace('_', '-');
+    }
   }
 
   /**
@@ -49,8 +74,13 @@ public final class SingleFault implements FaultPlan {
   private long initialTermCount;
   private long targetTermCount;
   private String restartSummary = "";
+  private long faultStartNanos;
+  private long faultEndNanos;
 
-  /** {@code duration} is the time until a freeze or partition ends, or a killed node restarts. */
+  /**
+   * {@code duration} is the time until the fault ends, a killed node restarts or the second one is
+   * killed.
+   */
   public SingleFault(Kind kind, Target target, Duration delay, Duration duration) {
     if (target == Target.ALL && kind != Kind.RESTART) {
       throw new IllegalArgumentException("--fault-target=all needs --fault=restart");
@@ -64,9 +94,6 @@ public final class SingleFault implements FaultPlan {
   @Override
   public void prepareHost(Map<String, String> environment)
       throws IOException, InterruptedException {
-    if (kind == Kind.PARTITION) {
-      NetworkPartition.prepareNamespace();
-    }
     if (target == Target.FOLLOWER) {
       // Otherwise the target would take its leaderships back after the restart in prepareCluster.
       environment.put("ONELOG_TUNING_REPLICATION_TIMEOUTS_PREFERRED_LEADER_DELAY", "3600s");
@@ -76,14 +103,16 @@ public final class SingleFault implements FaultPlan {
   @Override
   public void prepareCluster(FaultContext context) throws IOException, InterruptedException {
     BrokerProcesses brokers = context.brokers();
+    checkCluster(brokers);
+    if (target == Target.CONTROLLER
+        && brokers.getSpec().siteCount() > 0
+        && context.fetchClusterState(0).controllerId() == 0) {
+      // The site of node 0 has the Kafka clients, and must not be the target.
+      restartGracefully(context, 0);
+    }
     selectTargets(context);
     if (target == Target.FOLLOWER) {
-      int nodeId = targetIds.getFirst();
-      brokers.stopNodeAndAwaitExit(nodeId);
-      brokers.startNodes(targetIds);
-      context.waitUntilWritable(nodeId);
-      context.waitForShards(
-          nodeId, "node " + nodeId + " to be in sync", ClusterState.Shard::isFullyReplicated);
+      restartGracefully(context, targetIds.getFirst());
     }
     initialState = context.fetchClusterState(observerId);
     initialTermCount = countControllerTerms(context, brokers.listNodeIds());
@@ -106,17 +135,41 @@ public final class SingleFault implements FaultPlan {
         .progress()
         .accept(
             "Fault: %s of nodes %s at %tT.%<tL"
-                .formatted(formatName(kind), targetIds, LocalTime.now(ZoneId.systemDefault())));
+                .formatted(kind, targetIds, LocalTime.now(ZoneId.systemDefault())));
     BrokerProcesses brokers = context.brokers();
+    EmulatedNetwork network = context.network();
+    int nodeId = targetIds.getFirst();
+    faultStartNanos = load.getElapsedNanos();
     switch (kind) {
       case KILL -> brokers.killNodes(targetIds);
-      case STOP -> brokers.stopNode(targetIds.getFirst());
-      case FREEZE -> brokers.pauseNode(targetIds.getFirst(), duration);
-      case PARTITION -> NetworkPartition.isolateNode(brokers, targetIds.getFirst(), duration);
+      case STOP -> brokers.stopNode(nodeId);
+      case FREEZE -> brokers.pauseNode(nodeId, duration);
+      case PARTITION -> network.isolateNode(nodeId);
+      case SILENT_SITE -> network.silenceNodes(targetIds);
+      case SLOW_CPU -> brokers.pauseNodeRepeatedly(nodeId, PAUSE_INTERVAL, duration);
+      case PACKET_LOSS -> network.dropPackets(nodeId, LOSS_PERCENT);
+      case PACKET_DELAY -> network.delayPackets(nodeId, DELAYED_ROUND_TRIP);
+      case CUT_LINK -> network.cutLink(nodeId, brokers.listNodeIds().getLast());
+      case KILL_TWO -> {
+        brokers.killNodes(List.of(nodeId));
+        Thread.sleep(duration);
+        brokers.killNodes(List.of(targetIds.getLast()));
+      }
       case RESTART -> restartTargets(context);
       case NONE -> {}
     }
+    if (kind.affectsNetwork()) {
+      Thread.sleep(duration);
+      network.clearFaults();
+      context.progress().accept("The fault has ended");
+    }
+    faultEndNanos = load.getElapsedNanos();
     load.checkRunning("the fault did");
+    if (kind == Kind.KILL_TWO) {
+      // Without a repair, the audit cannot finish before a node returns.
+      load.waitForEnd();
+      brokers.startNodes(List.of(targetIds.getLast()));
+    }
   }
 
   /**
@@ -136,35 +189,91 @@ public final class SingleFault implements FaultPlan {
             .sum();
     long expectedTermCount =
         initialTermCount + (kind != Kind.NONE && target == Target.CONTROLLER ? 1 : 0);
+    Map<Boolean, List<String>> addressesByAffected =
+        context.brokers().listNodeIds().stream()
+            .collect(
+                Collectors.partitioningBy(
+                    id ->
+                        kind == Kind.CUT_LINK
+                            ? id.equals(context.brokers().listNodeIds().getLast())
+                            : targetIds.contains(id),
+                    Collectors.mapping(
+                        id -> requireNonNull(context.brokers().getNode(id).mqtt()),
+                        Collectors.toList())));
+    List<String> affectedAddresses = addressesByAffected.getOrDefault(true, List.of());
+    List<String> otherAddresses = addressesByAffected.getOrDefault(false, List.of());
+    if (kind != Kind.NONE) {
+      context.progress().accept(GateRecovery.formatSummary(report, faultStartNanos, faultEndNanos));
+    }
+    context
+        .progress()
+        .accept(
+            "Longest wait of a command: %s for devices on other nodes, %s for those on the affected nodes, whose longest stall is %s"
+                .formatted(
+                    formatLongestStall(
+                        report, otherAddresses.stream().map(Metrics::getCommandPath).toList()),
+                    formatLongestStall(
+                        report, affectedAddresses.stream().map(Metrics::getCommandPath).toList()),
+                    formatLongestStall(report, affectedAddresses)));
     context
         .progress()
         .accept(
             ("Failover: %s %s%s; longest stall of devices on other nodes %s, of reconnecting devices %s,"
                     + " of Kafka producers %s; needless elections: %d of shards, %d of the controller")
                 .formatted(
-                    formatName(kind),
+                    kind,
                     formatName(target),
                     restartSummary,
-                    formatLongestStall(
-                        report,
-                        otherIds.stream()
-                            .map(id -> requireNonNull(context.brokers().getNode(id).mqtt()))
-                            .toList()),
+                    formatLongestStall(report, otherAddresses),
                     formatLongestStall(report, List.of("reconnecting")),
                     formatLongestStall(report, List.of("producers", "dispatch")),
                     shardElectionCount,
                     countControllerTerms(context, otherIds) + targetTermCount - expectedTermCount));
   }
 
+  private void checkCluster(BrokerProcesses brokers) {
+    if (kind == Kind.SILENT_SITE && brokers.getSpec().siteCount() < VOTER_COUNT) {
+      throw new IllegalArgumentException("--fault=silent-site needs --sites=3 or more");
+    }
+    if (kind == Kind.CUT_LINK && listStorageIds(brokers).equals(brokers.listNodeIds())) {
+      throw new IllegalArgumentException("--fault=cut-link needs --gateways");
+    }
+    if (kind == Kind.KILL_TWO && listStorageIds(brokers).size() < VOTER_COUNT + 2) {
+      throw new IllegalArgumentException("--fault=kill-two needs --nodes=5 or more");
+    }
+  }
+
   private void selectTargets(FaultContext context) throws IOException, InterruptedException {
+    BrokerProcesses brokers = context.brokers();
+    ClusterSpec spec = brokers.getSpec();
     int controllerId = context.fetchClusterState(0).controllerId();
-    observerId = (controllerId + 2) % VOTER_COUNT;
-    targetIds =
-        switch (target) {
-          case CONTROLLER -> List.of(controllerId);
-          case ALL -> context.brokers().listNodeIds();
-          case FOLLOWER, LEADER -> List.of((controllerId + 1) % VOTER_COUNT);
-        };
+    int nodeId = target == Target.CONTROLLER ? controllerId : controllerId == 1 ? 2 : 1;
+    observerId = nodeId == 0 ? 1 : 0;
+    if (kind == Kind.SILENT_SITE) {
+      targetIds =
+          brokers.listNodeIds().stream()
+              .filter(id -> spec.getSiteIndex(id) == spec.getSiteIndex(nodeId))
+              .toList();
+    } else if (kind == Kind.KILL_TWO) {
+      targetIds = listStorageIds(brokers).reversed().subList(0, 2);
+    } else {
+      targetIds = target == Target.ALL ? brokers.listNodeIds() : List.of(nodeId);
+    }
+  }
+
+  private static List<Integer> listStorageIds(BrokerProcesses brokers) {
+    return brokers.listNodeIds().stream()
+        .filter(id -> brokers.getNode(id).kafka() != null)
+        .toList();
+  }
+
+  private static void restartGracefully(FaultContext context, int nodeId)
+      throws IOException, InterruptedException {
+    context.brokers().stopNodeAndAwaitExit(nodeId);
+    context.brokers().startNodes(List.of(nodeId));
+    context.waitUntilWritable(nodeId);
+    context.waitForShards(
+        nodeId, "node " + nodeId + " to be in sync", ClusterState.Shard::isFullyReplicated);
   }
 
   private void restartTargets(FaultContext context) throws IOException, InterruptedException {

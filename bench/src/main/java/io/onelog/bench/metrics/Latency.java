@@ -23,6 +23,8 @@ public enum Latency {
    */
   RECOVERY("recovery", 10_000);
 
+  private static final int CROSS_SITE_ACKNOWLEDGMENT_GATE_MS = 100;
+
   private final String label;
   private final int gateMs;
 
@@ -36,7 +38,8 @@ public enum Latency {
   }
 
   /** Returns the highest 99th percentile with which a run's figures count. */
-  public int getGateMs() {
-    return gateMs;
+  public int getGateMs(boolean spansSites) {
+    boolean isAcknowledgment = this == ACKNOWLEDGMENT || this == CONNECTED_ACKNOWLEDGMENT;
+    return spansSites && isAcknowledgment ? CROSS_SITE_ACKNOWLEDGMENT_GATE_MS : gateMs;
   }
 }

@@ -56,6 +56,18 @@ public final class Metrics {
     }
   }
 
+  /**
+   * Records the latency of a command whose device was connected to {@code address} when it was due.
+   */
+  public void recordCommandWait(String address, long dueNanos, long nowNanos) {
+    recordStall(getCommandPath(address), dueNanos, dueNanos, nowNanos);
+  }
+
+  /** Returns the path under which the stalls list the longest wait of a command. */
+  public static String getCommandPath(String address) {
+    return "command to " + address;
+  }
+
   /** Returns the totals since this object was created. */
   public Map<Counter, Long> getCounts() {
     Map<Counter, Long> counts = new EnumMap<>(Counter.class);

@@ -9,6 +9,8 @@ import org.HdrHistogram.Histogram;
 /** Percentiles of one latency, rounded up by at most 1%. All are zero if {@code count} is. */
 public record LatencySummary(
     long count, double p50Ms, double p90Ms, double p99Ms, double p999Ms, double maxMs) {
+  public static final LatencySummary EMPTY = new LatencySummary(0, 0, 0, 0, 0, 0);
+
   private static final double MICROS_PER_MS = 1_000;
 
   /** Returns a summary for every {@link Latency}. */

@@ -18,7 +18,8 @@ import java.util.Map;
  * @param readingCosts by broker thread group, over the same seconds
  * @param latencies of all messages scheduled after the warm-up, however late they ended
  * @param histograms the same latencies in microseconds, in HdrHistogram's Base64 encoding
- * @param longestStallsMs by MQTT address, "reconnecting", "producers" or "dispatch"
+ * @param longestStallsMs by MQTT address, "reconnecting", "producers" or "dispatch"; also the
+ *     longest wait of a command, by {@code Metrics.getCommandPath}
  * @param counts totals over set-up, warm-up, measurement and drain
  */
 public record Report(
@@ -52,7 +53,7 @@ public record Report(
           boolean includesReconnects =
               workload.timesByConnection()
                   && (latency == Latency.ACKNOWLEDGMENT || latency == Latency.COMMAND);
-          if (!includesReconnects && summary.p99Ms() > latency.getGateMs()) {
+          if (!includesReconnects && summary.p99Ms() > latency.getGateMs(workload.spansSites())) {
             failedGates.add(latency.getLabel());
           }
         });

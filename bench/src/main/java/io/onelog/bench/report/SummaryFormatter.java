@@ -105,7 +105,7 @@ public final class SummaryFormatter {
                     summary.p99Ms(),
                     summary.p999Ms(),
                     summary.maxMs(),
-                    latency.getGateMs());
+                    latency.getGateMs(report.plan().workload().spansSites()));
               }
             });
     output.format("%nLongest stall:");

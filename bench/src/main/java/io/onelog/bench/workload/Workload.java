@@ -25,9 +25,11 @@ public record Workload(
     int qos2Percent,
     int maxInFlight,
     int keepAliveSeconds,
+    int responseTimeoutSeconds,
     int reconnectWindowMs,
     boolean reconnectStorm,
     boolean timesByConnection,
+    boolean spansSites,
     int commandRate,
     int commandBytes,
     boolean broadcast,
@@ -61,6 +63,7 @@ public record Workload(
     checkRange("--qos2-percent", qos2Percent, 0, 100 - qos0Percent);
     checkRange("--max-in-flight", maxInFlight, 1, 65_534);
     checkRange("--keep-alive", keepAliveSeconds, 1, 65_535);
+    checkRange("--response-timeout", responseTimeoutSeconds, 0, MAX_SECONDS);
     checkRange("--reconnect-window-ms", reconnectWindowMs, 0, 3_600_000);
     checkRange("--command-rate", commandRate, 0, kind == WorkloadKind.STREAM ? 0 : 10_000_000);
     checkRange("--command-bytes", commandBytes, RandomPayloadCodec.HEADER_BYTES, MAX_PAYLOAD_BYTES);

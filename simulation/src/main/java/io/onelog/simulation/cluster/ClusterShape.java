@@ -92,6 +92,16 @@ public record ClusterShape(
     return new ClusterShape(nodeRoles, shardCount, sessionShardCount, rackCount, changed);
   }
 
+  /** Returns a copy whose nodes are assigned in turn to {@code siteCount} sites. */
+  public ClusterShape withSiteCount(int siteCount) {
+    return new ClusterShape(nodeRoles, shardCount, sessionShardCount, siteCount, tuning);
+  }
+
+  /** Returns the node's setting {@code rack}, which is empty without sites. */
+  public String getSite(int nodeId) {
+    return rackCount == 0 ? "" : "rack" + nodeId % rackCount;
+  }
+
   public static String getHostName(int nodeId) {
     return "node" + nodeId;
   }
@@ -153,7 +163,7 @@ public record ClusterShape(
     settings.put("mqtt.threads", 1);
     settings.put("kafka.threads", 1 + nodeId % 2);
     if (rackCount > 0) {
-      settings.put("rack", "rack" + nodeId % rackCount);
+      settings.put("rack", getSite(nodeId));
     }
     settings.put(
         "cluster.controllers",

@@ -24,6 +24,8 @@ public enum Fault {
   /** A node cannot reach the voters, but still reaches the rest. */
   CONTROLLER_PARTITION,
   ONE_WAY_PARTITION,
+  /** The nodes of one site exchange no packet with any other node or client. */
+  SILENT_SITE,
   SLOW_DISK,
   SYNC_ERROR,
   FULL_DISK,

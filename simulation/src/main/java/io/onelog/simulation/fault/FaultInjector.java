@@ -8,6 +8,7 @@ import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.simulation.client.Client;
 import io.onelog.simulation.client.Workload;
+import io.onelog.simulation.cluster.ClusterShape;
 import io.onelog.simulation.cluster.Draws;
 import io.onelog.simulation.cluster.LogContext;
 import io.onelog.simulation.cluster.SimulatedCluster;
@@ -189,6 +190,9 @@ public final class FaultInjector {
       case AVAILABILITY_SWAP -> swapAvailability();
       case STORAGE_PARTITION -> cutOffFromRole(host, NodeRole.STORAGE);
       case CONTROLLER_PARTITION -> cutOffFromRole(host, NodeRole.CONTROLLER);
+      case SILENT_SITE -> {
+        return silenceSite(node);
+      }
       case NETWORK_DELAY ->
           simulator
               .getNetwork()
@@ -293,6 +297,21 @@ public final class FaultInjector {
         .partition(
             List.of(host.getName()),
             cluster.getNodes(role).stream().map(node -> node.getHost().getName()).toList());
+  }
+
+  private @Nullable String silenceSite(SimulatedNode siteMember) {
+    ClusterShape shape = cluster.getShape();
+    String site = shape.getSite(siteMember.getId());
+    if (site.isEmpty()) {
+      return null;
+    }
+    List<String> inside = new ArrayList<>();
+    List<String> outside = new ArrayList<>(workload.getHostNames());
+    for (SimulatedNode node : cluster.getNodes()) {
+      (shape.getSite(node.getId()).equals(site) ? inside : outside).add(node.getHost().getName());
+    }
+    simulator.getNetwork().partition(inside, outside);
+    return site;
   }
 
   private String blockLinks(Fault fault, String hostName) {
