@@ -21,7 +21,7 @@ The search is now safe for every read. So `recoverIndex` and its rewrite of the 
 The change adds 457 lines of production code and deletes 765.
 
 **Earlier files** are those below a file id in the manifest, and are read in place. They are never searched, so `accept-loss` gives up
-everything up to their next index record. Their scan still crosses zeroed padding. Rewriting them through `repair` was rejected, because it creates a file per MiB.
+everything up to their next index record. Their scan still crosses zeroed padding. Rewriting them through `repair` was first rejected, because it created a file per MiB; [entry 2202](2202-rewriting-untagged-segments.md) does it.
 
 **Newer files.** A WAL frame of a newer version ended the log, and a newer snapshot counted as damaged. Both now stop the start, as a newer manifest did (`FormatVersionsTest`).
 

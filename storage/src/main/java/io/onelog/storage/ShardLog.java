@@ -66,6 +66,12 @@ public interface ShardLog {
   void repair(ByteBuffer entries, WriteCallback callback);
 
   /**
+   * Returns the segment that holds entry {@code index} if its file is of an earlier release and has
+   * no tags, or else null. A {@link #repair} of its entries in their order gives it a tagged file.
+   */
+  @Nullable SegmentSummary findUntaggedSegment(long index);
+
+  /**
    * Removes the entries after {@code index}, which must be at least {@code getFirstIndex() - 1}.
    *
    * @param endOffset the end offset of entry {@code index}, which the store could otherwise learn

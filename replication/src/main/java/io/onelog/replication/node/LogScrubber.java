@@ -5,11 +5,12 @@ import io.onelog.replication.ReplicationConfig;
 import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.context.ReplicationEvent;
 import io.onelog.replication.log.EntryCursor;
-import io.onelog.replication.log.LogRepairer;
 import io.onelog.replication.log.ReplicaLog;
 import io.onelog.storage.IoClass;
 import io.onelog.storage.ReadCallback;
 import io.onelog.storage.ScrubPosition;
+import io.onelog.storage.SegmentSummary;
+import io.onelog.storage.WriteCallback;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Reads every replica's snapshot and committed entries in the background, so that damage is
  * repaired while the peers' copies are intact. The store verifies the checksums. A node's loops
  * take turns, one per tick. The shards have a cyclic order, and a boot continues at the stored
- * position.
+ * position. It also writes the entries of earlier releases' files back, which gives them tags.
  */
 final class LogScrubber {
   private static final int TURNS_PER_POSITION_WRITE = 10;
@@ -160,8 +161,7 @@ final class LogScrubber {
     }
     isBusy = true;
     log.getStoredLog()
-        .readByIndex(
-            nextIndex, config.readBytes(), IoClass.HISTORICAL, new ScrubRead(log.getRepairer()));
+        .readByIndex(nextIndex, config.readBytes(), IoClass.HISTORICAL, new ScrubRead(log));
     return true;
   }
 
@@ -183,21 +183,44 @@ final class LogScrubber {
     nextReadNanos = context.getTickNanos() + delay.toNanos();
   }
 
-  private final class ScrubRead implements ReadCallback {
-    private final LogRepairer repairer;
+  private final class ScrubRead implements ReadCallback, WriteCallback {
+    private final ReplicaLog log;
 
-    ScrubRead(LogRepairer repairer) {
-      this.repairer = repairer;
+    ScrubRead(ReplicaLog log) {
+      this.log = log;
     }
 
     @Override
     public void onEntries(ByteBuffer entries) {
-      isBusy = false;
+      SegmentSummary untagged = log.getStoredLog().findUntaggedSegment(nextIndex);
       turnBytes -= entries.remaining();
       context.countEvents(ReplicationEvent.SCRUB_BYTES, entries.remaining());
       for (EntryCursor cursor = new EntryCursor(entries); cursor.advance(); ) {
         nextIndex = cursor.getEntry().getIndex() + 1;
       }
+      // The earlier file is deleted only after its last entry has been copied.
+      if (untagged != null
+          && context.getStore().getWritableBytes()
+              > Math.max(untagged.sizeBytes(), entries.remaining())) {
+        log.getStoredLog().repair(entries, this);
+      } else {
+        resumePass();
+      }
+    }
+
+    @Override
+    public void onAppended(ByteBuffer entries) {
+      resumePass();
+    }
+
+    /** The next pass tries again. */
+    @Override
+    public void onRejected() {
+      resumePass();
+    }
+
+    private void resumePass() {
+      isBusy = false;
       continuePass();
     }
 
@@ -209,17 +232,18 @@ final class LogScrubber {
     @Override
     public void onDamaged(long firstIndex, long lastIndex) {
       context.countEvent(ReplicationEvent.SCRUB_DAMAGED_READS);
-      repairer.repairEntries(
-          firstIndex,
-          lastIndex,
-          outcome -> {
-            isBusy = false;
-            switch (outcome) {
-              case REPAIRED -> {}
-              case UNAVAILABLE -> delayNextRead(context.getTimeouts().responseTimeout());
-              case NO_COPY -> nextIndex = lastIndex + 1;
-            }
-          });
+      log.getRepairer()
+          .repairEntries(
+              firstIndex,
+              lastIndex,
+              outcome -> {
+                isBusy = false;
+                switch (outcome) {
+                  case REPAIRED -> {}
+                  case UNAVAILABLE -> delayNextRead(context.getTimeouts().responseTimeout());
+                  case NO_COPY -> nextIndex = lastIndex + 1;
+                }
+              });
     }
   }
 }

@@ -94,7 +94,11 @@ final class BulkWriter {
       return;
     }
     int truncationCount = log.getDurability().getTruncationCount();
-    SegmentFile file = log.getSegments().layOutBulk(contents.entries, continuesLog);
+    SegmentFile file =
+        continuesLog
+            ? log.getSegments().layOutBulk(contents.entries)
+            : log.getSegments()
+                .layOutRepair(contents.entries, contents.summary, disk.getSegmentKey());
     file.setUnverifiedRepair(!continuesLog);
     files.retain(file);
     queue.add(

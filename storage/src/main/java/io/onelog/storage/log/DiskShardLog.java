@@ -116,6 +116,18 @@ final class DiskShardLog implements ShardLog {
   }
 
   @Override
+  public @Nullable SegmentSummary findUntaggedSegment(long index) {
+    Segment segment =
+        index < getFirstIndex() || index > getLastIndex()
+            ? null
+            : state.getSegments().getByIndex(index);
+    return segment == null
+            || services.journal().getLoop().getDisk().getSegmentKey().isTagged(segment.getFile())
+        ? null
+        : segment.getSummary();
+  }
+
+  @Override
   public void truncateAfter(long index, long endOffset) {
     if (index >= getLastIndex()) {
       return;

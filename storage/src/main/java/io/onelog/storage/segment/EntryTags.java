@@ -23,13 +23,13 @@ final class EntryTags {
   /** CBC-MAC is secure only for inputs of one length. */
   private static final int INPUT_BYTES = 2 * CIPHER_BLOCK_BYTES;
 
-  private final long firstTaggedFileId;
+  private final SegmentKey key;
   private final Cipher cipher;
   private final ByteBuffer input = ByteBuffer.allocate(INPUT_BYTES);
   private final ByteBuffer output = ByteBuffer.allocate(INPUT_BYTES);
 
   EntryTags(SegmentKey key) {
-    firstTaggedFileId = key.firstTaggedFileId();
+    this.key = key;
     try {
       cipher = Cipher.getInstance("AES/CBC/NoPadding");
       cipher.init(
@@ -42,7 +42,7 @@ final class EntryTags {
   }
 
   boolean isTagged(SegmentFile file) {
-    return file.getId() >= firstTaggedFileId;
+    return key.isTagged(file);
   }
 
   /**

@@ -19,4 +19,8 @@ public record SegmentKey(byte[] secret, long firstTaggedFileId) {
     new SecureRandom().nextBytes(secret);
     return new SegmentKey(secret, firstTaggedFileId);
   }
+
+  public boolean isTagged(SegmentFile file) {
+    return file.getId() >= firstTaggedFileId;
+  }
 }

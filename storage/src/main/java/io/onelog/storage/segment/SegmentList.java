@@ -98,20 +98,40 @@ public final class SegmentList {
   }
 
   /**
-   * Lays {@code entries} out in a file, which the caller must write and then {@link #put}. Entries
-   * that do not continue the log get a closed file of their own.
+   * Lays out {@code entries}, which continue the log, in a file that the caller must write and then
+   * {@link #put}.
    */
-  public SegmentFile layOutBulk(ByteBuffer entries, boolean continuesLog) {
-    Entry entry = new Entry().wrap(entries, 0);
+  public SegmentFile layOutBulk(ByteBuffer entries) {
+    return addEntries(selectFile(Source.BULK, new Entry().wrap(entries, 0).getIndex()), entries);
+  }
+
+  /**
+   * As {@link #layOutBulk}, for {@code entries} that replace the stored range {@code summary}. They
+   * get a file of their own, but the consecutive replacements of an untagged segment share one.
+   */
+  public SegmentFile layOutRepair(ByteBuffer entries, SegmentSummary summary, SegmentKey key) {
+    int slot = findSlot(summary.firstIndex());
+    Segment replaced = segments.get(slot);
+    boolean isUntagged = !key.isTagged(replaced.getFile());
+    SegmentFile previous =
+        slot > 0 && isUntagged && replaced.getFirstIndex() == summary.firstIndex()
+            ? segments.get(slot - 1).getFile()
+            : null;
     SegmentFile file =
-        continuesLog
-            ? selectFile(Source.BULK, entry.getIndex())
+        previous != null && previous.canAppend(Source.BULK, summary.firstIndex(), Long.MAX_VALUE)
+            ? previous
             : files.createFile(shardId, Source.BULK);
+    addEntries(file, entries);
+    if (!isUntagged || summary.lastIndex() >= replaced.getLastIndex()) {
+      file.close();
+    }
+    return file;
+  }
+
+  private SegmentFile addEntries(SegmentFile file, ByteBuffer entries) {
+    Entry entry = new Entry();
     for (int at = 0; at < entries.limit(); at += entry.getLength()) {
       file.addEntry(entry.wrap(entries, at), config.indexIntervalBytes());
-    }
-    if (!continuesLog) {
-      file.close();
     }
     return file;
   }

@@ -78,6 +78,36 @@ class FormatVersionsTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"false, 1", "true, 2"})
+  void shouldReplaceUntaggedFileThroughConsecutiveRepairs(
+      boolean isInterrupted, int expectedFileCount) {
+    openStoreOfVersion1();
+    long expectedBytes = log.getSizeBytes();
+
+    for (int start = 0; start < UNTAGGED_ENTRY_COUNT; start += 6) {
+      assertThat(log.findUntaggedSegment(start + 1)).isNotNull();
+      log.repair(TestEntry.encodeAll(ENTRIES.subList(start, start + 6)), adaptWrite(_ -> {}));
+      fixture.runUntilIdle();
+      assertThat(listDamagedIndexes()).isEmpty();
+      if (isInterrupted && start == 6) {
+        restartStore();
+      }
+    }
+    restartStore();
+    fixture.runUntilIdle();
+
+    assertThat(fixture.listFiles(".segment"))
+        .hasSize(expectedFileCount)
+        .doesNotContain(UNTAGGED_PATH);
+    assertThat(log.getSegments()).hasSize(expectedFileCount);
+    assertThat(log.getSizeBytes()).isEqualTo(expectedBytes);
+    assertThat(log.findUntaggedSegment(UNTAGGED_ENTRY_COUNT)).isNull();
+    assertThat(listDamagedIndexes()).isEmpty();
+    disk.flipBit(fixture.listFiles(".segment").getFirst(), 8L * 4 * ENTRY_BYTES);
+    assertThat(listDamagedIndexes()).containsExactly(5L);
+  }
+
+  @ParameterizedTest
   @CsvSource({"manifest, 2", "wal, 1", ".snapshot, 2"})
   void shouldRefuseNewerFormatAndChangeNoFile(String suffix, int maxVersion) {
     log.append(ENTRIES.getFirst().encode());

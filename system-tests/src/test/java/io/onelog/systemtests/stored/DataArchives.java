@@ -82,6 +82,14 @@ record DataArchives(LocalCluster cluster) {
     restartNodes();
   }
 
+  /** Returns the paths that {@link #restoreArchive} gives the segment files of {@code archive}. */
+  List<Path> listSegmentFiles(Path archive) throws Exception {
+    return Program.run("tar --list --file " + archive).stream()
+        .filter(name -> name.endsWith(".segment"))
+        .map(cluster.getDirectory()::resolve)
+        .toList();
+  }
+
   /** Kills the nodes that run, and starts all. */
   void restartNodes() throws IOException {
     cluster.getNodes().parallelStream().forEach(ClusterNode::kill);

@@ -2,12 +2,15 @@ package io.onelog.systemtests.stored;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.onelog.systemtests.client.KafkaClients;
 import io.onelog.systemtests.client.RawClient;
 import io.onelog.systemtests.cluster.LocalCluster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -61,6 +64,22 @@ class StoredDataIT {
   @MethodSource("listReleasedArchives")
   void shouldOpenDataOfRelease(Path archive) throws Exception {
     verifyArchive(archive);
+  }
+
+  @Test
+  @Order(3)
+  void shouldRewriteSegmentFilesWithoutTags() throws Exception {
+    Path archive = listReleasedArchives().getFirst();
+    List<Path> untaggedFiles = archives.listSegmentFiles(archive);
+    assertThat(untaggedFiles).isNotEmpty();
+
+    archives.restoreArchive(archive);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(() -> assertThat(untaggedFiles).noneMatch(Files::exists));
+    archives.restartNodes();
+
+    archives.verifyStorage();
   }
 
   static List<Path> listReleasedArchives() throws IOException {
