@@ -283,9 +283,8 @@ final class DiskWitness {
     long nowNanos = loop.getMonotonicNanos();
     long pauseNanos = nowNanos - lastActiveNanos;
     long generation = durableIdentity.get().generation();
-    if (pauseNanos > timeoutNanos && generation > bootGeneration) {
-      boolean coversColdStart =
-          pauseNanos > IdentityVerifier.COLD_START_TIMEOUT_COUNT * timeoutNanos;
+    boolean coversColdStart = pauseNanos > IdentityVerifier.MIN_COLD_START_DELAY.toNanos();
+    if ((pauseNanos > timeoutNanos || coversColdStart) && generation > bootGeneration) {
       for (int nodeId : versions.keySet()) {
         if (coversColdStart || wasResponsiveAt(nodeId, lastActiveNanos)) {
           interruptionGenerations.put(nodeId, generation);

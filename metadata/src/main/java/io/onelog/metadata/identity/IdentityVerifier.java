@@ -10,6 +10,7 @@ import io.onelog.metadata.VoterSet;
 import io.onelog.metadata.protocol.DiskVersion;
 import io.onelog.metadata.protocol.IdentityRequest;
 import io.onelog.metadata.protocol.IdentityResponse;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,7 +29,10 @@ final class IdentityVerifier {
    * The failure timeouts for which restarted voters that vouch for each other wait for the absent
    * nodes. Those may be booting too, with better evidence.
    */
-  static final int COLD_START_TIMEOUT_COUNT = 5;
+  private static final int COLD_START_TIMEOUT_COUNT = 5;
+
+  /** The least such wait, which other nodes assume whatever this node's failure timeout is. */
+  static final Duration MIN_COLD_START_DELAY = Duration.ofSeconds(5);
 
   /**
    * The failure timeouts after which a leader has declared a stopped node dead, or has stepped down
@@ -282,7 +286,7 @@ final class IdentityVerifier {
     boolean mayStartWithoutSurvivor =
         !rule.mayHaveRunUnobserved()
             && loop.getMonotonicNanos() - lastMinorityNanos
-                > COLD_START_TIMEOUT_COUNT * timeoutNanos;
+                > Math.max(COLD_START_TIMEOUT_COUNT * timeoutNanos, MIN_COLD_START_DELAY.toNanos());
     // A witness may be verified by a returning holder whose answer has yet to arrive here.
     if (!isMajorityWithSelf(rule::isVerified)) {
       survivorDelayEndNanos = loop.getMonotonicNanos() + timeoutNanos;
