@@ -266,7 +266,8 @@ final class ClassicGroup implements CoordinatedGroup {
     } else if (state == COMPLETING_REBALANCE && isPhaseOver && !assignmentReceived) {
       expiredCount += members.removeMembers(member -> !member.isAwaitingSync());
     }
-    if (state == PREPARING_REBALANCE) {
+    // A forming group has no protocol, and is first saved with its generation.
+    if (state == PREPARING_REBALANCE && protocolName != null) {
       members
           .getMembers()
           .forEach(member -> hasUnsavedDeadlines |= member.getSession().fixDeadlineIfUnconfirmed());

@@ -1,7 +1,6 @@
 package io.onelog.kafka.group;
 
 import static io.onelog.metadata.ControllerSizes.measureString;
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.onelog.core.loop.EventLoop;
@@ -77,10 +76,12 @@ final class Member {
             saved.clientHost(),
             new MemberSession(loop, saved.sessionDeadlineMs()));
     List<String> names = saved.protocolNames();
-    String selectedName = requireNonNull(membership.protocolName());
+    String selectedName = membership.protocolName();
     names.forEach(name -> member.subscriptions.put(name, null));
     member.subscriptions.put(
-        names.isEmpty() || names.contains(selectedName) ? selectedName : names.getFirst(),
+        selectedName != null && (names.isEmpty() || names.contains(selectedName))
+            ? selectedName
+            : names.getFirst(),
         saved.subscription());
     member.userName = saved.userName();
     member.sessionTimeoutMs = saved.sessionTimeoutMs();

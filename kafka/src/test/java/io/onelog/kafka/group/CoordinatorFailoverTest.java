@@ -9,6 +9,9 @@ import io.micrometer.core.instrument.Counter;
 import io.onelog.kafka.testing.GroupClient;
 import io.onelog.kafka.testing.KafkaCluster;
 import io.onelog.kafka.testing.WireClient;
+import io.onelog.metadata.Command;
+import io.onelog.metadata.GroupInfo;
+import io.onelog.metadata.GroupMembership;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -72,6 +75,26 @@ class CoordinatorFailoverTest {
     Errors error = first.heartbeat();
 
     assertThat(error).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void shouldLoadGroupThatWasSavedBeforeItHadProtocol() {
+    var metadata = cluster.getNodes().getMetadataCluster();
+    GroupInfo saved =
+        metadata.getNode(coordinatorId).getClient().getGroups().getGroup(GroupClient.GROUP_ID);
+    GroupMembership stable = saved.membership();
+    GroupMembership forming =
+        new GroupMembership(
+            stable.generation(), stable.protocolType(), null, null, stable.members(), true, false);
+    Command save = new Command.SaveGroup(saved.groupId(), saved.version(), forming);
+    assertThat(metadata.executeCommand(coordinatorId, save).isOk()).isTrue();
+
+    assertThat(first.heartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+    first.startJoin();
+    second.startJoin();
+
+    assertThat(List.of(first.awaitJoin(), second.awaitJoin()))
+        .allMatch(response -> response.generationId() == stable.generation() + 1);
   }
 
   @Test
