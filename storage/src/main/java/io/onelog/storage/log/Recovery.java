@@ -47,6 +47,6 @@ final class Recovery implements WalBuffer.RecordHandler {
   }
 
   private StoreState getState(ShardId shardId) {
-    return states.get(getLoopIndex.applyAsInt(shardId.withoutLogGeneration()));
+    return states.get(getLoopIndex.applyAsInt(shardId));
   }
 }

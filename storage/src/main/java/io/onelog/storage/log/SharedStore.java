@@ -135,8 +135,11 @@ public final class SharedStore implements AutoCloseable {
         StoreFiles.open(fileSystem, config.walBytes(), environment.loop().getRandom());
     SharedServices services =
         SharedServices.create(environment, fileSystem, config, shardLoops.size(), files);
+    // A log belongs to the loop of its shard, whatever its generation.
+    ToIntFunction<ShardId> getOwnerIndex =
+        logId -> getLoopIndex.applyAsInt(logId.withoutLogGeneration());
     SharedStore store =
-        new SharedStore(services, files.manifest().cursor().walId(), shardLoops, getLoopIndex);
+        new SharedStore(services, files.manifest().cursor().walId(), shardLoops, getOwnerIndex);
     WalMark mark = new WalMark(store.getWalId(), store.getDurablePosition());
     boolean isRolledBack = !mark.includesMark(expectedMark);
     boolean isWalDamaged = files.wal().isDamaged() || isRolledBack;
@@ -146,7 +149,7 @@ public final class SharedStore implements AutoCloseable {
           mark,
           expectedMark);
     }
-    services.journal().recover(files.manifest(), isWalDamaged, getLoopIndex);
+    services.journal().recover(files.manifest(), isWalDamaged, getOwnerIndex);
     // A log that has gone back takes a new id, since it will repeat the positions that it has lost.
     if (files.manifest().walBytes() != config.walBytes() || (isRolledBack && !files.isWalNew())) {
       LOG.info("Recreating the write-ahead log with walBytes={}", config.walBytes());

@@ -47,6 +47,20 @@ class SharedStoreTest {
   }
 
   @Test
+  void shouldGiveLogOfAnyGenerationToLoopOfItsShard() {
+    ShardId logId = new ShardId(2, 1).toLogId(1);
+    fixture.losePower();
+    appendEntries(fixture.start(StorageConfig.SMALL, 3).views().get(1).openLog(logId), 1);
+    fixture.runUntilIdle();
+
+    fixture.losePower();
+    LogStore view = fixture.start(StorageConfig.SMALL, 3).views().get(1);
+
+    assertThat(view.getShardIds()).contains(logId);
+    assertThat(view.openLog(logId).getLastIndex()).isOne();
+  }
+
+  @Test
   void shouldSyncOnceForSimultaneousRequests() {
     fixture.runUntilIdle();
     long syncCount = getTimerCount("onelog.storage.commit");
