@@ -1,5 +1,7 @@
 package io.onelog.simulation;
 
+import io.onelog.simulation.history.Event;
+
 import io.onelog.metadata.NodeRole;
 import io.onelog.simulation.cluster.Draws;
 import io.onelog.simulation.cluster.SimulatedNode;
@@ -35,6 +37,7 @@ final class IdentityPhase {
     simulation.getCoverage().increment("phase.missing_volumes");
     List<SimulatedNode> nodes = simulation.getCluster().getNodes(NodeRole.CONTROLLER);
     nodes.forEach(node -> simulation.getFaults().injectFault(Fault.CRASH, node));
+    simulation.getHistory().recordEvent(new Event.VolumesMissing());
     Map<SimulatedNode, SimulatedDisk.Image> volumes = new LinkedHashMap<>();
     for (SimulatedNode node : nodes) {
       volumes.put(node, node.getHost().getDisk().copyImage());

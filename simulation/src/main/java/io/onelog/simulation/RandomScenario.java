@@ -96,7 +96,7 @@ final class RandomScenario {
     simulation.finish();
   }
 
-  private void runOverlappingFaults() {
+  void runOverlappingFaults() {
     simulation.getCoverage().increment("phase.overlapping_faults");
     int repairPercent = Draws.drawValue(random, 40, 55, 70);
     int triggerPercent = Draws.drawValue(random, 0, 30, 70);

@@ -1,5 +1,9 @@
 package io.onelog.simulation;
 
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.loop.WorkBudget;
@@ -21,17 +25,29 @@ import org.jspecify.annotations.Nullable;
  */
 public record SeedResult(
     long seed, @Nullable Throwable failure, long digest, SortedMap<String, Long> coverage) {
-  /** Runs {@code seed} on the calling thread. */
+  /** Runs the {@link RandomScenario} of {@code seed} on the calling thread. */
   public static SeedResult runSeed(long seed) {
+    return runScenario(
+        seed, ClusterShape::drawShape, simulation -> new RandomScenario(simulation).run());
+  }
+
+  /** Runs the {@link FocusedScenario} of {@code seed} on the calling thread. */
+  public static SeedResult runFocusedSeed(long seed) {
+    FocusedScenarioKind kind = FocusedScenarioKind.ALL.get(Math.floorMod(seed, FocusedScenarioKind.ALL.size()));
+    return runScenario(seed, kind.shape(), simulation -> kind.factory().apply(simulation).run());
+  }
+
+  private static SeedResult runScenario(
+      long seed, Function<RandomGenerator, ClusterShape> shape, Consumer<Simulation> scenario) {
     Simulator simulator = new Simulator(seed);
     simulator.setWorkLimit(Draws.drawValue(simulator.getRandom(), 1, 8, WorkBudget.DEFAULT_LIMIT));
     Coverage coverage = new Coverage();
     long startNanos = simulator.getNowNanos();
     Simulation simulation =
-        new Simulation(simulator, ClusterShape.drawShape(simulator.getRandom().split()), coverage);
+        new Simulation(simulator, shape.apply(simulator.getRandom().split()), coverage);
     Throwable failure = null;
     try {
-      new RandomScenario(simulation).run();
+      scenario.accept(simulation);
     } catch (RuntimeException | AssertionError | StackOverflowError thrown) {
       failure = thrown;
     }

@@ -1,5 +1,7 @@
 package io.onelog.simulation;
 
+import java.util.function.LongFunction;
+
 import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,13 +34,18 @@ public final class SeedRunner {
   }
 
   public void runSeeds(long firstSeed, long seedCount, int threadCount) {
+    runSeeds(SeedResult::runSeed, firstSeed, seedCount, threadCount);
+  }
+
+  public void runSeeds(
+      LongFunction<SeedResult> scenario, long firstSeed, long seedCount, int threadCount) {
     AtomicLong nextSeed = new AtomicLong(firstSeed);
     Runnable worker =
         () -> {
           for (long seed = nextSeed.getAndIncrement();
               seed < firstSeed + seedCount && getFailures().size() < maxFailures;
               seed = nextSeed.getAndIncrement()) {
-            addResult(SeedResult.runSeed(seed));
+            addResult(scenario.apply(seed));
           }
         };
     try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {

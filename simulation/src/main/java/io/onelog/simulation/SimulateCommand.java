@@ -1,5 +1,7 @@
 package io.onelog.simulation;
 
+import java.util.function.LongFunction;
+
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
@@ -15,6 +17,7 @@ import picocli.CommandLine.Parameters;
     subcommands = CommandLine.HelpCommand.class)
 public final class SimulateCommand {
   private static final String LOG_PROPERTY_PREFIX = "org.slf4j.simpleLogger.";
+  private static final String FOCUSED_DESCRIPTION = "a seed selects one of the focused scenarios";
 
   private SimulateCommand() {}
 
@@ -30,9 +33,10 @@ public final class SimulateCommand {
               paramLabel = "LEVEL",
               defaultValue = "info",
               description = "info: faults and nodes; debug: the history; trace: Kafka requests")
-          String logLevel) {
+          String logLevel,
+      @Option(names = "--focused", description = FOCUSED_DESCRIPTION) boolean isFocused) {
     configureLogging(logLevel);
-    SeedResult result = SeedResult.runSeed(seed);
+    SeedResult result = selectScenario(isFocused).apply(seed);
     if (result.failure() == null) {
       System.out.println(
           "Seed " + seed + " passed with digest " + Long.toHexString(result.digest()));
@@ -56,15 +60,21 @@ public final class SimulateCommand {
               paramLabel = "N",
               defaultValue = "100",
               description = "stops after this many; default: ${DEFAULT-VALUE}")
-          int maxFailures) {
+          int maxFailures,
+      @Option(names = "--focused", description = FOCUSED_DESCRIPTION) boolean isFocused) {
     configureLogging("off");
     SeedRunner runner = new SeedRunner(maxFailures, System.out::println);
     runner.runSeeds(
+        selectScenario(isFocused),
         firstSeed,
         seedCount,
         threadCount != null ? threadCount : Runtime.getRuntime().availableProcessors());
     runner.printCoverage(System.out);
     return runner.getFailures().isEmpty() ? 0 : 1;
+  }
+
+  private static LongFunction<SeedResult> selectScenario(boolean isFocused) {
+    return isFocused ? SeedResult::runFocusedSeed : SeedResult::runSeed;
   }
 
   /** Must run before the first logger is created. */

@@ -1,5 +1,7 @@
 package io.onelog.simulation;
 
+import io.onelog.session.Will;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.HostPort;
@@ -33,7 +35,7 @@ final class ScriptedScenario {
   ScriptedScenario(ClusterShape shape) {
     simulation = new Simulation(simulator, shape, coverage);
     cluster = simulation.getCluster();
-    kafka = new ScriptedKafkaClient(simulation);
+    kafka = new ScriptedKafkaClient(cluster, simulation.getHistory(), coverage);
     cluster.enableAuthenticatingListeners();
     simulation.recover();
   }

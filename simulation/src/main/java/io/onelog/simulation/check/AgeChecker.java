@@ -1,5 +1,7 @@
 package io.onelog.simulation.check;
 
+import io.onelog.metadata.NodeRole;
+
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.ShardId;
@@ -52,6 +54,8 @@ final class AgeChecker extends Checker {
    */
   private boolean hadRebootWithWrongClock;
 
+  private boolean areVolumesMissing;
+
   AgeChecker(History history, SimulatedCluster cluster, Coverage coverage) {
     super("P8");
     this.history = history;
@@ -62,6 +66,7 @@ final class AgeChecker extends Checker {
 
   @Override
   public void onEvent(Event event) {
+    areVolumesMissing = event instanceof Event.VolumesMissing || (areVolumesMissing && !(event instanceof Event.FaultsRepaired));
     if (event instanceof Event.Expired(String subject, long startNanos, Duration lifetime)) {
       coverage.increment("time.expiries_seen");
       if (!isUndecidable) {
@@ -119,8 +124,9 @@ final class AgeChecker extends Checker {
     ClusterClock clock = node.getProcess().getClock();
     long errorMillis =
         clock.getElapsedMillis() - SimulatedHost.toTrueTimeMillis(history.getNowNanos());
-    // A node without metadata serves nothing, and may have started without its volume.
-    if (isUndecidable || !clock.hasBounds() || node.getMetadata().getNodes().isEmpty()) {
+    // Such voters have lost the sum of all steps. They form no cluster, and so serve nothing.
+    boolean isUnformed = areVolumesMissing && node.hasRole(NodeRole.CONTROLLER) && node.getMetadata().getNodes().isEmpty();
+    if (isUndecidable || !clock.hasBounds() || isUnformed) {
       return;
     }
     if (Math.abs(errorMillis) > TimeChecker.TOLERANCE_MILLIS / 2 && lacksMonotonicClock(node)) {

@@ -85,6 +85,15 @@ public record ClusterShape(
         List.of(storage, storage, storage, gateway, gateway), 1, 1, 0, Tuning.createSmallTuning());
   }
 
+  /** Returns storage nodes, then three nodes that are only voters, then two gateways. */
+  public static ClusterShape createSeparatedShape(int storageCount) {
+    List<List<NodeRole>> nodeRoles = new ArrayList<>();
+    nodeRoles.addAll(Collections.nCopies(storageCount, List.of(NodeRole.STORAGE)));
+    nodeRoles.addAll(Collections.nCopies(VOTER_COUNT, List.of(NodeRole.CONTROLLER)));
+    nodeRoles.addAll(Collections.nCopies(2, List.of(NodeRole.GATEWAY)));
+    return new ClusterShape(nodeRoles, 1, 1, 0, Tuning.createSmallTuning());
+  }
+
   /** Returns a copy in which retention may delete all but {@code retentionBytes} of each shard. */
   public ClusterShape withRetentionBytes(int retentionBytes) {
     SortedMap<String, String> changed = new TreeMap<>(tuning);

@@ -86,6 +86,10 @@ public final class SimulatedCluster {
     return new SimulatedNode(config, host, consensus, coverage, _ -> {});
   }
 
+  public SimulatedConsensus getConsensus() {
+    return consensus;
+  }
+
   public int countFormedClusters() {
     return consensus.getClusterCount();
   }

@@ -140,6 +140,9 @@ public sealed interface Event {
   /** From here until {@link FaultsRepaired}, only one storage node runs. */
   record QuorumLost(int survivorId) implements Event {}
 
+  /** From here until {@link FaultsRepaired}, every voter runs on an empty directory. */
+  record VolumesMissing() implements Event {}
+
   /** How far a new consumer got without a quorum, and what was committed before the outage. */
   record SurvivorRead(TopicPartition partition, long position, long committedOffset)
       implements Event {

@@ -99,8 +99,9 @@ final class BrokerConnection implements ConnectionHandler {
         && data.remaining() >= Integer.BYTES
         && data.remaining() - Integer.BYTES >= data.getInt(data.position())) {
       int length = data.getInt();
-      ByteBuffer frame = data.slice(data.position(), length);
-      data.position(data.position() + length);
+      // The records of a Fetch response refer to this copy, so they outlast the call.
+      ByteBuffer frame = ByteBuffer.allocate(length);
+      data.get(frame.array());
       Call call = calls.remove();
       call.timeout().cancel();
       RequestHeader header = call.header();

@@ -1,10 +1,21 @@
 package io.onelog.simulation.client.kafka;
 
+import io.onelog.metadata.NodeRole;
+
+import io.onelog.simulation.history.Coverage;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import io.onelog.simulation.history.History;
+import java.util.NavigableMap;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import java.util.TreeMap;
+import org.apache.kafka.common.utils.Utils;
+import io.onelog.simulation.history.Violation;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
-import static org.assertj.core.api.Assertions.assertThat;
 
-import io.onelog.simulation.Simulation;
+import org.apache.kafka.common.record.internal.Record;
 import io.onelog.simulation.client.ClientContext;
 import io.onelog.simulation.cluster.SimulatedCluster;
 import io.onelog.testkit.SimulatedHost;
@@ -52,7 +63,7 @@ import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Kafka requests that a test drives. Each runs the simulator up to the instant of its response, and
+ * Kafka requests that a scenario drives. Each runs the simulator up to the instant of its response, and
  * goes to the node that serves it at that time.
  */
 public final class ScriptedKafkaClient {
@@ -67,16 +78,16 @@ public final class ScriptedKafkaClient {
   private final SimulatedCluster cluster;
   private final ClientContext context;
 
-  public ScriptedKafkaClient(Simulation simulation) {
-    simulator = simulation.getSimulator();
-    cluster = simulation.getCluster();
+  public ScriptedKafkaClient(SimulatedCluster cluster, History history, Coverage coverage) {
+    this.cluster = cluster;
+    simulator = cluster.getSimulator();
     context =
         new ClientContext(
             "scripted",
             simulator.getHost("scripted-kafka").startProcess(),
             cluster.getShape(),
-            simulation.getHistory(),
-            simulation.getCoverage(),
+            history,
+            coverage,
             cluster::listClientNodeIds);
   }
 
@@ -145,11 +156,54 @@ public final class ScriptedKafkaClient {
   /** Sends a batch of one record to {@code nodeId}. A negative producer id is not idempotent. */
   public ProduceResponseData.PartitionProduceResponse produceRecord(
       int nodeId, String topic, long producerId, SimpleRecord record) {
-    var topicData = new ProduceRequestData.TopicProduceData().setName(topic);
+    return produceRecord(nodeId, new TopicPartition(topic, 0), producerId, record);
+  }
+
+  /** Appends {@code record} at the leader of {@code partition}, and returns its offset. */
+  public long appendRecord(TopicPartition partition, SimpleRecord record) {
+    var response = produceRecord(getLeaderId(partition), partition, -1, record);
+    assertSuccess(response.errorCode());
+    return response.baseOffset();
+  }
+
+  /** Returns the values from {@code offset} up to the end of the log or the first failed Fetch. */
+  public NavigableMap<Long, String> readValues(TopicPartition partition, long offset) {
+    NavigableMap<Long, String> values = new TreeMap<>();
+    long nextOffset = offset;
+    for (long fetchOffset = -1; fetchOffset < nextOffset; ) {
+      fetchOffset = nextOffset;
+      for (RecordBatch batch : fetchRecords(partition, fetchOffset).batches()) {
+        for (Record record : batch) {
+          values.put(record.offset(), Utils.utf8(record.value()));
+        }
+        nextOffset = batch.nextOffset();
+      }
+    }
+    return values.tailMap(offset, true);
+  }
+
+  private MemoryRecords fetchRecords(TopicPartition partition, long offset) {
+    var query =
+        new FetchRequestData.FetchPartition()
+            .setPartition(partition.partition())
+            .setFetchOffset(offset)
+            .setPartitionMaxBytes(1 << 20);
+    var topic =
+        new FetchRequestData.FetchTopic().setTopic(partition.topic()).setPartitions(List.of(query));
+    var request = new FetchRequestData().setMaxWaitMs(500).setMinBytes(1).setTopics(List.of(topic));
+    return this.<FetchResponseData>tryCall(getLeaderId(partition), request, 12)
+        .map(response -> (MemoryRecords) response.responses().getFirst().partitions().getFirst().records())
+        .orElse(MemoryRecords.EMPTY);
+  }
+
+  private ProduceResponseData.PartitionProduceResponse produceRecord(
+      int nodeId, TopicPartition partition, long producerId, SimpleRecord record) {
+    var topicData = new ProduceRequestData.TopicProduceData().setName(partition.topic());
     topicData
         .partitionData()
         .add(
             new ProduceRequestData.PartitionProduceData()
+                .setIndex(partition.partition())
                 .setRecords(
                     producerId < 0
                         ? MemoryRecords.withRecords(Compression.NONE, record)
@@ -249,10 +303,11 @@ public final class ScriptedKafkaClient {
   }
 
   public int getLeaderId(String topic) {
-    return requireNonNull(cluster.getMetadata().getStreamByName(topic))
-        .shards()
-        .getFirst()
-        .leaderId();
+    return getLeaderId(new TopicPartition(topic, 0));
+  }
+
+  private int getLeaderId(TopicPartition partition) {
+    return cluster.getMetadata().getLeaderId(cluster.getShardId(partition));
   }
 
   private long listOffset(String topic, long timestamp) {
@@ -273,7 +328,7 @@ public final class ScriptedKafkaClient {
   private <T extends ApiMessage> T callCoordinator(ApiMessage request, int version) {
     FindCoordinatorResponseData coordinator =
         call(
-            cluster.getMetadata().getControllerId(),
+            findBrokerId(),
             new FindCoordinatorRequestData().setKey(GROUP_ID),
             3);
     assertSuccess(coordinator.errorCode());
@@ -281,7 +336,14 @@ public final class ScriptedKafkaClient {
   }
 
   private <T extends ApiMessage> T callController(ApiMessage request, int version) {
-    return call(cluster.getMetadata().getControllerId(), request, version);
+    return call(findBrokerId(), request, version);
+  }
+
+  /** Returns the controller's leader if it is a broker. */
+  private int findBrokerId() {
+    int controllerId = cluster.getMetadata().getControllerId();
+    List<Integer> brokerIds = cluster.listClientNodeIds(NodeRole.STORAGE);
+    return brokerIds.contains(controllerId) ? controllerId : brokerIds.getFirst();
   }
 
   private <T extends ApiMessage> T call(int nodeId, ApiMessage request, int version) {
@@ -304,6 +366,8 @@ public final class ScriptedKafkaClient {
   }
 
   private static void assertSuccess(short errorCode) {
-    assertThat(Errors.forCode(errorCode)).isEqualTo(Errors.NONE);
+    if (errorCode != Errors.NONE.code()) {
+      throw new Violation("protocol", "a scripted request got " + Errors.forCode(errorCode));
+    }
   }
 }

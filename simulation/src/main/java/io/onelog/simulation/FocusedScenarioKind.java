@@ -1,0 +1,28 @@
+package io.onelog.simulation;
+
+import io.onelog.simulation.cluster.ClusterShape;
+import java.util.function.Function;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** A {@link FocusedScenario} and the cluster that it needs. */
+record FocusedScenarioKind(
+    Function<RandomGenerator, ClusterShape> shape, Function<Simulation, FocusedScenario> factory) {
+  /** A seed runs the kind at the index {@code seed % ALL.size()}. */
+  static final List<FocusedScenarioKind> ALL =
+      List.of(
+          new FocusedScenarioKind(ClusterShape::drawShape, ConnectionScenario::new),
+          new FocusedScenarioKind(_ -> ClusterShape.createFixedShape(), UnreadableSpanScenario::new),
+          createSeparated(3, LastCopyScenario::new),
+          createSeparated(3, RestoredControllerScenario::new),
+          createSeparated(2, ReplicationFactorScenario::new),
+          new FocusedScenarioKind(_ -> ClusterShape.createFixedShape(), UnreadReportScenario::new),
+          createSeparated(6, ReadIntentScenario::new),
+          new FocusedScenarioKind(ClusterShape::drawShape, UnalteredDeliveryScenario::new),
+          new FocusedScenarioKind(ClusterShape::drawShape, ClockStepScenario::new));
+
+  private static FocusedScenarioKind createSeparated(
+      int storageCount, Function<Simulation, FocusedScenario> factory) {
+    return new FocusedScenarioKind(_ -> ClusterShape.createSeparatedShape(storageCount), factory);
+  }
+}

@@ -1,0 +1,64 @@
+package io.onelog.simulation;
+
+import io.onelog.metadata.Command;
+import io.onelog.simulation.cluster.Draws;
+import java.time.Duration;
+import io.onelog.simulation.fault.Fault;
+import java.util.List;
+import io.onelog.metadata.NodeRole;
+import io.onelog.simulation.client.kafka.ScriptedKafkaClient;
+import io.onelog.simulation.cluster.SimulatedNode;
+import java.util.function.Supplier;
+import org.apache.kafka.common.TopicPartition;
+import io.onelog.metadata.UnreadRecords;
+import io.onelog.metadata.UnreadTotal;
+import static java.util.Objects.requireNonNull;
+
+/** The controller counts each record that a group loses once, through any failure of the nodes. */
+final class UnreadReportScenario extends FocusedScenario {
+  private static final List<Fault> LEADER_FAULTS =
+      List.of(Fault.CRASH, Fault.QUICK_RESTART, Fault.BRIEF_PAUSE, Fault.GRACEFUL_STOP, Fault.NODE_ISOLATION);
+
+  UnreadReportScenario(Simulation simulation) {
+    super("unread-reports", simulation);
+  }
+
+  @Override
+  void runSteps() {
+    TopicPartition partition = createStream("invoices");
+    String topic = partition.topic();
+    int committedOffset = random.nextInt(10);
+    int startOffset = committedOffset + random.nextInt(1, 10);
+    int lastCommittedOffset = startOffset + random.nextInt(10);
+    int endOffset = lastCommittedOffset + random.nextInt(1, 10);
+    appendValues(partition, endOffset - 1);
+    kafka.commitOffset(topic, committedOffset);
+    simulator.runFor(SETTLE_DURATION);
+    kafka.deleteRecords(topic, startOffset);
+    waitForTotal(UnreadTotal.Cause.RECORDS_DELETED, startOffset - committedOffset);
+
+    // The followers do not know of the last record's commit when its leader fails.
+    kafka.commitOffset(topic, lastCommittedOffset);
+    appendValues(partition, 1);
+    SimulatedNode leader = requireNonNull(cluster.findNode(kafka.getLeaderId(topic)));
+    SimulatedNode gateway = cluster.getNodes(NodeRole.GATEWAY).getFirst();
+    gateway.submitCommand(new Command.DeleteGroup(ScriptedKafkaClient.GROUP_ID), _ -> {});
+    simulator.runFor(Draws.drawDuration(random, Duration.ofNanos(1_000), Duration.ofMillis(20)));
+    faults.injectFault(Draws.drawElement(random, LEADER_FAULTS), leader);
+    simulator.runFor(SETTLE_DURATION);
+    simulation.recover();
+    waitForTotal(UnreadTotal.Cause.GROUP_REMOVED, endOffset - lastCommittedOffset);
+
+    stopNodes(cluster.getNodes());
+    simulation.recover();
+    waitForTotal(UnreadTotal.Cause.RECORDS_DELETED, startOffset - committedOffset);
+    waitForTotal(UnreadTotal.Cause.GROUP_REMOVED, endOffset - lastCommittedOffset);
+  }
+
+  private void waitForTotal(UnreadTotal.Cause cause, long expectedCount) {
+    Supplier<List<UnreadRecords>> totals = () -> cluster.getMetadata().getReaders().listUnreadRecords(cause);
+    waitUntil(
+        () -> totals.get().stream().mapToLong(UnreadRecords::recordCount).sum() == expectedCount,
+        () -> cause + " has " + totals.get() + ", expectedCount=" + expectedCount);
+  }
+}
