@@ -1,12 +1,12 @@
 package io.onelog.simulation;
 
-import io.onelog.simulation.cluster.Draws;
-import java.time.Duration;
-import io.onelog.simulation.client.mqtt.ExpiryProbe;
-import io.onelog.simulation.fault.Fault;
-import java.util.List;
-import io.onelog.simulation.cluster.SimulatedNode;
 import io.onelog.simulation.client.Workload;
+import io.onelog.simulation.client.mqtt.ExpiryProbe;
+import io.onelog.simulation.cluster.Draws;
+import io.onelog.simulation.cluster.SimulatedNode;
+import io.onelog.simulation.fault.Fault;
+import java.time.Duration;
+import java.util.List;
 
 /** Steps all wall clocks while messages and sessions expire, which {@code AgeChecker} judges. */
 final class ClockStepScenario extends FocusedScenario {

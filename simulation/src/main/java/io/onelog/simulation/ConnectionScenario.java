@@ -1,12 +1,12 @@
 package io.onelog.simulation;
 
-import io.onelog.simulation.client.mqtt.ConnectionProbe;
-import java.time.Duration;
 import io.micrometer.core.instrument.Gauge;
 import io.onelog.metadata.NodeRole;
-import io.onelog.simulation.cluster.SimulatedNode;
-import org.apache.kafka.common.TopicPartition;
 import io.onelog.simulation.client.Workload;
+import io.onelog.simulation.client.mqtt.ConnectionProbe;
+import io.onelog.simulation.cluster.SimulatedNode;
+import java.time.Duration;
+import org.apache.kafka.common.TopicPartition;
 
 /**
  * Checks the states of a connection on its gateway and on its session shard. Its messages, its will
@@ -31,17 +31,24 @@ final class ConnectionScenario extends FocusedScenario {
     workload.setLoadEnabled(true);
     simulator.runFor(Duration.ofSeconds(2));
     workload.setLoadEnabled(false);
-    simulation.waitUntilResolved(NAME, () -> probe.findProblem(kafka.readValues(partition, 0).values(), true));
+    simulation.waitUntilResolved(
+        NAME, () -> probe.findProblem(kafka.readValues(partition, 0).values(), true));
 
     workload.setLoadEnabled(true);
     new RandomScenario(simulation).runOverlappingFaults();
     workload.setLoadEnabled(false);
     simulation.recover();
     simulator.runFor(WILL_DELAY);
-    simulation.waitUntilResolved(NAME, () -> probe.findProblem(kafka.readValues(partition, 0).values(), false));
+    simulation.waitUntilResolved(
+        NAME, () -> probe.findProblem(kafka.readValues(partition, 0).values(), false));
     for (SimulatedNode gateway : cluster.getNodes(NodeRole.GATEWAY)) {
       for (Gauge gauge :
-          gateway.getProcess().getEnvironment().metrics().get("onelog.mqtt.connections.waiting").gauges()) {
+          gateway
+              .getProcess()
+              .getEnvironment()
+              .metrics()
+              .get("onelog.mqtt.connections.waiting")
+              .gauges()) {
         require(gauge.value() == 0, gateway + " has " + gauge.getId() + "=" + gauge.value());
       }
     }

@@ -1,38 +1,36 @@
 package io.onelog.simulation;
 
-import java.util.stream.Stream;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
-import io.onelog.simulation.cluster.ClusterShape;
+import io.onelog.core.ShardId;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
+import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.StreamConfig;
+import io.onelog.replication.Replica;
+import io.onelog.simulation.client.kafka.ScriptedKafkaClient;
 import io.onelog.simulation.cluster.Draws;
-import java.time.Duration;
+import io.onelog.simulation.cluster.SimulatedCluster;
+import io.onelog.simulation.cluster.SimulatedNode;
 import io.onelog.simulation.fault.Fault;
 import io.onelog.simulation.fault.FaultInjector;
-import java.util.function.Function;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import io.onelog.simulation.history.Violation;
+import io.onelog.testkit.SimulatedDisk;
+import io.onelog.testkit.Simulator;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import io.onelog.metadata.NodeRole;
-import org.jspecify.annotations.Nullable;
-import java.util.random.RandomGenerator;
-import io.onelog.replication.Replica;
-import io.onelog.simulation.client.kafka.ScriptedKafkaClient;
-import io.onelog.core.ShardId;
-import io.onelog.simulation.cluster.SimulatedCluster;
-import io.onelog.testkit.SimulatedDisk;
-import io.onelog.simulation.cluster.SimulatedNode;
-import io.onelog.testkit.Simulator;
-import io.onelog.metadata.StreamConfig;
-import java.util.function.Supplier;
-import org.apache.kafka.common.TopicPartition;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import io.onelog.simulation.history.Violation;
-import static java.util.Objects.requireNonNull;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A seeded run that checks one rule without the load of a {@link RandomScenario}, whose checkers
@@ -96,7 +94,8 @@ abstract class FocusedScenario {
 
   final void executeCommand(Command command) {
     List<CommandResult> results = new ArrayList<>();
-    Draws.drawElement(random, cluster.getNodes(NodeRole.CONTROLLER)).submitCommand(command, results::add);
+    Draws.drawElement(random, cluster.getNodes(NodeRole.CONTROLLER))
+        .submitCommand(command, results::add);
     waitUntil(() -> !results.isEmpty(), () -> command + " has no result");
     require(results.getFirst().isOk(), command + " got " + results.getFirst());
   }
@@ -115,7 +114,9 @@ abstract class FocusedScenario {
     return "value " + random.nextLong() + "x".repeat(random.nextInt(20, 300));
   }
 
-  /** Moves all earlier entries from the write-ahead logs of three storage nodes to their segments. */
+  /**
+   * Moves all earlier entries from the write-ahead logs of three storage nodes to their segments.
+   */
   final void forceCheckpoint(String fillerName) {
     TopicPartition filler = createStream(fillerName);
     for (int index = 0; index < FILLER_COUNT; index++) {
@@ -131,7 +132,8 @@ abstract class FocusedScenario {
       int position = new String(file.getValue(), ISO_8859_1).lastIndexOf(bytes);
       if (position >= 0 && file.getKey().matches(".*/" + shardId + "-.*\\.segment")) {
         disk.flipBit(
-            file.getKey(), (long) Byte.SIZE * position + random.nextInt(Byte.SIZE * bytes.length()));
+            file.getKey(),
+            (long) Byte.SIZE * position + random.nextInt(Byte.SIZE * bytes.length()));
         return;
       }
     }
@@ -165,7 +167,11 @@ abstract class FocusedScenario {
           Map<Long, String> values = kafka.readValues(partition, leader.getLogStartOffset());
           return values.equals(expected)
               ? null
-              : partition + " has the offsets " + values.keySet() + ", expected " + expected.keySet();
+              : partition
+                  + " has the offsets "
+                  + values.keySet()
+                  + ", expected "
+                  + expected.keySet();
         });
   }
 

@@ -1,8 +1,8 @@
 package io.onelog.simulation;
 
 import io.onelog.simulation.cluster.ClusterShape;
-import java.util.function.Function;
 import java.util.List;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /** A {@link FocusedScenario} and the cluster that it needs. */
@@ -12,7 +12,8 @@ record FocusedScenarioKind(
   static final List<FocusedScenarioKind> ALL =
       List.of(
           new FocusedScenarioKind(ClusterShape::drawShape, ConnectionScenario::new),
-          new FocusedScenarioKind(_ -> ClusterShape.createFixedShape(), UnreadableSpanScenario::new),
+          new FocusedScenarioKind(
+              _ -> ClusterShape.createFixedShape(), UnreadableSpanScenario::new),
           createSeparated(3, LastCopyScenario::new),
           createSeparated(3, RestoredControllerScenario::new),
           createSeparated(2, ReplicationFactorScenario::new),

@@ -1,11 +1,10 @@
 package io.onelog.simulation;
 
-import io.onelog.simulation.history.Event;
-
 import io.onelog.metadata.NodeRole;
 import io.onelog.simulation.cluster.Draws;
 import io.onelog.simulation.cluster.SimulatedNode;
 import io.onelog.simulation.fault.Fault;
+import io.onelog.simulation.history.Event;
 import io.onelog.testkit.SimulatedDisk;
 import java.time.Duration;
 import java.util.LinkedHashMap;

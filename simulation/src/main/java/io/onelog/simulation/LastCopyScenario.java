@@ -1,18 +1,19 @@
 package io.onelog.simulation;
 
-import java.util.ArrayList;
-import java.util.Collection;
-import io.onelog.metadata.Command;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.util.List;
-import java.util.Map;
+
+import io.onelog.core.ShardId;
+import io.onelog.metadata.Command;
 import io.onelog.metadata.NodeRole;
 import io.onelog.replication.Replica;
-import io.onelog.core.ShardId;
-import io.onelog.testkit.SimulatedDisk;
 import io.onelog.simulation.cluster.SimulatedNode;
-import org.apache.kafka.common.TopicPartition;
+import io.onelog.testkit.SimulatedDisk;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
+import org.apache.kafka.common.TopicPartition;
 
 /** A last copy without its snapshots and its last pass's result keeps every compacted record. */
 final class LastCopyScenario extends FocusedScenario {
@@ -57,7 +58,8 @@ final class LastCopyScenario extends FocusedScenario {
     executeCommand(new Command.AcceptLastCopyDamage(lostIds));
     executeCommand(new Command.AcceptDataLoss(lostIds));
     simulation.recover();
-    Collection<String> values = kafka.readValues(partition, kafka.readStartOffset(partition.topic())).values();
+    Collection<String> values =
+        kafka.readValues(partition, kafka.readStartOffset(partition.topic())).values();
     lastValues.values().removeAll(values);
     require(lastValues.isEmpty(), "the last records of " + lastValues.keySet() + " are lost");
   }
@@ -65,7 +67,9 @@ final class LastCopyScenario extends FocusedScenario {
   /** Returns the last state that exceeds an offset. Without producer ids, it is a pass's result. */
   private String readLastState(Replica leader) {
     List<String> states = new ArrayList<>();
-    for (long index = leader.getLastIndex(); states.isEmpty() || states.getLast().length() <= Long.BYTES; index--) {
+    for (long index = leader.getLastIndex();
+        states.isEmpty() || states.getLast().length() <= Long.BYTES;
+        index--) {
       require(index > 0, "the log has no result of a pass");
       states.clear();
       leader.readState(

@@ -1,20 +1,21 @@
 package io.onelog.simulation;
 
-import io.onelog.simulation.cluster.ClusterShape;
-import io.onelog.metadata.Command;
-import io.onelog.simulation.cluster.Draws;
-import java.time.Duration;
+import static java.util.Objects.requireNonNull;
+
 import io.onelog.core.HostPort;
-import java.util.List;
+import io.onelog.core.ShardId;
+import io.onelog.metadata.Command;
 import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.StreamConfig;
 import io.onelog.replication.Replica;
 import io.onelog.simulation.client.mqtt.ScriptedDevice;
-import io.onelog.core.ShardId;
+import io.onelog.simulation.cluster.ClusterShape;
+import io.onelog.simulation.cluster.Draws;
 import io.onelog.simulation.cluster.SimulatedNode;
-import io.onelog.metadata.StreamConfig;
-import org.apache.kafka.common.TopicPartition;
+import java.time.Duration;
+import java.util.List;
 import java.util.function.UnaryOperator;
-import static java.util.Objects.requireNonNull;
+import org.apache.kafka.common.TopicPartition;
 
 /**
  * While a session shard is down, retention stops in exactly the streams that it reads, also after a
@@ -53,7 +54,8 @@ final class ReadIntentScenario extends FocusedScenario {
     List<String> values = List.copyOf(appendValues(read, 100).values());
     Replica unreadLeader = waitForWritableLeader(cluster.getShardId(unread));
     appendValues(unread, 100);
-    waitUntil(() -> unreadLeader.getLogStartOffset() > 0, () -> "retention has stopped in " + unread);
+    waitUntil(
+        () -> unreadLeader.getLogStartOffset() > 0, () -> "retention has stopped in " + unread);
     simulator.runFor(SETTLE_DURATION);
     long startOffset = kafka.readStartOffset(read.topic());
     require(startOffset == 0, "retention has deleted " + read + " up to offset=" + startOffset);
@@ -62,13 +64,19 @@ final class ReadIntentScenario extends FocusedScenario {
     ScriptedDevice resumed = connectDevice();
     waitUntil(
         () -> resumed.getPayloads().equals(values),
-        () -> "the subscriber got " + resumed.getPayloads().size() + " of " + values.size() + " messages");
+        () ->
+            "the subscriber got "
+                + resumed.getPayloads().size()
+                + " of "
+                + values.size()
+                + " messages");
   }
 
   private ScriptedDevice connectDevice() {
     SimulatedNode gateway = Draws.drawElement(random, cluster.getNodes(NodeRole.GATEWAY));
     ScriptedDevice device =
-        new ScriptedDevice(simulator, new HostPort(gateway.getHost().getName(), ClusterShape.MQTT_PORT));
+        new ScriptedDevice(
+            simulator, new HostPort(gateway.getHost().getName(), ClusterShape.MQTT_PORT));
     require(device.connect(CLIENT_ID, false, null) == 0, "the CONNECT is refused");
     return device;
   }

@@ -1,19 +1,19 @@
 package io.onelog.simulation;
 
-import io.onelog.core.ShardId;
+import static java.util.Objects.requireNonNull;
 
+import io.onelog.core.ShardId;
 import io.onelog.metadata.Command;
-import io.onelog.simulation.cluster.Draws;
-import java.util.List;
 import io.onelog.metadata.MetadataClient;
-import java.util.NavigableMap;
 import io.onelog.metadata.NodeRole;
-import io.onelog.testkit.SimulatedDisk;
+import io.onelog.metadata.TopicTemplate;
+import io.onelog.simulation.cluster.Draws;
 import io.onelog.simulation.cluster.SimulatedNode;
+import io.onelog.testkit.SimulatedDisk;
+import java.util.List;
+import java.util.NavigableMap;
 import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
-import io.onelog.metadata.TopicTemplate;
-import static java.util.Objects.requireNonNull;
 
 /**
  * The voters return to a time before three nodes were added. A shard that had moved to those nodes
@@ -41,7 +41,9 @@ final class RestoredControllerScenario extends FocusedScenario {
     int entryCount = cluster.getConsensus().getEntryCount();
 
     List<SimulatedNode> addedNodes =
-        Stream.generate(() -> cluster.addNode(List.of(NodeRole.STORAGE), voterIds)).limit(ADDED_NODE_COUNT).toList();
+        Stream.generate(() -> cluster.addNode(List.of(NodeRole.STORAGE), voterIds))
+            .limit(ADDED_NODE_COUNT)
+            .toList();
     List<Integer> addedIds = addedNodes.stream().map(SimulatedNode::getId).toList();
     simulation.recover();
     executeCommand(new Command.MoveShard(movedId, addedIds));

@@ -76,6 +76,9 @@ final class RollbackPhase {
       // A checkpoint has confined the loss to TORN_WRITE_WINDOW. Without the holders, that is the
       // lost sync that the fault model excludes.
       simulation.getCoverage().increment("phase.rollback_within_torn_write_window");
+      // A returning voter can lead before it reaches a holder, and would declare that holder dead.
+      laggingNodes.forEach(faults::runNode);
+      simulation.getSimulator().runFor(MAX_GAP);
     } else {
       holders.subList(0, random.nextInt(1, holders.size() + 1)).forEach(this::removeNode);
     }

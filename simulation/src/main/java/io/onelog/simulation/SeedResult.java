@@ -1,9 +1,5 @@
 package io.onelog.simulation;
 
-import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.random.RandomGenerator;
-
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.loop.WorkBudget;
@@ -14,6 +10,9 @@ import io.onelog.simulation.history.Violation;
 import io.onelog.testkit.Simulator;
 import java.time.Duration;
 import java.util.SortedMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +32,8 @@ public record SeedResult(
 
   /** Runs the {@link FocusedScenario} of {@code seed} on the calling thread. */
   public static SeedResult runFocusedSeed(long seed) {
-    FocusedScenarioKind kind = FocusedScenarioKind.ALL.get(Math.floorMod(seed, FocusedScenarioKind.ALL.size()));
+    FocusedScenarioKind kind =
+        FocusedScenarioKind.ALL.get(Math.floorMod(seed, FocusedScenarioKind.ALL.size()));
     return runScenario(seed, kind.shape(), simulation -> kind.factory().apply(simulation).run());
   }
 

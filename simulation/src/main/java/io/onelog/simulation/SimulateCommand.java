@@ -1,7 +1,6 @@
 package io.onelog.simulation;
 
 import java.util.function.LongFunction;
-
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;

@@ -1,14 +1,14 @@
 package io.onelog.simulation;
 
-import org.apache.kafka.common.header.Header;
+import io.onelog.metadata.TopicTemplate;
+import io.onelog.simulation.client.Workload;
+import io.onelog.simulation.client.mqtt.UnalteredDeliveryProbe;
 import java.util.List;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.internal.SimpleRecord;
-import org.apache.kafka.common.TopicPartition;
-import io.onelog.metadata.TopicTemplate;
-import io.onelog.simulation.client.mqtt.UnalteredDeliveryProbe;
 import org.apache.kafka.common.utils.Utils;
-import io.onelog.simulation.client.Workload;
 
 /** Runs an {@link UnalteredDeliveryProbe} through faults, and derives a record from a command. */
 final class UnalteredDeliveryScenario extends FocusedScenario {
@@ -20,7 +20,10 @@ final class UnalteredDeliveryScenario extends FocusedScenario {
   void runSteps() {
     // The template has no levels for the header that a stream processor has copied.
     TopicPartition totals =
-        createStream("totals", config -> config.withTemplate(TopicTemplate.parse("totals/{key}")), List.of());
+        createStream(
+            "totals",
+            config -> config.withTemplate(TopicTemplate.parse("totals/{key}")),
+            List.of());
     Header[] headers = {new RecordHeader("mqtt.topic", Utils.utf8("reset"))};
     kafka.appendRecord(totals, new SimpleRecord(0, Utils.utf8("d1"), Utils.utf8("42"), headers));
 

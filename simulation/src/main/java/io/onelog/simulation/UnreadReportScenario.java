@@ -1,23 +1,29 @@
 package io.onelog.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import io.onelog.metadata.Command;
-import io.onelog.simulation.cluster.Draws;
-import java.time.Duration;
-import io.onelog.simulation.fault.Fault;
-import java.util.List;
 import io.onelog.metadata.NodeRole;
-import io.onelog.simulation.client.kafka.ScriptedKafkaClient;
-import io.onelog.simulation.cluster.SimulatedNode;
-import java.util.function.Supplier;
-import org.apache.kafka.common.TopicPartition;
 import io.onelog.metadata.UnreadRecords;
 import io.onelog.metadata.UnreadTotal;
-import static java.util.Objects.requireNonNull;
+import io.onelog.simulation.client.kafka.ScriptedKafkaClient;
+import io.onelog.simulation.cluster.Draws;
+import io.onelog.simulation.cluster.SimulatedNode;
+import io.onelog.simulation.fault.Fault;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+import org.apache.kafka.common.TopicPartition;
 
 /** The controller counts each record that a group loses once, through any failure of the nodes. */
 final class UnreadReportScenario extends FocusedScenario {
   private static final List<Fault> LEADER_FAULTS =
-      List.of(Fault.CRASH, Fault.QUICK_RESTART, Fault.BRIEF_PAUSE, Fault.GRACEFUL_STOP, Fault.NODE_ISOLATION);
+      List.of(
+          Fault.CRASH,
+          Fault.QUICK_RESTART,
+          Fault.BRIEF_PAUSE,
+          Fault.GRACEFUL_STOP,
+          Fault.NODE_ISOLATION);
 
   UnreadReportScenario(Simulation simulation) {
     super("unread-reports", simulation);
@@ -56,7 +62,8 @@ final class UnreadReportScenario extends FocusedScenario {
   }
 
   private void waitForTotal(UnreadTotal.Cause cause, long expectedCount) {
-    Supplier<List<UnreadRecords>> totals = () -> cluster.getMetadata().getReaders().listUnreadRecords(cause);
+    Supplier<List<UnreadRecords>> totals =
+        () -> cluster.getMetadata().getReaders().listUnreadRecords(cause);
     waitUntil(
         () -> totals.get().stream().mapToLong(UnreadRecords::recordCount).sum() == expectedCount,
         () -> cause + " has " + totals.get() + ", expectedCount=" + expectedCount);

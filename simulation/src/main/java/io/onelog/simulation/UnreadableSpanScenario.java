@@ -1,17 +1,17 @@
 package io.onelog.simulation;
 
-import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.core.ShardId;
+import io.onelog.metadata.NodeRole;
+import io.onelog.replication.Replica;
 import io.onelog.simulation.cluster.Draws;
-import io.onelog.simulation.fault.Fault;
+import io.onelog.simulation.cluster.SimulatedNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import io.onelog.metadata.NodeRole;
-import io.onelog.replication.Replica;
-import io.onelog.core.ShardId;
-import io.onelog.simulation.cluster.SimulatedNode;
 import org.apache.kafka.common.TopicPartition;
-import static java.util.Objects.requireNonNull;
 
 /**
  * An entry that no running replica can read is reported. An accepted loss skips exactly that entry,
@@ -31,7 +31,9 @@ final class UnreadableSpanScenario extends FocusedScenario {
 
     List<SimulatedNode> damagedNodes = new ArrayList<>(cluster.getNodes(NodeRole.STORAGE));
     SimulatedNode holder =
-        Draws.drawChance(random, 30) ? damagedNodes.remove(random.nextInt(damagedNodes.size())) : null;
+        Draws.drawChance(random, 30)
+            ? damagedNodes.remove(random.nextInt(damagedNodes.size()))
+            : null;
     long damagedOffset = random.nextInt(values.size() - 1);
     // A restart empties the caches.
     for (SimulatedNode node : damagedNodes) {
@@ -43,7 +45,8 @@ final class UnreadableSpanScenario extends FocusedScenario {
       stopNodes(List.of(holder));
       simulator.runFor(SETTLE_DURATION);
     }
-    damagedNodes.forEach(node -> damageSegment(node, shardId, requireNonNull(values.get(damagedOffset))));
+    damagedNodes.forEach(
+        node -> damageSegment(node, shardId, requireNonNull(values.get(damagedOffset))));
 
     Replica leader = waitForWritableLeader(shardId);
     Map<Long, String> readValues = kafka.readValues(partition, 0);
@@ -64,7 +67,9 @@ final class UnreadableSpanScenario extends FocusedScenario {
     waitUntil(
         () ->
             cluster.getNodes(NodeRole.STORAGE).stream()
-                .allMatch(node -> requireNonNull(node.getReplica(shardId)).listUnreadableSpans().isEmpty()),
+                .allMatch(
+                    node ->
+                        requireNonNull(node.getReplica(shardId)).listUnreadableSpans().isEmpty()),
         () -> "a span is still reported");
 
     // Until the followers read the span, only the accepting leader holds its replacement.

@@ -1,7 +1,5 @@
 package io.onelog.simulation;
 
-import io.onelog.session.Will;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.HostPort;

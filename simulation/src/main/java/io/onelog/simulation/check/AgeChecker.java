@@ -1,11 +1,10 @@
 package io.onelog.simulation.check;
 
-import io.onelog.metadata.NodeRole;
-
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.time.ClusterClock;
+import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.clock.ClockState;
 import io.onelog.replication.Replica;
@@ -66,7 +65,9 @@ final class AgeChecker extends Checker {
 
   @Override
   public void onEvent(Event event) {
-    areVolumesMissing = event instanceof Event.VolumesMissing || (areVolumesMissing && !(event instanceof Event.FaultsRepaired));
+    areVolumesMissing =
+        event instanceof Event.VolumesMissing
+            || (areVolumesMissing && !(event instanceof Event.FaultsRepaired));
     if (event instanceof Event.Expired(String subject, long startNanos, Duration lifetime)) {
       coverage.increment("time.expiries_seen");
       if (!isUndecidable) {
@@ -125,7 +126,10 @@ final class AgeChecker extends Checker {
     long errorMillis =
         clock.getElapsedMillis() - SimulatedHost.toTrueTimeMillis(history.getNowNanos());
     // Such voters have lost the sum of all steps. They form no cluster, and so serve nothing.
-    boolean isUnformed = areVolumesMissing && node.hasRole(NodeRole.CONTROLLER) && node.getMetadata().getNodes().isEmpty();
+    boolean isUnformed =
+        areVolumesMissing
+            && node.hasRole(NodeRole.CONTROLLER)
+            && node.getMetadata().getNodes().isEmpty();
     if (isUndecidable || !clock.hasBounds() || isUnformed) {
       return;
     }

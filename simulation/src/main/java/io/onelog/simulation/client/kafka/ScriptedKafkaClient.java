@@ -1,30 +1,22 @@
 package io.onelog.simulation.client.kafka;
 
-import io.onelog.metadata.NodeRole;
-
-import io.onelog.simulation.history.Coverage;
-import org.apache.kafka.common.message.FetchRequestData;
-import org.apache.kafka.common.message.FetchResponseData;
-import io.onelog.simulation.history.History;
-import java.util.NavigableMap;
-import org.apache.kafka.common.record.internal.RecordBatch;
-import java.util.TreeMap;
-import org.apache.kafka.common.utils.Utils;
-import io.onelog.simulation.history.Violation;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
-import org.apache.kafka.common.record.internal.Record;
+import io.onelog.metadata.NodeRole;
 import io.onelog.simulation.client.ClientContext;
 import io.onelog.simulation.cluster.SimulatedCluster;
+import io.onelog.simulation.history.Coverage;
+import io.onelog.simulation.history.History;
+import io.onelog.simulation.history.Violation;
 import io.onelog.testkit.SimulatedHost;
 import io.onelog.testkit.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
@@ -38,6 +30,8 @@ import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
@@ -58,13 +52,16 @@ import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Kafka requests that a scenario drives. Each runs the simulator up to the instant of its response, and
- * goes to the node that serves it at that time.
+ * Kafka requests that a scenario drives. Each runs the simulator up to the instant of its response,
+ * and goes to the node that serves it at that time.
  */
 public final class ScriptedKafkaClient {
   public static final String GROUP_ID = "scripted";
@@ -192,7 +189,9 @@ public final class ScriptedKafkaClient {
         new FetchRequestData.FetchTopic().setTopic(partition.topic()).setPartitions(List.of(query));
     var request = new FetchRequestData().setMaxWaitMs(500).setMinBytes(1).setTopics(List.of(topic));
     return this.<FetchResponseData>tryCall(getLeaderId(partition), request, 12)
-        .map(response -> (MemoryRecords) response.responses().getFirst().partitions().getFirst().records())
+        .map(
+            response ->
+                (MemoryRecords) response.responses().getFirst().partitions().getFirst().records())
         .orElse(MemoryRecords.EMPTY);
   }
 
@@ -327,10 +326,7 @@ public final class ScriptedKafkaClient {
 
   private <T extends ApiMessage> T callCoordinator(ApiMessage request, int version) {
     FindCoordinatorResponseData coordinator =
-        call(
-            findBrokerId(),
-            new FindCoordinatorRequestData().setKey(GROUP_ID),
-            3);
+        call(findBrokerId(), new FindCoordinatorRequestData().setKey(GROUP_ID), 3);
     assertSuccess(coordinator.errorCode());
     return call(coordinator.nodeId(), request, version);
   }

@@ -1,18 +1,19 @@
 package io.onelog.simulation.client.mqtt;
 
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.onelog.core.codec.WireWriter;
 import io.onelog.simulation.client.Client;
 import io.onelog.simulation.client.ClientContext;
-import java.util.Collection;
 import io.onelog.simulation.cluster.Draws;
+import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.stream.IntStream;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import io.onelog.core.codec.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one {@link Lifecycle} after another, each under a new client id. All messages and wills go
@@ -108,9 +109,11 @@ public final class ConnectionProbe implements Client {
 
     private void sendConnect(DeviceConnection opened, boolean isFirst) {
       connections.add(opened);
-      WireWriter body = Packets.startConnect(clientId, isFirst ? QOS_1_WILL_FLAGS : 0, expirySeconds);
+      WireWriter body =
+          Packets.startConnect(clientId, isFirst ? QOS_1_WILL_FLAGS : 0, expirySeconds);
       if (isFirst) {
-        Packets.writeString(Packets.writeString(body.writeByte(0), formatTopic()), formatValue("will"));
+        Packets.writeString(
+            Packets.writeString(body.writeByte(0), formatTopic()), formatValue("will"));
       }
       opened.sendPacket(Packets.encodePacket(Packets.CONNECT, 0, body));
       if (isFinished) {
@@ -121,10 +124,12 @@ public final class ConnectionProbe implements Client {
     private void onPacket(DeviceConnection source, int type, ByteBuffer body) {
       boolean isFirst = source.equals(connections.getFirst());
       if (type == Packets.CONNACK && body.get(1) != 0) {
-        context.reportInvalidResponse(clientId + " got CONNACK reasonCode=" + Byte.toUnsignedInt(body.get(1)));
+        context.reportInvalidResponse(
+            clientId + " got CONNACK reasonCode=" + Byte.toUnsignedInt(body.get(1)));
       } else if (type == Packets.CONNACK && isFirst) {
         isAccepted = true;
-        IntStream.range(0, messageCount).forEach(index -> sendMessage(source, Integer.toString(index)));
+        IntStream.range(0, messageCount)
+            .forEach(index -> sendMessage(source, Integer.toString(index)));
         endFirstConnection(source);
       } else if (type == Packets.CONNACK) {
         sendMessage(source, "successor");
@@ -157,7 +162,8 @@ public final class ConnectionProbe implements Client {
     private void sendMessage(DeviceConnection connection, String name) {
       WireWriter body = Packets.writeString(new WireWriter(), formatTopic()).writeByte(0);
       connection.sendPacket(
-          Packets.encodePacket(Packets.PUBLISH, 0, body.writeRaw(formatValue(name).getBytes(UTF_8))));
+          Packets.encodePacket(
+              Packets.PUBLISH, 0, body.writeRaw(formatValue(name).getBytes(UTF_8))));
     }
 
     private void finish() {
@@ -166,9 +172,11 @@ public final class ConnectionProbe implements Client {
     }
 
     @Nullable String findProblem(Collection<String> log, boolean isFaultless) {
-      List<String> stored = log.stream().filter(value -> value.startsWith(formatValue(""))).toList();
+      List<String> stored =
+          log.stream().filter(value -> value.startsWith(formatValue(""))).toList();
       List<String> expected = new ArrayList<>();
-      IntStream.range(0, messageCount).forEach(index -> expected.add(formatValue(Integer.toString(index))));
+      IntStream.range(0, messageCount)
+          .forEach(index -> expected.add(formatValue(Integer.toString(index))));
       // A fault can lose the DISCONNECT.
       if (ending != Ending.DISCONNECT || !isFaultless) {
         expected.add(formatValue("will"));
@@ -180,7 +188,9 @@ public final class ConnectionProbe implements Client {
           isFaultless
               ? stored.equals(expected) && isTakenOver == (ending == Ending.TAKEOVER)
               : stored.equals(expected.stream().filter(stored::contains).toList())
-                  && (!isAccepted || ending != Ending.CLOSE || stored.contains(formatValue("will")));
+                  && (!isAccepted
+                      || ending != Ending.CLOSE
+                      || stored.contains(formatValue("will")));
       return isFinished && isRight
           ? null
           : "%s has ending=%s, isFinished=%s and isTakenOver=%s; stored=%s, expected=%s"

@@ -18,8 +18,9 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One MQTT 5 connection that a scenario drives. A request runs the simulator up to the instant of its
- * response, and returns the reason code or {@link #CLOSED}. Deliveries are acknowledged at once.
+ * One MQTT 5 connection that a scenario drives. A request runs the simulator up to the instant of
+ * its response, and returns the reason code or {@link #CLOSED}. Deliveries are acknowledged at
+ * once.
  */
 public final class ScriptedDevice implements ConnectionHandler {
   public static final int CLOSED = -1;

@@ -1,13 +1,13 @@
 package io.onelog.simulation.client.mqtt;
 
-import java.nio.ByteBuffer;
+import io.onelog.core.codec.WireWriter;
 import io.onelog.simulation.client.Client;
 import io.onelog.simulation.client.ClientContext;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.stream.Stream;
-import io.onelog.core.codec.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A persistent session that publishes to itself, and drops several connections before it
@@ -18,7 +18,9 @@ public final class UnalteredDeliveryProbe implements Client {
 
   /** A message's payload is the index of its topic. */
   private static final List<String> TOPICS =
-      Stream.of("%0A", "\uD83D\uDD0C", "\uFEFF", "\u00E9", "\n", "\u007F").map(level -> PREFIX + level).toList();
+      Stream.of("%0A", "\uD83D\uDD0C", "\uFEFF", "\u00E9", "\n", "\u007F")
+          .map(level -> PREFIX + level)
+          .toList();
 
   private static final int FIRST_INVALID_INDEX = 4;
   private static final int DELIVERIES_PER_ACKNOWLEDGMENT = 4;
@@ -50,7 +52,12 @@ public final class UnalteredDeliveryProbe implements Client {
     } else if (!isBusy) {
       isBusy = true;
       DeviceConnection.connect(
-          context, this::onPacket, _ -> closeConnection(), RESPONSE_TIMEOUT, this::sendConnect, this::closeConnection);
+          context,
+          this::onPacket,
+          _ -> closeConnection(),
+          RESPONSE_TIMEOUT,
+          this::sendConnect,
+          this::closeConnection);
     }
   }
 
@@ -71,7 +78,11 @@ public final class UnalteredDeliveryProbe implements Client {
         isVersion5
             ? Packets.startConnect(context.name(), 0, 3_600)
             : Packets.writeString(
-                Packets.writeString(new WireWriter(), "MQTT").writeByte(4).writeByte(0).writeShort(10), context.name());
+                Packets.writeString(new WireWriter(), "MQTT")
+                    .writeByte(4)
+                    .writeByte(0)
+                    .writeShort(10),
+                context.name());
     opened.sendPacket(Packets.encodePacket(Packets.CONNECT, 0, body));
     opened.sendPacket(Packets.encodeSubscribe(isVersion5, PREFIX + "#", 1, PACKET_ID));
   }
@@ -79,13 +90,16 @@ public final class UnalteredDeliveryProbe implements Client {
   private void onPacket(DeviceConnection source, int type, int unusedFlags, ByteBuffer body) {
     if (type == Packets.SUBACK && unacknowledgedCount == 0) {
       topicIndex = context.getRandom().nextInt(TOPICS.size());
-      WireWriter publish = Packets.writeString(new WireWriter(), TOPICS.get(topicIndex)).writeShort(PACKET_ID);
+      WireWriter publish =
+          Packets.writeString(new WireWriter(), TOPICS.get(topicIndex)).writeShort(PACKET_ID);
       if (isVersion5) {
         publish.writeByte(0);
       }
-      source.sendPacket(Packets.encodePacket(Packets.PUBLISH, QOS_1_FLAG, publish.writeByte(topicIndex)));
+      source.sendPacket(
+          Packets.encodePacket(Packets.PUBLISH, QOS_1_FLAG, publish.writeByte(topicIndex)));
     } else if (type == Packets.PUBACK && topicIndex >= FIRST_INVALID_INDEX) {
-      context.reportInvalidResponse("a topic with a control character got PUBACK: topicIndex=" + topicIndex);
+      context.reportInvalidResponse(
+          "a topic with a control character got PUBACK: topicIndex=" + topicIndex);
     } else if (type == Packets.PUBLISH) {
       checkDelivery(source, body);
     }
