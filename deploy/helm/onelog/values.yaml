@@ -4,7 +4,12 @@ image: onelog:0.2.0
 # A Secret with ca.pem, ticket.secret, admin.password, and node-ID.pem and node-ID.key for every node.
 secretName: onelog
 
-# Nodes with every role, with ids from 0. The first three are the controller's initial voters.
+# Three values of the label topology.kubernetes.io/zone, or none. Each zone gets a third of the brokers, a third
+# of the gateways and one voter. Its ids start at 0, 100 or 200 for brokers, and at 1000, 2000 or 3000 for gateways.
+# Set it at the installation only, because it changes the names of the pods and of their volumes.
+zones: []
+
+# Nodes with every role, with ids from 0. Without zones, the first three are the controller's initial voters.
 # Drain and remove a node before lowering the count.
 brokers:
   count: 3

@@ -8,27 +8,55 @@ app.kubernetes.io/name: onelog
 app.kubernetes.io/instance: {{ .Release.Name }}
 {{- end }}
 
-{{/* What the two StatefulSets share. Takes root, component, settings and roles. */}}
+{{/* A list with one element per zone, or a single one without zones. */}}
+{{- define "onelog.sites" -}}
+{{- range $index, $zone := .Values.zones }}
+- {index: {{ $index }}, zone: {{ $zone | quote }}, suffix: -{{ index (list "a" "b" "c") $index }}}
+{{- else }}
+- {index: 0, zone: "", suffix: ""}
+{{- end }}
+{{- end }}
+
+{{/* The name of the pod that has node id 0. */}}
+{{- define "onelog.firstPod" -}}
+{{ .Release.Name }}-broker{{ if .Values.zones }}-a{{ end }}-0
+{{- end }}
+
+{{/* What the StatefulSets share. Takes root, site, component, settings and roles. */}}
 {{- define "onelog.nodes" -}}
 serviceName: {{ .root.Release.Name }}
-replicas: {{ .settings.count }}
+{{- $siteCount := max 1 (len .root.Values.zones) }}
+{{- if mod .settings.count $siteCount }}
+{{- fail (printf "%ss.count must be a multiple of the number of zones" .component) }}
+{{- end }}
+replicas: {{ div .settings.count $siteCount }}
 # No node is ready before three have started. Updates still replace one pod at a time.
 podManagementPolicy: Parallel
 selector:
   matchLabels:
     {{- include "onelog.labels" .root | nindent 4 }}
     app.kubernetes.io/component: {{ .component }}
+    {{- with .site.zone }}
+    onelog.io/zone: {{ . | quote }}
+    {{- end }}
 template:
   metadata:
     labels:
       {{- include "onelog.labels" .root | nindent 6 }}
       app.kubernetes.io/component: {{ .component }}
+      {{- with .site.zone }}
+      onelog.io/zone: {{ . | quote }}
+      {{- end }}
     annotations:
       checksum/config: {{ include (print .root.Template.BasePath "/config.yaml") .root | sha256sum }}
   spec:
     # Service links would add ONELOG_ variables, which a node refuses as unknown keys.
     enableServiceLinks: false
     automountServiceAccountToken: false
+    {{- with .site.zone }}
+    nodeSelector:
+      topology.kubernetes.io/zone: {{ . | quote }}
+    {{- end }}
     terminationGracePeriodSeconds: {{ add 90 (.settings.maxStopDelaySeconds | default 0) }}
     securityContext:
       runAsNonRoot: true
@@ -55,7 +83,10 @@ template:
               fieldRef:
                 fieldPath: metadata.labels['apps.kubernetes.io/pod-index']
           - name: NODE_HOST
-            value: {{ .root.Release.Name }}-{{ .component }}-$(ONELOG_NODE_ID).{{ include "onelog.domain" .root }}
+            value: {{ .root.Release.Name }}-{{ .component }}{{ .site.suffix }}-$(ONELOG_NODE_ID).{{ include "onelog.domain" .root }}
+          {{- with .site.zone }}
+          - {name: ONELOG_RACK, value: {{ . | quote }}}
+          {{- end }}
           - {name: ONELOG_ROLES, value: {{ .roles | quote }}}
           - {name: ONELOG_CLUSTER_ADVERTISE, value: "$(NODE_HOST):7070"}
           - {name: ONELOG_MQTT_ADVERTISE, value: "$(NODE_HOST):8883"}

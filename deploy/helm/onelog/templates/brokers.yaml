@@ -1,24 +1,32 @@
 {{- if lt (int .Values.brokers.count) 3 }}
 {{- fail "brokers.count must be at least 3" }}
 {{- end }}
+{{- if not (has (len (uniq .Values.zones)) (list 0 3)) }}
+{{- fail "zones must name three different zones, or none" }}
+{{- end }}
+{{- range include "onelog.sites" . | fromYamlArray }}
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
-  name: {{ .Release.Name }}-broker
+  name: {{ $.Release.Name }}-broker{{ .suffix }}
   labels:
-    {{- include "onelog.labels" . | nindent 4 }}
+    {{- include "onelog.labels" $ | nindent 4 }}
 spec:
-  {{- include "onelog.nodes" (dict "root" . "component" "broker" "settings" .Values.brokers "roles" "gateway,storage,controller") | nindent 2 }}
+  {{- if .zone }}
+  ordinals: {start: {{ mul 100 .index }}}
+  {{- end }}
+  {{- include "onelog.nodes" (dict "root" $ "site" . "component" "broker" "settings" $.Values.brokers "roles" "gateway,storage,controller") | nindent 2 }}
   volumeClaimTemplates:
     - metadata: {name: data}
       spec:
         accessModes: [ReadWriteOnce]
-        {{- with .Values.brokers.storageClassName }}
+        {{- with $.Values.brokers.storageClassName }}
         storageClassName: {{ . }}
         {{- end }}
         resources:
-          requests: {storage: {{ .Values.brokers.storage }}}
+          requests: {storage: {{ $.Values.brokers.storage }}}
 ---
+{{- end }}
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata:

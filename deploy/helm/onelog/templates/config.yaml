@@ -9,8 +9,11 @@ data:
     {{- .Files.Get "files/wait-until-stoppable.sh" | trim | nindent 4 }}
   onelog.toml: |
     cluster.controllers = [
-      {{- range $id := until 3 }}
-      "{{ $id }}@{{ $.Release.Name }}-broker-{{ $id }}.{{ include "onelog.domain" $ }}:7070",
+      {{- $sites := include "onelog.sites" . | fromYamlArray }}
+      {{- range $index := until 3 }}
+      {{- $site := index $sites (mod $index (len $sites)) }}
+      {{- $id := mul $index (ternary 1 100 (empty $site.zone)) }}
+      "{{ $id }}@{{ $.Release.Name }}-broker{{ $site.suffix }}-{{ $id }}.{{ include "onelog.domain" $ }}:7070",
       {{- end }}
     ]
     cluster.listen = "0.0.0.0:7070"

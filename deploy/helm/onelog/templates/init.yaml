@@ -24,7 +24,7 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels:
-                  statefulset.kubernetes.io/pod-name: {{ .Release.Name }}-broker-0
+                  statefulset.kubernetes.io/pod-name: {{ include "onelog.firstPod" . }}
       containers:
         - name: init
           image: {{ .Values.image }}
@@ -37,6 +37,6 @@ spec:
             - {name: data, mountPath: /var/lib/onelog}
             - {name: temporary, mountPath: /tmp}
       volumes:
-        - {name: data, persistentVolumeClaim: {claimName: data-{{ .Release.Name }}-broker-0}}
+        - {name: data, persistentVolumeClaim: {claimName: data-{{ include "onelog.firstPod" . }}}}
         - {name: temporary, emptyDir: {}}
 {{- end }}
