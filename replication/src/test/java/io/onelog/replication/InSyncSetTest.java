@@ -20,7 +20,7 @@ class InSyncSetTest {
 
   @Test
   void shouldRemoveLaggingFollowerAndReadmitIt() {
-    cluster.partitionNode(leaderId, List.of(firstFollowerId));
+    cluster.partitionNode(firstFollowerId, List.of(leaderId, secondFollowerId));
     cluster.writeBatches(1);
 
     cluster.runUntil(() -> !cluster.getShard().isr().contains(firstFollowerId));
@@ -71,7 +71,7 @@ class InSyncSetTest {
 
   @Test
   void shouldRequireBothSetsWhileShrinkOutcomeIsUnknown() {
-    cluster.partitionNode(leaderId, List.of(firstFollowerId));
+    cluster.partitionNode(firstFollowerId, List.of(leaderId, secondFollowerId));
     cluster.writeBatches(1);
     cluster.runUntil(() -> cluster.getEventCount(leaderId, ReplicationEvent.ISR_PROPOSALS) > 0);
 

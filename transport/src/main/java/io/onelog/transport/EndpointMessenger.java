@@ -51,6 +51,7 @@ abstract sealed class EndpointMessenger implements Messenger
   private final Int2ObjectHashMap<FrameQueue> localQueues = new Int2ObjectHashMap<>();
   private final Long2ObjectHashMap<Endpoint> knownPeers = new Long2ObjectHashMap<>();
   private final IntHashSet connectedNodeIds = new IntHashSet();
+  private final IntHashSet silentNodeIds = new IntHashSet();
   private final List<PeerListener> listeners = new ArrayList<>();
   private final LoopCounter localFrames;
   private final LoopCounter remoteFrames;
@@ -188,6 +189,11 @@ abstract sealed class EndpointMessenger implements Messenger
 
   /** Tells the listeners. A loss is also reported for each known endpoint of {@code nodeId}. */
   void handleLinkEvent(int nodeId, LinkEvent event) {
+    if (event == LinkEvent.SILENT) {
+      silentNodeIds.add(nodeId);
+    } else if (event == LinkEvent.RESUMED || event == LinkEvent.DISCONNECTED) {
+      silentNodeIds.remove(nodeId);
+    }
     if (event == LinkEvent.CONNECTED) {
       connectedNodeIds.add(nodeId);
     } else if (event == LinkEvent.DISCONNECTED) {
@@ -203,6 +209,11 @@ abstract sealed class EndpointMessenger implements Messenger
   @Override
   public final boolean isConnected(int nodeId) {
     return connectedNodeIds.contains(nodeId);
+  }
+
+  @Override
+  public final boolean isSilent(int nodeId) {
+    return silentNodeIds.contains(nodeId);
   }
 
   /** Returns the nodes of the endpoints that this one has sent to or received from. */

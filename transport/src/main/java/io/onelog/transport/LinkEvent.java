@@ -5,7 +5,11 @@ enum LinkEvent {
   CONNECTED,
   DISCONNECTED,
   BULK_DISCONNECTED,
-  REFUSED;
+  REFUSED,
+  /** The open live connection has delivered nothing for half of the silence timeout. */
+  SILENT,
+  /** It has delivered something after {@link #SILENT}. */
+  RESUMED;
 
   boolean isLoss() {
     return this == DISCONNECTED || this == BULK_DISCONNECTED;
@@ -17,6 +21,7 @@ enum LinkEvent {
       case DISCONNECTED -> listener.onDisconnected(peer);
       case BULK_DISCONNECTED -> listener.onBulkDisconnected(peer);
       case REFUSED -> listener.onConnectionRefused(peer);
+      case SILENT, RESUMED -> {}
     }
   }
 }

@@ -94,6 +94,12 @@ public interface Messenger {
   boolean isConnected(int nodeId);
 
   /**
+   * Returns whether the open connection to {@code nodeId} has delivered nothing for half of {@link
+   * TransportConfig#silenceTimeout}.
+   */
+  boolean isSilent(int nodeId);
+
+  /**
    * Returns whether {@code peer} is not connected, and refused the last attempt to connect. A
    * rejecting firewall has the same effect as a stopped node.
    */

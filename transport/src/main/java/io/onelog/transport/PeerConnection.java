@@ -31,6 +31,7 @@ final class PeerConnection implements ConnectionHandler {
   private @Nullable Long peerBootId;
   private int silentIntervalCount;
   private boolean wroteInInterval;
+  private boolean isSilent;
   private boolean aborted;
   private boolean hasDroppedFrame;
   private boolean readEnabled = true;
@@ -62,7 +63,12 @@ final class PeerConnection implements ConnectionHandler {
    */
   void checkLiveness() {
     TransportConfig config = messenger.getConfig();
-    if (++silentIntervalCount > config.silenceTimeout().dividedBy(config.pingInterval())) {
+    long maxIntervalCount = config.silenceTimeout().dividedBy(config.pingInterval());
+    if (++silentIntervalCount > maxIntervalCount / 2 && !isSilent && link != null) {
+      isSilent = true;
+      link.reportSilence(this, LinkEvent.SILENT);
+    }
+    if (silentIntervalCount > maxIntervalCount) {
       messenger.countEvent("silence_timeouts");
 
       abort();
@@ -88,6 +94,10 @@ final class PeerConnection implements ConnectionHandler {
   @Override
   public void onData(ByteBuffer data) {
     silentIntervalCount = 0;
+    if (isSilent && link != null) {
+      isSilent = false;
+      link.reportSilence(this, LinkEvent.RESUMED);
+    }
     boolean isProvisional = connection.isPeerProvisional();
     if (hasDroppedFrame && !isProvisional) {
       // Only a disconnect tells the endpoints that messages were lost.

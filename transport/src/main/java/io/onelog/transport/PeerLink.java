@@ -140,6 +140,13 @@ final class PeerLink {
     return connection.equals(receiveConnection);
   }
 
+  /** Publishes {@code event} if {@code connection} carries the peer's live messages. */
+  void reportSilence(PeerConnection connection, LinkEvent event) {
+    if (lane == Lane.LIVE && isReceivingOn(connection)) {
+      messenger.publishLinkEvent(this, event);
+    }
+  }
+
   void removeConnection(PeerConnection connection, boolean carriedMessages) {
     boolean wasReceiving = connection.equals(receiveConnection);
     boolean wasSending = connection.equals(sendConnection);

@@ -54,11 +54,17 @@ final class Channel extends OperationQueue {
   private long cancelledEndSequence;
   private long olderAccessEndSequence;
   private long lastProgressNanos;
+
+  /** The end of the batch whose round trip is being measured, or 0. A resend is not measured. */
+  private long timedEndSequence;
+
+  private long timedSinceNanos;
+  private long sentEndSequence;
+  private int leaderId;
   private int windowBytes;
   private long backoffNanos;
   private @Nullable Cancellable backoffTimer;
   private boolean isQueuedForSend;
-  private boolean hasSentBatch;
   private boolean isClosed;
 
   Channel(WriteDispatcher dispatcher, Writer writer, OperationStore store, ShardId shard) {
@@ -151,8 +157,13 @@ final class Channel extends OperationQueue {
           getSendSequence(),
           refusedConnections == null ? SequenceList.EMPTY : refusedConnections.listEpochs(),
           runBytes);
+      boolean isFirstAttempt = getSendSequence() >= sentEndSequence;
       writeUnsentRun(runBytes, output);
-      hasSentBatch = true;
+      sentEndSequence = Math.max(sentEndSequence, getSendSequence());
+      if (timedEndSequence == 0 && isFirstAttempt) {
+        timedEndSequence = getSendSequence();
+        timedSinceNanos = nowNanos;
+      }
       dispatcher.sendStage.finishStage(this, getSendSequence() - 1, dispatcher.roundTripStage);
     }
   }
@@ -195,6 +206,7 @@ final class Channel extends OperationQueue {
       leaderFrame = null;
     } else if (leaderFrame == null || info.leaderEpoch() != leaderEpoch) {
       leaderFrame = dispatcher.getFrame(info.leaderId(), shard);
+      leaderId = info.leaderId();
       leaderEpoch = info.leaderEpoch();
       rewind(ResendReason.LEADER_CHANGE);
       windowBytes = getConfig().maxShardBufferBytes();
@@ -210,7 +222,7 @@ final class Channel extends OperationQueue {
   }
 
   void onCommitted(ShardBatchResult result, long nowNanos) {
-    if (!hasSentBatch) {
+    if (sentEndSequence == 0) {
       // The result is for a predecessor, which was removed when the stream was deleted.
       return;
     }
@@ -230,9 +242,13 @@ final class Channel extends OperationQueue {
         Math.min(
             getConfig().maxShardBufferBytes(), Math.max(2 * windowBytes, getConfig().frameBytes()));
     resetBackoff();
+    if (timedEndSequence != 0 && timedEndSequence <= endSequence) {
+      timedEndSequence = 0;
+      dispatcher.inFlightLimit.recordRoundTrip(leaderId, nowNanos - timedSinceNanos);
+    }
     int previousSentBytes = getSentBytes();
     completeOperations(result);
-    dispatcher.inFlightLimit.recordCommit(previousSentBytes - getSentBytes(), nowNanos);
+    dispatcher.inFlightLimit.recordCommit(leaderId, previousSentBytes - getSentBytes(), nowNanos);
     writer.resumeCapacityWaiters();
     while (capacityWaiters != null && !capacityWaiters.isEmpty() && hasCapacity()) {
       capacityWaiters.remove().run();
@@ -329,6 +345,7 @@ final class Channel extends OperationQueue {
     if (getSentBytes() > 0) {
       dispatcher.countResend(reason);
       markAllUnsent();
+      timedEndSequence = 0;
       attempt++;
     }
   }

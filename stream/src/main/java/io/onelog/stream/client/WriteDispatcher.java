@@ -102,6 +102,7 @@ public final class WriteDispatcher {
         new PeerListener() {
           @Override
           public void onDisconnected(Endpoint peer) {
+            inFlightLimit.forgetRoundTrip(peer.nodeId());
             copyChannels().forEach(channel -> channel.onDisconnected(peer));
           }
         });

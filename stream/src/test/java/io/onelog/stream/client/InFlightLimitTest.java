@@ -21,10 +21,22 @@ class InFlightLimitTest {
     assertThat(limit.getBytes()).isEqualTo(1000);
   }
 
+  @Test
+  void shouldGrowOnLongPathWithoutQueue() {
+    limit.setBounds(1000, 4000);
+
+    commitFullWindows(Duration.ofMillis(100));
+    assertThat(limit.getBytes()).isEqualTo(4000);
+
+    commitFullWindows(Duration.ofMillis(200));
+    assertThat(limit.getBytes()).isEqualTo(1000);
+  }
+
   private void commitFullWindows(Duration roundTrip) {
-    for (int count = 0; count < 10; count++) {
+    for (int count = 0; count < 20; count++) {
       nowNanos += roundTrip.toNanos();
-      limit.recordCommit((int) limit.getBytes(), nowNanos);
+      limit.recordRoundTrip(0, roundTrip.toNanos());
+      limit.recordCommit(0, (int) limit.getBytes(), nowNanos);
     }
   }
 }
