@@ -18,6 +18,8 @@ import java.util.TreeMap;
  * streams differ greatly in traffic, and then across all streams.
  */
 final class ReplicaPlacement {
+  private static final int SITE_COUNT = 3;
+
   private ReplicaPlacement() {}
 
   /** The replicas that one storage node has been given. */
@@ -51,9 +53,11 @@ final class ReplicaPlacement {
       StreamTotals totals,
       int replicationFactor,
       int shardCount,
-      int leaderEpoch) {
+      int leaderEpoch,
+      boolean usesDeadSites) {
     SortedMap<Integer, Load> loads = new TreeMap<>();
-    getCandidates(metadata, replicationFactor)
+    List<NodeInfo> candidates = getCandidates(metadata, replicationFactor);
+    (usesDeadSites ? addDeadSites(metadata, candidates) : candidates)
         .forEach(node -> loads.put(node.id(), new Load(node, totals)));
     List<ShardInfo> shards = new ArrayList<>();
     for (int index = 0; index < shardCount; index++) {
@@ -80,6 +84,27 @@ final class ReplicaPlacement {
     List<NodeInfo> active = metadata.getActiveNodes(NodeRole.STORAGE);
     List<NodeInfo> live = active.stream().filter(NodeInfo::alive).toList();
     return live.size() >= replicationFactor ? live : active;
+  }
+
+  /** A shard on fewer than three sites could commit in one, so an absent site gets replicas too. */
+  private static List<NodeInfo> addDeadSites(ClusterMetadata metadata, List<NodeInfo> candidates) {
+    List<NodeInfo> extended =
+        metadata.getActiveNodes(NodeRole.STORAGE).stream()
+            .filter(
+                node ->
+                    candidates.contains(node)
+                        || (!node.descriptor().rack().isEmpty()
+                            && candidates.stream()
+                                .noneMatch(
+                                    other -> other.descriptor().sharesRack(node.descriptor()))))
+            .toList();
+    return countSites(candidates) < SITE_COUNT && countSites(extended) >= SITE_COUNT
+        ? extended
+        : candidates;
+  }
+
+  private static long countSites(List<NodeInfo> nodes) {
+    return nodes.stream().map(node -> node.descriptor().rack()).distinct().count();
   }
 
   private static List<Integer> chooseReplicas(Collection<Load> loads, int replicationFactor) {

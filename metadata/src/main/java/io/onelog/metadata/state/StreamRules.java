@@ -2,6 +2,7 @@ package io.onelog.metadata.state;
 
 import static java.util.Objects.requireNonNull;
 
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.metadata.CleanupConfig;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.ClusterSettings;
@@ -185,7 +186,8 @@ final class StreamRules {
             state.getStreamTotals(),
             MembershipRules.computeReplicaCount(state),
             shardCount,
-            leaderEpoch)
+            leaderEpoch,
+            state.getClusterVersion().isAtLeast(ClusterVersion.V3))
         : replicas.stream()
             .map(nodeIds -> ReplicaPlacement.createShard(metadata, nodeIds, leaderEpoch))
             .toList();

@@ -35,19 +35,7 @@ class ReplicaPlacementTest {
   void shouldBalanceLeadersAndReplicasAcrossRacks(int nodeCount, int rackCount, int shardCount) {
     ClusterMetadataBuilder builder = new ClusterMetadataBuilder();
     for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
-      String rack = rackCount == 0 ? "" : "rack" + nodeId % rackCount;
-      builder.putNode(
-          new NodeInfo(
-              new NodeDescriptor(
-                  nodeId,
-                  List.of(NodeRole.STORAGE),
-                  rack,
-                  new HostPort("host", 1),
-                  null,
-                  null,
-                  null),
-              1,
-              true));
+      builder.putNode(createNode(nodeId, rackCount == 0 ? "" : "rack" + nodeId % rackCount, true));
     }
     List<ShardInfo> shards = placeShards(builder.build(), shardCount);
 
@@ -82,6 +70,30 @@ class ReplicaPlacementTest {
     assertBalanced(leaderIds, 6);
   }
 
+  @Test
+  void shouldPlaceReplicasInAbsentThirdSite() {
+    ClusterMetadataBuilder builder = new ClusterMetadataBuilder();
+    IntStream.range(0, 6)
+        .forEach(id -> builder.putNode(createNode(id, "rack" + id % 3, id % 3 != 2)));
+
+    assertThat(placeShards(builder.build(), 12))
+        .allSatisfy(
+            shard -> {
+              assertThat(shard.replicas().stream().map(id -> id % 3))
+                  .containsExactlyInAnyOrder(0, 1, 2);
+              assertThat(shard.isr().stream().map(id -> id % 3)).containsExactlyInAnyOrder(0, 1);
+              assertThat(shard.isr()).contains(shard.leaderId());
+            });
+  }
+
+  private static NodeInfo createNode(int nodeId, String rack, boolean isAlive) {
+    return new NodeInfo(
+        new NodeDescriptor(
+            nodeId, List.of(NodeRole.STORAGE), rack, new HostPort("host", 1), null, null, null),
+        1,
+        isAlive);
+  }
+
   private static void assertBalanced(List<Integer> nodeIds, int nodeCount) {
     List<Integer> counts =
         IntStream.range(0, nodeCount).mapToObj(id -> Collections.frequency(nodeIds, id)).toList();
@@ -93,6 +105,6 @@ class ReplicaPlacementTest {
   private static List<ShardInfo> placeShards(ClusterMetadata metadata, int shardCount) {
     StreamTotals totals = new StreamTotals();
     metadata.getStreams().forEach(stream -> totals.countStream(stream, 1));
-    return ReplicaPlacement.placeShards(metadata, totals, 3, shardCount, 1);
+    return ReplicaPlacement.placeShards(metadata, totals, 3, shardCount, 1, true);
   }
 }

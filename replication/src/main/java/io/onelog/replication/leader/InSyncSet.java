@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A quorum is joint: Q members of the recorded set, and Q of every set that the controller may
  * have recorded instead. A set joins the quorum before it is proposed, so that it comes to hold
- * everything committed even while commits continue.
+ * everything committed even while commits continue. Each quorum also obeys the {@link SiteRule}.
  */
 final class InSyncSet {
   private final ReplicationContext context;
@@ -33,6 +33,7 @@ final class InSyncSet {
   private final List<List<FollowerLink>> openProposals = new ArrayList<>();
 
   private ShardInfo shard;
+  private SiteRule siteRule;
   private List<FollowerLink> members;
   private List<FollowerLink> intactMembers;
   private @Nullable List<FollowerLink> intendedMembers;
@@ -46,6 +47,7 @@ final class InSyncSet {
     this.links = links;
     this.epochStartIndex = log.getLastIndex();
     this.shard = shard;
+    this.siteRule = new SiteRule(context.getMetadata(), shard);
     this.members = selectMembers(shard);
     this.intactMembers = selectIntactMembers(shard);
     this.areAllLinksIntact = intactMembers.equals(links);
@@ -68,10 +70,11 @@ final class InSyncSet {
     return getQuorumSize(members);
   }
 
+  /** Counts the members that are in sync, and with which this leader could commit. */
   int countInSyncFollowers() {
     int count = 0;
     for (int i = 0; i < members.size(); i++) {
-      count += members.get(i).isInSync() ? 1 : 0;
+      count += members.get(i).isInSync() && isCommitPartner(members.get(i)) ? 1 : 0;
     }
     return count;
   }
@@ -98,6 +101,7 @@ final class InSyncSet {
   void update(ShardInfo newShard) {
     boolean isNewVersion = newShard.isrVersion() != shard.isrVersion();
     shard = newShard;
+    siteRule = new SiteRule(context.getMetadata(), newShard);
     if (!isNewVersion) {
       return;
     }
@@ -129,7 +133,7 @@ final class InSyncSet {
       return;
     }
     List<FollowerLink> desired = selectDesiredMembers();
-    boolean isChange = !desired.isEmpty() && !(desired.equals(members) && isAllIntact());
+    boolean isChange = hasCommitPartner(desired) && !(desired.equals(members) && isAllIntact());
     if (!context.getMetadataClient().isControllerReachable()
         || (!isChange && openProposals.isEmpty())) {
       intendedMembers = null;
@@ -166,7 +170,20 @@ final class InSyncSet {
   }
 
   private boolean isBlocked() {
-    return intactMembers.stream().noneMatch(FollowerLink::isInSync);
+    return intactMembers.stream().noneMatch(link -> link.isInSync() && isCommitPartner(link));
+  }
+
+  private boolean isCommitPartner(FollowerLink link) {
+    return siteRule.acceptsPair(context.getNodeId(), link.getNodeId());
+  }
+
+  private boolean hasCommitPartner(List<FollowerLink> followers) {
+    for (int i = 0; i < followers.size(); i++) {
+      if (isCommitPartner(followers.get(i))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private List<FollowerLink> selectDesiredMembers() {
@@ -192,10 +209,11 @@ final class InSyncSet {
   }
 
   private boolean hasQuorumWithoutTemporaryReplicas(List<FollowerLink> followers) {
-    return followers.stream()
+    List<FollowerLink> permanent =
+        followers.stream()
             .filter(link -> link.isCaughtUp() && !shard.isTemporaryReplica(link.getNodeId()))
-            .count()
-        >= getQuorumSize() - 1;
+            .toList();
+    return permanent.size() >= getQuorumSize() - 1 && hasCommitPartner(permanent);
   }
 
   /**
@@ -265,10 +283,15 @@ final class InSyncSet {
     for (int i = -1; i < followers.size(); i++) {
       long candidate = i < 0 ? leaderValue : followerValue.applyAsLong(followers.get(i));
       int count = leaderValue >= candidate ? 1 : 0;
+      int candidateId = i < 0 ? context.getNodeId() : followers.get(i).getNodeId();
+      boolean spansSites = i >= 0 && count > 0 && isCommitPartner(followers.get(i));
       for (int j = 0; j < followers.size(); j++) {
-        count += followerValue.applyAsLong(followers.get(j)) >= candidate ? 1 : 0;
+        if (followerValue.applyAsLong(followers.get(j)) >= candidate) {
+          count++;
+          spansSites |= j != i && siteRule.acceptsPair(candidateId, followers.get(j).getNodeId());
+        }
       }
-      if (count >= quorumSize) {
+      if (count >= quorumSize && spansSites) {
         best = Math.max(best, candidate);
       }
     }

@@ -1,7 +1,9 @@
 package io.onelog.simulation.check;
 
+import io.onelog.core.ShardId;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.StreamInfo;
 import io.onelog.simulation.cluster.SimulatedCluster;
 import io.onelog.simulation.cluster.SimulatedNode;
 import io.onelog.simulation.history.Coverage;
@@ -13,11 +15,17 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
 
-/** P1: an acknowledged message is synced on two disks, and stays in the log. */
+/**
+ * P1: an acknowledged message is synced on two disks, in two sites if its shard has three, and
+ * stays in the log.
+ */
 final class DurabilityChecker extends Checker {
   /** Searching the disks is slow, so it is done for one message in this many. */
   private static final int SAMPLE_INTERVAL = 16;
 
+  private static final int SITE_COUNT = 3;
+
+  private final Map<TopicPartition, Long> twoSiteNanos = new HashMap<>();
   private final History history;
   private final SimulatedCluster cluster;
   private final Coverage coverage;
@@ -38,9 +46,11 @@ final class DurabilityChecker extends Checker {
       commit
           .offsets()
           .forEach((partition, offset) -> deletableOffsets.merge(partition, offset, Math::max));
-    } else if (event instanceof Event.Acknowledged(SimulatedMessage message)
-        && message.getId() % SAMPLE_INTERVAL == 0) {
-      checkSyncedCopies(message);
+    } else if (event instanceof Event.Acknowledged(SimulatedMessage message)) {
+      observePlacement(message.getOrigin().partition());
+      if (message.getId() % SAMPLE_INTERVAL == 0) {
+        checkSyncedCopies(message);
+      }
     }
   }
 
@@ -70,16 +80,49 @@ final class DurabilityChecker extends Checker {
                 node ->
                     node.getLastDataLossNanos() >= message.getSentNanos()
                         || node.getHost().getDisk().containsSyncedBytes(marker))
-            .limit(ShardInfo.MIN_ISR_SIZE)
             .map(SimulatedNode::getId)
             .toList();
     coverage.increment("check.synced_copies");
     require(
-        holderIds.size() == ShardInfo.MIN_ISR_SIZE,
+        holderIds.size() >= ShardInfo.MIN_ISR_SIZE,
         "acknowledged ",
         message,
         " is synced only on nodes ",
         holderIds);
+    if (isPlacedInThreeSites(message)) {
+      coverage.increment("check.synced_sites");
+      require(
+          countSites(holderIds) > 1,
+          "acknowledged ",
+          message,
+          " is synced in one site, on nodes ",
+          holderIds);
+    }
+  }
+
+  private boolean isPlacedInThreeSites(SimulatedMessage message) {
+    return message.getSentNanos() > twoSiteNanos.getOrDefault(message.getOrigin().partition(), -1L);
+  }
+
+  /** Records when any node last saw a shard placed in fewer than three sites. */
+  private void observePlacement(TopicPartition partition) {
+    for (SimulatedNode node : cluster.getNodes(NodeRole.STORAGE)) {
+      StreamInfo stream = node.getMetadata().getStreamByName(partition.topic());
+      ShardInfo shard =
+          stream == null
+              ? null
+              : node.getMetadata().getShard(new ShardId(stream.id(), partition.partition()));
+      if (shard == null
+          || countSites(shard.move() == null ? shard.replicas() : shard.move().source())
+              < SITE_COUNT
+          || countSites(shard.getTargetReplicas()) == 1) {
+        twoSiteNanos.put(partition, cluster.getSimulator().getNowNanos());
+      }
+    }
+  }
+
+  private long countSites(List<Integer> nodeIds) {
+    return nodeIds.stream().map(cluster.getShape()::getSite).distinct().count();
   }
 
   /** No simulated operator accepts a loss, so every inbox entry that was sent stays committed. */
