@@ -17,6 +17,7 @@ import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.cluster.MetadataHandler;
 import io.onelog.kafka.cluster.ShardLoops;
 import io.onelog.kafka.cluster.ShardResolver;
+import io.onelog.kafka.cluster.SiteAffinity;
 import io.onelog.kafka.cluster.TopicDirectory;
 import io.onelog.kafka.fetch.FetchHandler;
 import io.onelog.kafka.fetch.LeaderEpochHandler;
@@ -29,6 +30,10 @@ import io.onelog.kafka.protocol.ConnectionAcceptor;
 import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.kafka.protocol.MainLoopApis;
 import io.onelog.kafka.protocol.NodeConnections;
+import io.onelog.kafka.site.FetchRouter;
+import io.onelog.kafka.site.ForwardedRequestServer;
+import io.onelog.kafka.site.SitePortAnnouncer;
+import io.onelog.kafka.site.SiteRouter;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.MetadataView;
@@ -40,6 +45,7 @@ import io.onelog.stream.server.BatchProducer;
 import io.onelog.transport.Messenger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -60,16 +66,20 @@ public final class KafkaService {
       ReadableReplicas replicas,
       BatchProducer producer) {
     private ProduceService.Target createTarget(ClusterView mainView) {
-      ClusterView cluster =
+      ClusterView loopView =
           mainView.createLoopView(
               environment.loop(), messenger, metadata, replicas.getReadableView());
-      return new ProduceService.Target(new ShardResolver(environment, cluster, replicas), producer);
+      return new ProduceService.Target(
+          new ShardResolver(environment, loopView, replicas), producer);
     }
   }
 
   private final int nodeId;
   private final KafkaConfig config;
   private final MetadataView view;
+  private final Map<String, Integer> sitePorts;
+  private final ClusterView cluster;
+  private final @Nullable SiteRouter siteRouter;
   private final Guards guards;
   private final QuotaTracker quotas;
   private final MainLoopApis mainLoopApis;
@@ -82,13 +92,15 @@ public final class KafkaService {
   /**
    * Creates the service on the main loop.
    *
+   * @param sitePorts by site, a further port for its clients
    * @param view the main loop's counterpart of {@link ReadableReplicas#getReadableView}
    * @param shardLoops in the order of {@link Messenger#getShardLoopIndex}
-   * @param validationWorkers runs at most one task at a time for each I/O loop
+   * @param validationWorkers runs at most one task at a time for each I/O loop and shard loop
    */
   public KafkaService(
       Environment environment,
       KafkaConfig config,
+      Map<String, Integer> sitePorts,
       Messenger messenger,
       MetadataClient metadata,
       MetadataView view,
@@ -97,9 +109,9 @@ public final class KafkaService {
     this.nodeId = metadata.getNodeId();
     this.config = config;
     this.view = view;
+    this.sitePorts = sitePorts;
     EventLoop loop = environment.loop();
-    ClusterView cluster =
-        new ClusterView(loop, messenger, metadata, view, config.isolationTimeout());
+    cluster = new ClusterView(loop, messenger, metadata, view, config.isolationTimeout());
     List<EventLoop> loops = shardLoops.stream().map(owner -> owner.environment().loop()).toList();
     ShardLoops<ProduceService.Target> targets =
         new ShardLoops<>(loops, shardLoops, messenger::getShardLoopIndex)
@@ -127,7 +139,21 @@ public final class KafkaService {
     coordinator.registerApis(registry, errors);
     new AclRefusalHandler(errors).registerApis(registry);
     guards.registerGuards(registry, quotas, cluster, config.topics());
-    mainLoopApis = new MainLoopApis(loop, registry, metadata, new Authorizer(view));
+    Authorizer authorizer = new Authorizer(view);
+    mainLoopApis = new MainLoopApis(loop, registry, metadata, authorizer);
+
+    ApiRegistry forwardedFetches = new ApiRegistry();
+    fetchHandler.registerApis(environment, cluster, forwardedFetches);
+    new ForwardedRequestServer(loop, cluster, authorizer, List.of(registry, forwardedFetches));
+    siteRouter =
+        sitePorts.isEmpty()
+            ? null
+            : new SiteRouter(environment, cluster, coordinator::findCoordinatorId, errors);
+    if (siteRouter != null) {
+      registry.setRouter(siteRouter);
+    }
+    SitePortAnnouncer announcer =
+        new SitePortAnnouncer(environment.getVersionGate(), metadata, sitePorts);
 
     timeoutCheck =
         loop.schedulePeriodic(
@@ -135,6 +161,7 @@ public final class KafkaService {
             () -> {
               cluster.checkControllerContact();
               coordinator.checkTimeouts();
+              announcer.announcePorts();
             });
   }
 
@@ -154,8 +181,12 @@ public final class KafkaService {
     MetadataView loopView = MutableMetadataView.follow(view, environment.loop());
     TopicDirectory directory = new TopicDirectory(loopView);
     ApiRegistry registry = new ApiRegistry(mainLoopApis);
+    SiteAffinity affinity = new SiteAffinity(directory, nodeId, cluster::wasIsolated);
+    if (siteRouter != null) {
+      registry.setRouter(new FetchRouter(directory, affinity, siteRouter));
+    }
     BooleanSupplier hasBatchesUnderOlderAccess =
-        produceService.registerApis(environment, directory, registry);
+        produceService.registerApis(environment, directory, affinity, registry);
     fetchHandler.registerApis(environment, directory, registry);
     guards.registerGuards(registry, quotas, directory, config.topics());
     ConnectionAcceptor acceptor =
@@ -166,12 +197,18 @@ public final class KafkaService {
             mainLoopApis,
             new Authorizer(loopView),
             authenticatorFactory == null ? null : authenticatorFactory.apply(loopView));
-    KafkaListener listener = new KafkaListener(environment.loop(), acceptor, network, address);
+    KafkaListener listener =
+        new KafkaListener(environment.loop(), acceptor, network, address, sitePorts, affinity);
     listeners.add(listener);
-    Consumer<ClusterMetadata> updater = image -> listener.setServing(image.getNode(nodeId) != null);
+    Consumer<ClusterMetadata> updater = image -> listener.updateListeners(image.getNode(nodeId));
     loopView.addListener(updater);
     updater.accept(loopView.getMetadata());
     return hasBatchesUnderOlderAccess;
+  }
+
+  /** As the result of {@link #listen}, for other nodes' batches. Call it on that shard loop. */
+  public boolean hasForwardedBatchesUnderOlderAccess(int loopIndex) {
+    return produceService.hasForwardedBatchesUnderOlderAccess(loopIndex);
   }
 
   /** Stops listening and closes every connection. */

@@ -191,6 +191,11 @@ public sealed interface Command {
   record RegisterNode(NodeDescriptor descriptor, long diskId, long previousIncarnation)
       implements Command {}
 
+  /** Replaces the sender's {@link NodeDescriptor#kafkaSitePorts}. */
+  @Since(ClusterVersion.V3)
+  @TypeId(1500)
+  record SetKafkaSitePorts(Map<String, Integer> ports) implements Command {}
+
   /** Changes users or access rules. The result's value is their new version. */
   @TypeId(160)
   record ChangeAccess(AccessChange change) implements Command {}

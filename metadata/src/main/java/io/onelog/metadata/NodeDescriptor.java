@@ -2,7 +2,12 @@ package io.onelog.metadata;
 
 import io.onelog.core.HostPort;
 import io.onelog.core.codec.AddedIn;
+import io.onelog.core.codec.ClusterVersion;
+import io.onelog.core.codec.Since;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param heapBytes the maximum heap of its process, or {@link #UNKNOWN_HEAP_BYTES}
  * @param maxRecordBytes the largest record that it can store and replicate, or 0 if that is unknown
  *     or it has no storage role
+ * @param kafkaSitePorts by site, the port on the host of {@code kafkaAddress} for that site's
+ *     clients. It is announced by {@link Command.SetKafkaSitePorts}, and not at the registration.
  */
 public record NodeDescriptor(
     int id,
@@ -24,12 +31,14 @@ public record NodeDescriptor(
     @Nullable HostPort httpAddress,
     @AddedIn(formatVersion = 4) long heapBytes,
     @AddedIn(formatVersion = 5) int maxRecordBytes,
-    NodeBuild build) {
+    NodeBuild build,
+    @Since(ClusterVersion.V3) Map<String, Integer> kafkaSitePorts) {
   /** For a node that last registered with version 0.1.0. It limits nothing. */
   public static final long UNKNOWN_HEAP_BYTES = 0;
 
   public NodeDescriptor {
     roles = roles.stream().distinct().sorted().toList();
+    kafkaSitePorts = Collections.unmodifiableMap(new TreeMap<>(kafkaSitePorts));
   }
 
   /** Creates the descriptor of a node whose limits are unknown. */
@@ -51,7 +60,8 @@ public record NodeDescriptor(
         httpAddress,
         UNKNOWN_HEAP_BYTES,
         0,
-        NodeBuild.UNKNOWN);
+        NodeBuild.UNKNOWN,
+        Map.of());
   }
 
   public NodeDescriptor withHeapBytes(long bytes) {
@@ -65,7 +75,8 @@ public record NodeDescriptor(
         httpAddress,
         bytes,
         maxRecordBytes,
-        build);
+        build,
+        kafkaSitePorts);
   }
 
   public NodeDescriptor withMaxRecordBytes(int bytes) {
@@ -79,7 +90,8 @@ public record NodeDescriptor(
         httpAddress,
         heapBytes,
         bytes,
-        build);
+        build,
+        kafkaSitePorts);
   }
 
   public NodeDescriptor withBuild(NodeBuild newBuild) {
@@ -93,7 +105,23 @@ public record NodeDescriptor(
         httpAddress,
         heapBytes,
         maxRecordBytes,
-        newBuild);
+        newBuild,
+        kafkaSitePorts);
+  }
+
+  public NodeDescriptor withKafkaSitePorts(Map<String, Integer> ports) {
+    return new NodeDescriptor(
+        id,
+        roles,
+        rack,
+        clusterAddress,
+        kafkaAddress,
+        mqttAddress,
+        httpAddress,
+        heapBytes,
+        maxRecordBytes,
+        build,
+        ports);
   }
 
   public boolean hasRole(NodeRole role) {

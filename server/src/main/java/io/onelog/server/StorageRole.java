@@ -123,6 +123,7 @@ final class StorageRole {
         new KafkaService(
             environment,
             modules.kafka(),
+            config.kafkaSitePorts(),
             messenger,
             metadata.getClient(),
             getReadableView(),
@@ -162,7 +163,13 @@ final class StorageRole {
 
   /** Adds the shard loops and the Kafka loops. */
   void addLoopsTo(AccessEnforcer enforcer) {
-    shardLoops.forEach(shards -> enforcer.addLoop(shards.getLoop(), _ -> true));
+    for (int index = 0; index < shardLoops.size(); index++) {
+      int loopIndex = index;
+      enforcer.addLoop(
+          shardLoops.get(index).getLoop(),
+          request ->
+              request.clientId() != null || !kafka.hasForwardedBatchesUnderOlderAccess(loopIndex));
+    }
     for (KafkaLoop io : kafkaLoops) {
       enforcer.addLoop(
           io.loop(),

@@ -89,6 +89,11 @@ final class RandomScenario {
       }
       simulation.recover();
     }
+    SilentSitePhase silentSite = new SilentSitePhase(simulation, random.nextInt(3));
+    if (silentSite.isApplicable()) {
+      silentSite.run();
+      simulation.recover();
+    }
     if (Draws.drawChance(random, 15)) {
       new IdentityPhase(simulation, random).run();
       simulation.recover();

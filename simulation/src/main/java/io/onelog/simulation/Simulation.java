@@ -198,7 +198,7 @@ public final class Simulation {
   }
 
   /** A backlog may take any time to drain, so the timeout restarts whenever the problem changes. */
-  private void waitWhileProgressing(String checker, Supplier<@Nullable String> problem) {
+  void waitWhileProgressing(String checker, Supplier<@Nullable String> problem) {
     long deadlineNanos = simulator.getNowNanos() + DRAIN_TIMEOUT.toNanos();
     for (String current = problem.get(); current != null; current = problem.get()) {
       checkDeadline(checker, current, deadlineNanos);

@@ -1,6 +1,7 @@
 package io.onelog.kafka.cluster;
 
 import io.onelog.core.loop.EventLoop;
+import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.MetadataView;
@@ -8,11 +9,13 @@ import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.transport.Endpoint;
+import io.onelog.transport.Message;
 import io.onelog.transport.Messenger;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +31,7 @@ public final class ClusterView extends TopicDirectory {
 
   private final long isolationTimeoutNanos;
   private final AtomicLong lastContactNanos;
+  private volatile boolean wasIsolated;
 
   /**
    * Creates a view whose owner calls {@link #checkControllerContact} periodically.
@@ -63,6 +67,7 @@ public final class ClusterView extends TopicDirectory {
     this.client = client;
     this.isolationTimeoutNanos = isolationTimeoutNanos;
     this.lastContactNanos = lastContactNanos;
+    this.wasIsolated = true;
   }
 
   /** Creates the view of another loop, which relies on this view's checks of the controller. */
@@ -102,6 +107,46 @@ public final class ClusterView extends TopicDirectory {
           .filter(node -> node.hasRole(NodeRole.STORAGE))
           .forEach(node -> messenger.probeNode(node.id(), node.descriptor().clusterAddress()));
     }
+    wasIsolated = isIsolated();
+  }
+
+  /** Returns {@link #isIsolated} as of the last check of the controller, on any loop. */
+  public boolean wasIsolated() {
+    return wasIsolated;
+  }
+
+  public Messenger getMessenger() {
+    return messenger;
+  }
+
+  /**
+   * Sets the handler of a request from other nodes. Until this boot has registered it drops them,
+   * since its disk may lack the cluster version of the answer. The senders notice the registration
+   * by the new incarnation.
+   */
+  public <M extends Message> void registerRequestHandler(
+      Class<M> type, BiConsumer<Endpoint, M> handler) {
+    messenger.register(
+        type,
+        (sender, message) -> {
+          if (isRegistered()) {
+            handler.accept(sender, message);
+          }
+        });
+  }
+
+  /**
+   * Returns whether {@code nodeId} is this node or is connected, and otherwise tries to connect.
+   */
+  public boolean ensureConnected(int nodeId) {
+    if (nodeId == getNodeId() || messenger.isConnected(nodeId)) {
+      return true;
+    }
+    NodeInfo node = getMetadata().getNode(nodeId);
+    if (node != null) {
+      messenger.probeNode(nodeId, node.descriptor().clusterAddress());
+    }
+    return false;
   }
 
   /** Returns whether the host of {@code nodeId} reports that its process is not running. */
@@ -166,6 +211,30 @@ public final class ClusterView extends TopicDirectory {
     return candidates.isEmpty()
         ? getNodeId()
         : candidates.get(loop.getRandom().nextInt(candidates.size())).id();
+  }
+
+  /** As {@link #getBrokers()}, with the ports of the site of {@code request}. */
+  public List<Broker> getBrokers(KafkaRequest request) {
+    SiteView site = findSiteView(request);
+    return site == null
+        ? getBrokers()
+        : getBrokers().stream()
+            .map(broker -> site.findBroker(broker.id()))
+            .filter(Objects::nonNull)
+            .toList();
+  }
+
+  /**
+   * Returns the broker through which the client of {@code request} reaches {@code broker}. An
+   * isolated node forwards nothing, so it only replaces the port.
+   *
+   * @param hash selects among several
+   */
+  public @Nullable Broker translateBroker(KafkaRequest request, Broker broker, int hash) {
+    SiteView site = findSiteView(request);
+    return site == null
+        ? broker
+        : site.findBroker(isIsolated() ? broker.id() : site.selectNodeId(broker.id(), hash));
   }
 
   public @Nullable Broker findBroker(int nodeId) {

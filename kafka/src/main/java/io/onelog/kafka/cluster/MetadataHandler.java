@@ -26,6 +26,7 @@ import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopi
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopicCollection;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /** Serves Metadata and DescribeCluster from the local image. */
 public final class MetadataHandler {
@@ -99,13 +100,15 @@ public final class MetadataHandler {
 
   private void sendMetadata(KafkaRequest request, MetadataRequestData body) {
 
-    List<Broker> brokers = cluster.getBrokers();
+    List<Broker> brokers = cluster.getBrokers(request);
+    // An isolated node forwards nothing.
+    SiteView site = cluster.isIsolated() ? null : cluster.findSiteView(request);
     // Any broker forwards administrative requests, so each names itself unless it is isolated.
     int controllerId = cluster.isIsolated() ? cluster.pickOtherBrokerId() : cluster.getNodeId();
     MetadataResponseData response =
         new MetadataResponseData()
             .setClusterId(cluster.getMetadata().getClusterId())
-            .setControllerId(controllerId);
+            .setControllerId(site == null ? controllerId : site.selectNodeId(controllerId, 0));
     for (Broker broker : brokers) {
       response
           .brokers()
@@ -148,7 +151,7 @@ public final class MetadataHandler {
     ShardTasks<ShardResolver> tasks = new ShardTasks<>(shards);
     streamsById
         .values()
-        .forEach(stream -> response.topics().add(describeTopic(stream, aliasId, tasks)));
+        .forEach(stream -> response.topics().add(describeTopic(stream, aliasId, site, tasks)));
     tasks.runTasks(loop, () -> request.respond(response));
   }
 
@@ -167,10 +170,10 @@ public final class MetadataHandler {
 
   /**
    * Describes {@code stream}. Its leaders are set by {@code tasks}, with {@code aliasId} in place
-   * of this node.
+   * of this node, or with the nodes that stand in for them in {@code site}.
    */
   private MetadataResponseTopic describeTopic(
-      StreamInfo stream, int aliasId, ShardTasks<ShardResolver> tasks) {
+      StreamInfo stream, int aliasId, @Nullable SiteView site, ShardTasks<ShardResolver> tasks) {
     int nodeId = cluster.getNodeId();
     ClusterMetadata metadata = cluster.getMetadata();
     MetadataResponseTopic topic =
@@ -193,11 +196,13 @@ public final class MetadataHandler {
           shardId,
           (resolver, onDone) -> {
             int leaderId = resolver.getAdvertisedLeaderId(shardId, shard);
+            int advertisedId = leaderId == nodeId ? aliasId : leaderId;
+            if (site != null) {
+              advertisedId = site.selectLeaderId(shardId, shard, leaderId);
+            }
             Errors error =
-                leaderId == ShardInfo.NO_NODE ? Errors.LEADER_NOT_AVAILABLE : Errors.NONE;
-            partition
-                .setErrorCode(error.code())
-                .setLeaderId(leaderId == nodeId ? aliasId : leaderId);
+                advertisedId == ShardInfo.NO_NODE ? Errors.LEADER_NOT_AVAILABLE : Errors.NONE;
+            partition.setErrorCode(error.code()).setLeaderId(advertisedId);
             onDone.run();
           });
     }
@@ -213,7 +218,7 @@ public final class MetadataHandler {
               .setErrorMessage("Onelog has broker endpoints only; use bootstrap.servers"));
       return;
     }
-    for (Broker broker : cluster.getBrokers()) {
+    for (Broker broker : cluster.getBrokers(request)) {
       response
           .brokers()
           .add(

@@ -7,13 +7,30 @@ import org.jspecify.annotations.Nullable;
 
 /** Whether, and how, this node may serve a request for one partition. */
 public sealed interface ShardAccess {
-  /**
-   * The local replica serves the request.
-   *
-   * @param isFallbackLeader whether the shard has no quorum as far as this node can tell, so that
-   *     records may be committed beyond the replica's commit offset
-   */
-  record Granted(Replica replica, boolean isFallbackLeader) implements ShardAccess {
+  /** In which capacity a replica serves a request. */
+  enum ReadRole {
+    LEADER,
+
+    /** It serves committed records, and learns both ends of the log from the leader. */
+    FOLLOWER,
+
+    /**
+     * The shard has no quorum as far as this node can tell, so records may be committed beyond the
+     * replica's commit offset.
+     */
+    FALLBACK_LEADER
+  }
+
+  /** The local replica serves the request. */
+  record Granted(Replica replica, ReadRole role) implements ShardAccess {
+    public boolean isFallbackLeader() {
+      return role == ReadRole.FALLBACK_LEADER;
+    }
+
+    public boolean isFollower() {
+      return role == ReadRole.FOLLOWER;
+    }
+
     /** Returns the shard's records, including those that compaction has kept. */
     public VisibleRecords getRecords() {
       return VisibleRecords.of(replica);

@@ -2,14 +2,16 @@ package io.onelog.kafka.cluster;
 
 import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.kafka.cluster.ShardAccess.Denied;
 import io.onelog.kafka.cluster.ShardAccess.Granted;
 import io.onelog.kafka.cluster.ShardAccess.LeaderHint;
+import io.onelog.kafka.cluster.ShardAccess.ReadRole;
 import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.replication.ReadableReplicas;
 import io.onelog.replication.Replica;
-import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -64,10 +66,61 @@ public final class ShardResolver {
       return denyAccess(Errors.FENCED_LEADER_EPOCH, shard, !shard.hasLeader() && !isFallbackLeader);
     }
     if (replica != null && (isFallbackLeader || replica.isLeader())) {
-      return new Granted(replica, isFallbackLeader);
+      return new Granted(replica, isFallbackLeader ? ReadRole.FALLBACK_LEADER : ReadRole.LEADER);
     }
     boolean isElectionPending = !shard.hasLeader() || shard.leaderId() == cluster.getNodeId();
     return denyAccess(Errors.NOT_LEADER_OR_FOLLOWER, shard, isElectionPending);
+  }
+
+  /** As {@link #resolveShard}, but also grants access on an intact in-sync follower. */
+  public ShardAccess resolveReplica(ShardId shardId, int clientEpoch) {
+    ShardAccess access = resolveShard(shardId, clientEpoch);
+    if (access instanceof Denied denied
+        && denied.error() == Errors.NOT_LEADER_OR_FOLLOWER
+        && cluster.isRegistered()
+        && allowsFollowerReads()) {
+      Replica replica = replicas.getReadableReplica(shardId);
+      // A replica that is replaying its log knows neither its log start nor its compacted records.
+      if (replica != null
+          && replica.canServeReads()
+          && replica.isStateCurrent()
+          && cluster.getMetadata().getLeaderId(shardId) != cluster.getNodeId()) {
+        return new Granted(replica, ReadRole.FOLLOWER);
+      }
+    }
+    return access;
+  }
+
+  /**
+   * Returns the follower from which a consumer in {@code rack} should read a shard that this node
+   * leads, or {@link ShardInfo#NO_NODE}.
+   */
+  public int findPreferredReplicaId(ShardId shardId, String rack) {
+    ClusterMetadata metadata = cluster.getMetadata();
+    ShardInfo shard = metadata.getShard(shardId);
+    if (shard != null && allowsFollowerReads() && !isLocalRack(rack)) {
+      for (int nodeId : metadata.listLiveInSyncReplicas(shard)) {
+        if (isInRack(nodeId, rack)
+            && cluster.isConnected(nodeId)
+            && !SiteView.isAvoided(metadata, nodeId)) {
+          return nodeId;
+        }
+      }
+    }
+    return ShardInfo.NO_NODE;
+  }
+
+  public boolean isLocalRack(String rack) {
+    return isInRack(cluster.getNodeId(), rack);
+  }
+
+  private boolean isInRack(int nodeId, String rack) {
+    NodeInfo node = cluster.getMetadata().getNode(nodeId);
+    return node != null && node.descriptor().rack().equals(rack);
+  }
+
+  private boolean allowsFollowerReads() {
+    return environment.getVersionGate().isActive(ClusterVersion.V3);
   }
 
   /** Returns the shard's live leader, unless this node is isolated and its knowledge is stale. */
@@ -113,9 +166,7 @@ public final class ShardResolver {
     if (replica != null && isLeaderInDoubt(replica)) {
       return ShardInfo.NO_NODE;
     }
-    return cluster.getMetadata().isAlive(shard.leaderId())
-        ? shard.leaderId()
-        : findSoleSurvivorId(shard);
+    return cluster.findLiveLeaderId(shard);
   }
 
   /**
@@ -145,7 +196,7 @@ public final class ShardResolver {
     }
     return !replica.isLeader()
         && (replica.canServeReads() || replica.canServeStaleReads())
-        && findSoleSurvivorId(shard) == nodeId;
+        && cluster.findSoleSurvivorId(shard) == nodeId;
   }
 
   /** A lagging replica defers to a connected ISR member, which has more records. */
@@ -154,21 +205,5 @@ public final class ShardResolver {
         || (replica.canServeStaleReads()
             && cluster.getMetadata().listLiveInSyncReplicas(shard).stream()
                 .noneMatch(cluster::isConnected));
-  }
-
-  /**
-   * Returns the only live intact ISR member or, if there is none, the only live replica outside the
-   * ISR. Otherwise it returns {@link ShardInfo#NO_NODE}.
-   */
-  private int findSoleSurvivorId(ShardInfo shard) {
-    ClusterMetadata metadata = cluster.getMetadata();
-    List<Integer> survivorIds = metadata.listLiveInSyncReplicas(shard);
-    if (survivorIds.isEmpty()) {
-      survivorIds =
-          shard.replicas().stream()
-              .filter(id -> metadata.isAlive(id) && !shard.isr().contains(id))
-              .toList();
-    }
-    return survivorIds.size() == 1 ? survivorIds.getFirst() : ShardInfo.NO_NODE;
   }
 }

@@ -152,16 +152,15 @@ final class FetchOperation {
 
   private void addReads(FetchTopic topic, LoopFetch[] partsByLoop) {
     boolean hasTopicIds = request.getVersion() >= FIRST_VERSION_WITH_TOPIC_IDS;
-    StreamInfo stream =
-        hasTopicIds
-            ? context.directory().findStream(topic.topicId())
-            : context.directory().findStream(topic.topic());
+    StreamInfo stream = context.directory().findStream(topic);
     long acceptedNanos = request.getClientState().getAcceptedAtNanos();
+    ReplicaPreference preference = ReplicaPreference.fromRequest(request, body);
     for (FetchPartition query : topic.partitions()) {
       int index = query.partition();
       ShardId shardId = new ShardId(stream == null ? UNKNOWN_STREAM_ID : stream.id(), index);
       boolean exists = stream != null && stream.getShard(index) != null;
-      PartitionRead read = new PartitionRead(query, shardId, acceptedNanos, receivedNanos);
+      PartitionRead read =
+          new PartitionRead(query, shardId, preference, acceptedNanos, receivedNanos);
       reads.add(read);
       if (!exists) {
         read.fail(
@@ -236,7 +235,7 @@ final class FetchOperation {
 
   /** Responds, starts the asynchronous work that a response needs, or goes on waiting. */
   private void evaluateRound() {
-    boolean hasFailure = hasStatus(Status.FAILED);
+    boolean hasFailure = hasStatus(Status.FAILED) || hasStatus(Status.REDIRECTED);
     if (hasStatus(Status.COLD)) {
       reserveCachedBytes();
       discardRecords();
@@ -418,7 +417,10 @@ final class FetchOperation {
       for (int count = topic.partitions().size(); count > 0; count--) {
         PartitionRead read = remainingReads.next();
         PartitionData result = read.describeResult(context.errors(), recordCount == 0);
-        addLeaderHint(response, result, read.getLeaderHint());
+        addLeaderHint(
+            response,
+            result,
+            context.directory().translateHint(request, read.getShardId(), read.getLeaderHint()));
         topicResult.partitions().add(result);
       }
     }

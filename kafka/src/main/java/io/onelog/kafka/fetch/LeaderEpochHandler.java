@@ -87,11 +87,12 @@ public final class LeaderEpochHandler {
       ShardAccess access, OffsetForLeaderPartition query, EpochEndOffset result) {
     switch (access) {
       case ShardAccess.Denied denied -> result.setErrorCode(errors.recordError(denied.error()));
-      case ShardAccess.Granted(Replica replica, boolean isFallbackLeader) -> {
+      case ShardAccess.Granted granted -> {
+        Replica replica = granted.replica();
         Replica.EpochEnd end = replica.getEndOffsetForEpoch(query.leaderEpoch());
         if (end == null) {
           result.setErrorCode(errors.recordError(Errors.UNKNOWN_LEADER_EPOCH));
-        } else if (isFallbackLeader && end.endOffset() >= replica.getCommitOffset()) {
+        } else if (granted.isFallbackLeader() && end.endOffset() >= replica.getCommitOffset()) {
           // A fallback leader's log is authoritative only below its commit offset.
           result.setLeaderEpoch(query.leaderEpoch()).setEndOffset(OPEN_EPOCH_END);
         } else {

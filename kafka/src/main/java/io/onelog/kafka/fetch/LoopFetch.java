@@ -1,8 +1,8 @@
 package io.onelog.kafka.fetch;
 
 import io.onelog.core.ShardId;
+import io.onelog.kafka.cluster.ShardAccess;
 import io.onelog.kafka.protocol.CompletionCounter;
-import io.onelog.replication.Replica;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -105,13 +105,15 @@ final class LoopFetch {
   }
 
   private void confirmLeaders(
-      Function<PartitionRead, @Nullable Replica> selector, Runnable onDone) {
+      Function<PartitionRead, ShardAccess.@Nullable Granted> selector, Runnable onDone) {
     CompletionCounter completion = new CompletionCounter(onDone);
     for (PartitionRead read : reads) {
-      Replica leader = selector.apply(read);
-      if (leader != null) {
+      ShardAccess.Granted access = selector.apply(read);
+      if (access != null) {
         completion.startOperation();
-        reader.confirmations().confirmLeadership(leader, completion::completeOperation);
+        reader
+            .confirmations()
+            .confirmLeadership(access, read.getReceivedNanos(), completion::completeOperation);
       }
     }
     completion.seal();

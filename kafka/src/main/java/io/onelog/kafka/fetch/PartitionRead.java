@@ -4,11 +4,12 @@ import static io.onelog.core.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.ShardId;
-import io.onelog.core.net.Connection;
 import io.onelog.kafka.cluster.ShardAccess;
+import io.onelog.kafka.cluster.ShardResolver;
 import io.onelog.kafka.fetch.LogEndConfirmations.Outcome;
 import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.kafka.protocol.StreamedRecords;
+import io.onelog.metadata.ShardInfo;
 import io.onelog.replication.EntryVisitor;
 import io.onelog.replication.ReadListener;
 import io.onelog.replication.RecordSource;
@@ -20,6 +21,7 @@ import io.onelog.stream.record.RecordBatch;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
@@ -37,6 +39,9 @@ final class PartitionRead implements StreamedRecords {
     WAITING,
     /** An error to send now. */
     FAILED,
+    /** The consumer is sent to a follower in its rack. */
+    REDIRECTED,
+
     /** The offset exceeds the log end, which is an error only if this node still leads. */
     BEYOND_END,
     /** The records are on disk only. */
@@ -53,8 +58,8 @@ final class PartitionRead implements StreamedRecords {
     }
 
     @Override
-    public void writeTo(Connection connection) {
-      connection.write(bytes.duplicate());
+    public void writeTo(Consumer<ByteBuffer> output) {
+      output.accept(bytes.duplicate());
     }
   }
 
@@ -62,6 +67,7 @@ final class PartitionRead implements StreamedRecords {
 
   private final FetchPartition query;
   private final ShardId shardId;
+  private final ReplicaPreference preference;
   private final long acceptedNanos;
   private final long receivedNanos;
   private final List<ByteBuffer> copiedRecords = new ArrayList<>(1);
@@ -83,7 +89,9 @@ final class PartitionRead implements StreamedRecords {
   private int sizeBytes;
   private long nextOffset;
   private int diskBytes = NO_DISK_READ;
+  private int preferredReplicaId = ShardInfo.NO_NODE;
   private long commitOffset;
+  private long highWatermark;
   private long logStartOffset;
   private boolean isConfirmedSinceAccepted;
   private boolean isConfirmedSinceReceived;
@@ -97,11 +105,17 @@ final class PartitionRead implements StreamedRecords {
    * @param acceptedNanos when the connection was accepted
    * @param receivedNanos when the request arrived
    */
-  PartitionRead(FetchPartition query, ShardId shardId, long acceptedNanos, long receivedNanos) {
+  PartitionRead(
+      FetchPartition query,
+      ShardId shardId,
+      ReplicaPreference preference,
+      long acceptedNanos,
+      long receivedNanos) {
 
     this.query = query;
     this.startOffset = query.fetchOffset();
     this.shardId = shardId;
+    this.preference = preference;
     this.acceptedNanos = acceptedNanos;
     this.receivedNanos = receivedNanos;
   }
@@ -117,6 +131,10 @@ final class PartitionRead implements StreamedRecords {
 
   ShardId getShardId() {
     return shardId;
+  }
+
+  long getReceivedNanos() {
+    return receivedNanos;
   }
 
   Status getStatus() {
@@ -147,17 +165,18 @@ final class PartitionRead implements StreamedRecords {
     sizeBytes = 0;
   }
 
-  /** Returns the local leader if the response should wait for its first confirmation. */
-  @Nullable Replica findUnconfirmedLeader() {
-    return access != null && confirmation == Outcome.NONE ? access.replica() : null;
+  /** Returns the access if the response should wait for its first confirmation. */
+  ShardAccess.@Nullable Granted findUnconfirmedLeader() {
+    return access != null && confirmation == Outcome.NONE ? access : null;
   }
 
-  /** Returns the confirmed local leader if no confirmation has ended since {@code sinceNanos}. */
-  @Nullable Replica findLeaderToReconfirm(LogEndConfirmations confirmations, long sinceNanos) {
+  /** Returns the confirmed access if no confirmation has ended since {@code sinceNanos}. */
+  ShardAccess.@Nullable Granted findLeaderToReconfirm(
+      LogEndConfirmations confirmations, long sinceNanos) {
     return access != null
             && confirmation == Outcome.CONFIRMED
             && confirmations.getOutcome(access.replica(), sinceNanos) == Outcome.NONE
-        ? access.replica()
+        ? access
         : null;
   }
 
@@ -191,7 +210,8 @@ final class PartitionRead implements StreamedRecords {
     error = Errors.NONE;
     leaderHint = null;
     access = null;
-    switch (reader.shards().resolveShard(shardId, query.currentLeaderEpoch())) {
+    preferredReplicaId = ShardInfo.NO_NODE;
+    switch (preference.resolveShard(reader.shards(), shardId, query.currentLeaderEpoch())) {
       case ShardAccess.Denied denied -> {
         error = denied.error();
         leaderHint = denied.leaderHint();
@@ -201,14 +221,52 @@ final class PartitionRead implements StreamedRecords {
         access = granted;
         visibleRecords = granted.getRecords();
         skipToBaseOffset(reader, granted.replica());
+        if (tryRedirect(reader.shards(), granted)) {
+          return;
+        }
         long inspectedOffset;
         do {
           inspectedOffset = startOffset;
           confirmation = checkConfirmation(reader.confirmations(), granted);
-          inspectReplica(granted.replica(), reader.sharedReads(), remainingBytes, isResponseEmpty);
+          if (granted.isFollower() && needsLeader(findLeaderRange(reader))) {
+            fail(Errors.OFFSET_NOT_AVAILABLE);
+          } else {
+            inspectReplica(granted, reader.sharedReads(), remainingBytes, isResponseEmpty);
+          }
         } while (startOffset > inspectedOffset);
       }
     }
+  }
+
+  /** A follower would send the consumer back for an offset outside the leader's range. */
+  private boolean tryRedirect(ShardResolver shards, ShardAccess.Granted granted) {
+    if (preference.rack().isEmpty()
+        || granted.role() != ShardAccess.ReadRole.LEADER
+        || !LeaderQueries.describeRange(granted).contains(startOffset)) {
+      return false;
+    }
+    preferredReplicaId = shards.findPreferredReplicaId(shardId, preference.rack());
+    if (preferredReplicaId == ShardInfo.NO_NODE) {
+      return false;
+    }
+    status = Status.REDIRECTED;
+    access = null;
+    return true;
+  }
+
+  /** Only the leader may call an offset out of range, which resets the consumer. */
+  private boolean needsLeader(LeaderQueries.@Nullable LogRange leaderRange) {
+    return startOffset < getRecords().getStartOffset()
+        || (leaderRange != null
+            && (startOffset < leaderRange.startOffset()
+                || startOffset > Math.max(leaderRange.endOffset(), getRecords().getEndOffset())));
+  }
+
+  /** Returns the range that a follower's leader has confirmed since the request arrived. */
+  private LeaderQueries.@Nullable LogRange findLeaderRange(ShardReader reader) {
+    return confirmation == Outcome.CONFIRMED && requireNonNull(access).isFollower()
+        ? reader.confirmations().getLeaderRange(getReplica())
+        : null;
   }
 
   /**
@@ -288,6 +346,9 @@ final class PartitionRead implements StreamedRecords {
     Replica replica = access.replica();
     commitOffset = getRecords().getEndOffset();
     logStartOffset = getRecords().getStartOffset();
+    LeaderQueries.LogRange leaderRange = findLeaderRange(reader);
+    highWatermark =
+        leaderRange == null ? commitOffset : Math.max(commitOffset, leaderRange.endOffset());
     long confirmedNanos =
         confirmation == Outcome.CONFIRMED
             ? reader.confirmations().getConfirmedNanos(replica)
@@ -309,9 +370,11 @@ final class PartitionRead implements StreamedRecords {
             .setErrorCode(errors.recordError(error))
             .setHighWatermark(-1)
             .setRecords(this);
-    if (error == Errors.NONE) {
+    if (status == Status.REDIRECTED) {
+      result.setPreferredReadReplica(preferredReplicaId);
+    } else if (error == Errors.NONE) {
       boolean isConfirmed = isResponseEmpty ? isConfirmedSinceReceived : isConfirmedSinceAccepted;
-      long endOffset = isConfirmed ? commitOffset : -1;
+      long endOffset = isConfirmed ? highWatermark : -1;
       result
           .setHighWatermark(endOffset)
           .setLastStableOffset(endOffset)
@@ -329,10 +392,10 @@ final class PartitionRead implements StreamedRecords {
   }
 
   @Override
-  public void writeTo(Connection connection) {
+  public void writeTo(Consumer<ByteBuffer> output) {
     for (ByteBuffer records : copiedRecords) {
       // Other I/O loops may be writing the same buffer.
-      connection.write(records.duplicate());
+      output.accept(records.duplicate());
     }
   }
 
@@ -354,16 +417,24 @@ final class PartitionRead implements StreamedRecords {
     if (granted.isFallbackLeader()) {
       return Outcome.FAILED;
     }
-    long sinceNanos = startOffset < getRecords().getEndOffset() ? acceptedNanos : receivedNanos;
+    // A follower cannot tell how far it lags, so each of its high watermarks comes from the leader.
+    long sinceNanos =
+        !granted.isFollower() && startOffset < getRecords().getEndOffset()
+            ? acceptedNanos
+            : receivedNanos;
     Outcome outcome = confirmations.getOutcome(granted.replica(), sinceNanos);
     if (outcome == Outcome.FAILED) {
-      confirmations.retryConfirmation(granted.replica());
+      confirmations.retryConfirmation(granted);
     }
     return outcome;
   }
 
   private void inspectReplica(
-      Replica replica, SharedReads sharedReads, int remainingBytes, boolean isResponseEmpty) {
+      ShardAccess.Granted granted,
+      SharedReads sharedReads,
+      int remainingBytes,
+      boolean isResponseEmpty) {
+    Replica replica = granted.replica();
     long offset = startOffset;
     VisibleRecords records = getRecords();
     if (offset < records.getStartOffset()) {
@@ -376,7 +447,10 @@ final class PartitionRead implements StreamedRecords {
       error = Errors.NOT_LEADER_OR_FOLLOWER;
       status = Status.WAITING;
     } else if (offset >= records.getEndOffset()) {
-      status = offset > replica.getEndOffset() ? Status.BEYOND_END : Status.WAITING;
+      status =
+          !granted.isFollower() && offset > replica.getEndOffset()
+              ? Status.BEYOND_END
+              : Status.WAITING;
     } else if (remainingBytes <= 0 && !isResponseEmpty && diskBytes == NO_DISK_READ) {
       status = Status.AVAILABLE;
     } else {

@@ -25,7 +25,7 @@ record ShardReader(
     return new ShardReader(
         loop,
         shards,
-        new LogEndConfirmations(loop),
+        new LogEndConfirmations(loop, new LeaderQueries(shards)),
         waiters,
         new SharedReads(loop),
         new AtomicLong());

@@ -5,7 +5,9 @@ import io.onelog.kafka.cluster.Broker;
 import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.ErrorCounter;
+import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.metadata.GroupInfo;
+import io.onelog.metadata.ShardInfo;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -110,7 +112,18 @@ public final class GroupCoordinator {
   }
 
   /** Returns the answer to FindCoordinator. */
-  @Nullable Broker advertiseCoordinator(String groupId) {
+  @Nullable Broker advertiseCoordinator(KafkaRequest request, String groupId) {
+    Broker broker = findRedirectedCoordinator(groupId);
+    return broker == null ? null : cluster.translateBroker(request, broker, groupId.hashCode());
+  }
+
+  /** Returns the node that coordinates the group, or {@link ShardInfo#NO_NODE}. */
+  public int findCoordinatorId(String groupId) {
+    Broker broker = findCoordinator(groupId);
+    return broker == null ? ShardInfo.NO_NODE : broker.id();
+  }
+
+  private @Nullable Broker findRedirectedCoordinator(String groupId) {
     long nowNanos = environment.loop().getMonotonicNanos();
     Redirect redirect = redirectsByGroupId.remove(groupId);
     if (redirect == null || nowNanos >= redirect.endNanos()) {
@@ -149,8 +162,7 @@ public final class GroupCoordinator {
   }
 
   boolean isCoordinator(String groupId) {
-    Broker coordinator = findCoordinator(groupId);
-    return coordinator != null && coordinator.id() == cluster.getNodeId();
+    return findCoordinatorId(groupId) == cluster.getNodeId();
   }
 
   boolean isIsolated() {

@@ -51,9 +51,11 @@ final class MembershipHandler {
     FindCoordinatorResponseData response = new FindCoordinatorResponseData();
     if (request.getVersion() >= FIRST_VERSION_WITH_KEY_LIST) {
       body.coordinatorKeys()
-          .forEach(key -> response.coordinators().add(describeCoordinator(body.keyType(), key)));
+          .forEach(
+              key ->
+                  response.coordinators().add(describeCoordinator(request, body.keyType(), key)));
     } else {
-      Coordinator result = describeCoordinator(body.keyType(), body.key());
+      Coordinator result = describeCoordinator(request, body.keyType(), body.key());
       response
           .setErrorCode(result.errorCode())
           .setErrorMessage(result.errorMessage())
@@ -64,7 +66,7 @@ final class MembershipHandler {
     request.respond(response);
   }
 
-  private Coordinator describeCoordinator(byte keyType, String key) {
+  private Coordinator describeCoordinator(KafkaRequest request, byte keyType, String key) {
     Coordinator result =
         new Coordinator().setKey(key).setNodeId(-1).setPort(-1).setErrorMessage(null);
     if (keyType != GROUP_KEY_TYPE) {
@@ -73,7 +75,7 @@ final class MembershipHandler {
           .setErrorCode(errors.recordError(Errors.CLUSTER_AUTHORIZATION_FAILED))
           .setErrorMessage("Onelog does not support transactions; remove transactional.id");
     }
-    Broker broker = coordinator.advertiseCoordinator(key);
+    Broker broker = coordinator.advertiseCoordinator(request, key);
     return broker == null
         ? result.setErrorCode(errors.recordError(Errors.COORDINATOR_NOT_AVAILABLE))
         : result.setNodeId(broker.id()).setHost(broker.host()).setPort(broker.port());

@@ -16,7 +16,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Passes batches to the shards of one shard loop in arrival order.
@@ -26,8 +25,6 @@ import java.util.concurrent.atomic.AtomicLong;
  * writable, and is then appended, or refused together with the new leader's address.
  */
 final class BatchDispatcher {
-  /** The memory that a waiting batch takes besides its bytes, rounded up. */
-  private static final int HELD_BATCH_OVERHEAD_BYTES = 256;
 
   private record HeldBatch(ProducedBatch batch, ProduceCallback callback, long deadlineNanos) {}
 
@@ -39,11 +36,11 @@ final class BatchDispatcher {
   private final Counter heldBatchCounter;
   private final CoalescingTimer retryTimer;
   private final Map<ShardId, Deque<HeldBatch>> heldBatchesByShard = new LinkedHashMap<>();
-  private final AtomicLong heldBytes;
+  private final HeldBytes heldBytes;
 
   /** The dispatchers of a node share {@code heldBytes}. */
   BatchDispatcher(
-      ProduceConfig config, ShardResolver shards, BatchProducer producer, AtomicLong heldBytes) {
+      ProduceConfig config, ShardResolver shards, BatchProducer producer, HeldBytes heldBytes) {
     Environment environment = shards.getEnvironment();
     this.loop = environment.loop();
     this.config = config;
@@ -60,19 +57,15 @@ final class BatchDispatcher {
     ShardAccess access = resolveShard(shardId);
     if (!heldBatchesByShard.containsKey(shardId) && !shouldWait(access)) {
       appendOrRefuse(access, batch, callback);
-    } else if (heldBytes.get() + getHeldSize(batch) > config.maxHeldBytes()) {
-      callback.onComplete(
-          ProduceResult.createFailure(
-              ProduceError.NOT_ENOUGH_REPLICAS,
-              "the batches that wait for their shards exceed maxHeldBytes="
-                  + config.maxHeldBytes()));
+    } else if (!heldBytes.tryAddBatch(batch)) {
+      callback.onComplete(heldBytes.createRefusal());
     } else {
 
       long deadlineNanos = loop.getMonotonicNanos() + config.maxHoldTime().toNanos();
       heldBatchesByShard
           .computeIfAbsent(shardId, _ -> new ArrayDeque<>())
           .addLast(new HeldBatch(batch, callback, deadlineNanos));
-      heldBytes.addAndGet(getHeldSize(batch));
+
       heldBatchCounter.increment();
       retryTimer.request();
     }
@@ -105,7 +98,7 @@ final class BatchDispatcher {
         return;
       }
       HeldBatch held = queue.removeFirst();
-      heldBytes.addAndGet(-getHeldSize(held.batch()));
+      heldBytes.removeBatch(held.batch());
       appendOrRefuse(access, held.batch(), held.callback());
     }
   }
@@ -142,14 +135,5 @@ final class BatchDispatcher {
                   ? "the partition has fewer than 2 reachable in-sync replicas"
                   : null));
     }
-  }
-
-  /** A converted batch keeps its original too. */
-  private static long getHeldSize(ProducedBatch batch) {
-    int sentBytes = batch.sent().remaining();
-    int convertedBytes = batch.converted().remaining();
-    return (long) sentBytes
-        + (convertedBytes == sentBytes ? 0 : convertedBytes)
-        + HELD_BATCH_OVERHEAD_BYTES;
   }
 }

@@ -7,7 +7,9 @@ import io.onelog.kafka.cluster.ShardAccess;
 import io.onelog.kafka.cluster.ShardResolver;
 import io.onelog.kafka.protocol.KafkaConnectionState;
 import io.onelog.metadata.ShardInfo;
+import io.onelog.security.Principal;
 import io.onelog.stream.record.ProduceError;
+import io.onelog.stream.server.shard.ProduceCallback;
 import io.onelog.stream.server.shard.ProduceResult;
 import io.onelog.stream.server.shard.ProducedBatch;
 import java.nio.ByteBuffer;
@@ -60,20 +62,25 @@ final class PartitionWrite {
 
   /** Runs on the shard loop. */
   void appendBatch(
-      BatchDispatcher dispatcher,
+      ShardWriter writer,
       ProducedBatch batch,
+      Principal principal,
       KafkaConnectionState client,
       Runnable onDone) {
 
-    dispatcher.dispatchBatch(
-        batch,
+    ProduceCallback callback =
         result -> {
           boolean isRedirected = result.error() == ProduceError.NOT_LEADER_OR_FOLLOWER;
           ShardAccess.LeaderHint leaderHint =
-              isRedirected ? redirectClient(dispatcher.getShards(), client) : null;
+              isRedirected ? redirectClient(writer.dispatcher().getShards(), client) : null;
           outcome = new Outcome(result, leaderHint);
           onDone.run();
-        });
+        };
+    if (client.getSite() == null) {
+      writer.dispatcher().dispatchBatch(batch, callback);
+    } else {
+      writer.forwarder().forwardBatch(batch, principal, callback);
+    }
   }
 
   private ShardAccess.@Nullable LeaderHint redirectClient(

@@ -9,6 +9,7 @@ import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.access.AccessOperation;
 import io.onelog.metadata.access.Resource;
+import io.onelog.security.Principal;
 import io.onelog.stream.server.shard.ProducedBatch;
 import java.util.List;
 import java.util.function.Consumer;
@@ -32,7 +33,7 @@ final class PendingBatches {
   /** The image in which the request's shards were found. */
   private final ClusterMetadata initialImage;
 
-  private ShardTasks<BatchDispatcher> tasks;
+  private ShardTasks<ShardWriter> tasks;
   private int forwardedCount;
   private int validatedCount;
   private int unforwardedBytes;
@@ -51,7 +52,7 @@ final class PendingBatches {
     this.completion = completion;
     this.onForwarded = onForwarded;
     this.initialImage = context.directory().getMetadata();
-    this.tasks = new ShardTasks<>(context.dispatchers());
+    this.tasks = new ShardTasks<>(context.writers());
     for (PartitionWrite write : writes) {
       unforwardedBytes += write.getBytes().remaining();
     }
@@ -110,11 +111,12 @@ final class PendingBatches {
       return;
     }
     validatedBytes += sizeBytes;
+    Principal principal = request.getPermissions().getPrincipal();
     tasks.addTask(
         write.getShardId(),
-        (dispatcher, onDone) -> {
+        (writer, onDone) -> {
           context.queuedBytes().addAndGet(-sizeBytes);
-          write.appendBatch(dispatcher, batch, request.getClientState(), onDone);
+          write.appendBatch(writer, batch, principal, request.getClientState(), onDone);
         });
   }
 
@@ -134,21 +136,21 @@ final class PendingBatches {
   private void forwardBatches(Runnable continuation) {
     boolean isOverloaded = context.queuedBytes().addAndGet(validatedBytes) > MAX_QUEUED_BYTES;
     completion.startOperation();
-    long accessVersion = context.forwardedBatches().addGroup();
+    long accessVersion = context.openBatches().addGroup();
     tasks.runTasks(
         context.loop(),
         () -> {
-          context.forwardedBatches().removeGroup(accessVersion);
+          context.openBatches().removeGroup(accessVersion);
           completion.completeOperation();
         });
-    tasks = new ShardTasks<>(context.dispatchers());
+    tasks = new ShardTasks<>(context.writers());
     if (!isOverloaded) {
       completeForwarding(continuation);
       return;
     }
     updateCharge();
     Runnable suspensionEnd = request.suspendConnection();
-    ShardTasks<BatchDispatcher> barrier = new ShardTasks<>(context.dispatchers());
+    ShardTasks<ShardWriter> barrier = new ShardTasks<>(context.writers());
     for (PartitionWrite write : writes.subList(forwardedCount, validatedCount)) {
       barrier.addTask(write.getShardId(), (_, onDone) -> onDone.run());
     }

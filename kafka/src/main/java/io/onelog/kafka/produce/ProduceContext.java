@@ -14,6 +14,6 @@ record ProduceContext(
     EventLoop loop,
     TopicDirectory directory,
     BatchValidation validation,
-    ShardLoops<BatchDispatcher> dispatchers,
+    ShardLoops<ShardWriter> writers,
     AtomicLong queuedBytes,
-    ForwardedBatches forwardedBatches) {}
+    OpenBatchCounter openBatches) {}

@@ -8,6 +8,7 @@ import io.onelog.core.loop.EventLoop;
 import io.onelog.kafka.cluster.Broker;
 import io.onelog.kafka.cluster.ShardAccess;
 import io.onelog.kafka.cluster.ShardTasks;
+import io.onelog.kafka.cluster.SiteAffinity;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.CompletionCounter;
 import io.onelog.kafka.protocol.ErrorCounter;
@@ -43,10 +44,13 @@ final class ProduceHandler {
 
   private final EventLoop loop;
   private final ProduceContext context;
+  private final SiteAffinity affinity;
   private final ErrorCounter errors;
   private final Counter receivedBytes;
 
-  ProduceHandler(Environment environment, ProduceContext context, ErrorCounter errors) {
+  ProduceHandler(
+      Environment environment, ProduceContext context, SiteAffinity affinity, ErrorCounter errors) {
+    this.affinity = affinity;
     this.loop = environment.loop();
     this.context = context;
     this.errors = errors;
@@ -79,6 +83,8 @@ final class ProduceHandler {
     }
 
     void start(ProduceRequestData body) {
+      // Without a response, a refusal would lose the batches.
+      boolean isMisdirected = acks != 0 && affinity.isMisdirected(request);
       for (TopicProduceData topic : body.topicData()) {
         TopicProduceResponse topicResult = new TopicProduceResponse().setName(topic.name());
         response.responses().add(topicResult);
@@ -98,6 +104,8 @@ final class ProduceHandler {
                 .setErrorMessage("Onelog does not support transactions");
           } else if (shardId == null) {
             result.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
+          } else if (isMisdirected) {
+            result.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
           } else if (partition.records() instanceof MemoryRecords records) {
             receivedBytes.increment(records.sizeInBytes());
             writes.add(new PartitionWrite(shardId, records.buffer(), result));
@@ -151,12 +159,12 @@ final class ProduceHandler {
         return;
       }
       isCheckingQuorums = true;
-      ShardTasks<BatchDispatcher> tasks = new ShardTasks<>(context.dispatchers());
+      ShardTasks<ShardWriter> tasks = new ShardTasks<>(context.writers());
       for (PartitionWrite write : writes) {
         tasks.addTask(
             write.getShardId(),
-            (dispatcher, onDone) -> {
-              if (dispatcher.lacksQuorum(write.getShardId())) {
+            (writer, onDone) -> {
+              if (writer.dispatcher().lacksQuorum(write.getShardId())) {
                 loop.execute(completion::runAction);
               }
               onDone.run();
@@ -176,7 +184,9 @@ final class ProduceHandler {
             .setLogAppendTimeMs(result.appendTimeMillis())
             .setErrorMessage(ErrorMessages.truncateMessage(result.errorMessage()));
         addRecordErrors(result.recordErrors(), write.getResponse());
-        addLeaderHint(outcome.leaderHint(), write.getResponse());
+        addLeaderHint(
+            context.directory().translateHint(request, write.getShardId(), outcome.leaderHint()),
+            write.getResponse());
       }
     }
 

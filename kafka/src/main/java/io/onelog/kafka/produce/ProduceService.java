@@ -4,6 +4,7 @@ import io.onelog.core.Environment;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.kafka.cluster.ShardLoops;
 import io.onelog.kafka.cluster.ShardResolver;
+import io.onelog.kafka.cluster.SiteAffinity;
 import io.onelog.kafka.cluster.TopicDirectory;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.ErrorCounter;
@@ -19,7 +20,7 @@ public final class ProduceService {
   /** What the write path uses on one shard loop. */
   public record Target(ShardResolver shards, BatchProducer producer) {}
 
-  private final ShardLoops<BatchDispatcher> dispatchers;
+  private final ShardLoops<ShardWriter> writers;
   private final BatchProducer validatorSource;
   private final Executor workers;
   private final ExpensiveBatches expensiveBatches;
@@ -32,29 +33,50 @@ public final class ProduceService {
       ShardLoops<Target> targets,
       Executor workers,
       ErrorCounter errors) {
-    AtomicLong heldBytes = new AtomicLong();
-    this.dispatchers =
-        targets.mapComponents(
-            target -> new BatchDispatcher(config, target.shards(), target.producer(), heldBytes));
+
     this.validatorSource = targets.getComponent(0).producer();
     this.workers = workers;
     this.expensiveBatches = new ExpensiveBatches(main, workers, validatorSource);
     this.errors = errors;
+    HeldBytes heldBytes = new HeldBytes(config.maxHeldBytes());
+    this.writers = targets.mapComponents(target -> createWriter(config, target, heldBytes));
+  }
+
+  private ShardWriter createWriter(ProduceConfig config, Target target, HeldBytes heldBytes) {
+    BatchDispatcher dispatcher =
+        new BatchDispatcher(config, target.shards(), target.producer(), heldBytes);
+    EventLoop loop = target.shards().getEnvironment().loop();
+    return new ShardWriter(
+        dispatcher,
+        new BatchForwarder(dispatcher, heldBytes),
+        new ForwardedBatchReceiver(dispatcher, () -> createValidation(loop), heldBytes));
+  }
+
+  private BatchValidation createValidation(EventLoop loop) {
+    return new BatchValidation(loop, workers, validatorSource, expensiveBatches);
+  }
+
+  /** As the result of {@link #registerApis}, for other nodes' batches on one shard loop. */
+  public boolean hasForwardedBatchesUnderOlderAccess(int loopIndex) {
+    return writers.getComponent(loopIndex).receiver().hasBatchesUnderOlderAccess();
   }
 
   /**
    * Serves Produce on the I/O loop to which the arguments are confined. Returns {@link
-   * ForwardedBatches#hasBatchesUnderOlderAccess} for that loop.
+   * OpenBatchCounter#hasBatchesUnderOlderAccess} for that loop.
    */
   public BooleanSupplier registerApis(
-      Environment environment, TopicDirectory directory, ApiRegistry registry) {
+      Environment environment,
+      TopicDirectory directory,
+      SiteAffinity affinity,
+      ApiRegistry registry) {
     EventLoop loop = environment.loop();
-    BatchValidation validation =
-        new BatchValidation(loop, workers, validatorSource, expensiveBatches);
-    ForwardedBatches forwarded = new ForwardedBatches(directory);
+
+    OpenBatchCounter openBatches = new OpenBatchCounter(directory);
     ProduceContext context =
-        new ProduceContext(loop, directory, validation, dispatchers, queuedBytes, forwarded);
-    new ProduceHandler(environment, context, errors).registerApis(registry);
-    return forwarded::hasBatchesUnderOlderAccess;
+        new ProduceContext(
+            loop, directory, createValidation(loop), writers, queuedBytes, openBatches);
+    new ProduceHandler(environment, context, affinity, errors).registerApis(registry);
+    return openBatches::hasBatchesUnderOlderAccess;
   }
 }

@@ -51,7 +51,8 @@ public final class AbandonedRequestCheck {
                 }));
   }
 
-  private static boolean isDestructive(ApiMessage body) {
+  /** Returns whether a late or repeated execution of {@code body} can do harm. */
+  public static boolean isDestructive(ApiMessage body) {
     return switch (ApiKeys.forId(body.apiKey())) {
       case DELETE_TOPICS,
           DELETE_RECORDS,

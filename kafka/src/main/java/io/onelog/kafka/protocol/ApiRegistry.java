@@ -1,5 +1,7 @@
 package io.onelog.kafka.protocol;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -33,6 +35,7 @@ public final class ApiRegistry {
   private final Map<Class<?>, RequestGuard<ApiMessage>> guardsByBodyType = new HashMap<>();
 
   private final @Nullable MainLoopApis mainLoopApis;
+  private RequestRouter router = (_, body, localHandler) -> localHandler.accept(body);
   private RequestThrottle throttle = (_, _, _, _, _) -> null;
 
   /** Creates the registry of the main loop. */
@@ -80,11 +83,25 @@ public final class ApiRegistry {
     this.throttle = throttle;
   }
 
+  public void setRouter(RequestRouter router) {
+    this.router = router;
+  }
+
+  /** Returns whether this registry offers {@code key}. */
+  public boolean hasApi(ApiKeys key) {
+    return apisById.containsKey(key.id);
+  }
+
+  /** Serves a request that has passed the guard of the node that forwards it. */
+  public void handleForwardedRequest(KafkaRequest request, ApiMessage body) {
+    requireNonNull(findApi(body.apiKey())).handleRequest(request, body);
+  }
+
   RequestThrottle getThrottle() {
     return throttle;
   }
 
-  /** The only path to a handler. */
+  /** The only path from a connection to a handler. */
   void dispatchRequest(Api<?> api, KafkaRequest request, ApiMessage body) {
     request
         .getClientState()
@@ -106,7 +123,11 @@ public final class ApiRegistry {
     }
     if (request.isPending()) {
       AdminAudit.auditRequest(request, body);
-      api.handleRequest(request, body);
+      if (request.getClientState().getSite() == null) {
+        api.handleRequest(request, body);
+      } else {
+        router.routeRequest(request, body, localBody -> api.handleRequest(request, localBody));
+      }
     }
   }
 

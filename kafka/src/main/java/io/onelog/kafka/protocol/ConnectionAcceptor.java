@@ -76,9 +76,9 @@ public final class ConnectionAcceptor {
                 this::closeIdleConnections);
   }
 
-  /** Returns the handler of a newly accepted {@code socket}. */
-  public ConnectionHandler acceptConnection(Connection socket) {
-    KafkaConnection connection = new KafkaConnection(this, socket, limits);
+  /** Returns the handler of a {@code socket} that the port of {@code site} has accepted. */
+  public ConnectionHandler acceptConnection(Connection socket, @Nullable String site) {
+    KafkaConnection connection = new KafkaConnection(this, socket, limits, site);
     if (nodeConnections.tryAddConnection()) {
       connections.add(connection);
       mainLoopApis.announceConnection(connection.getClientState());
@@ -99,13 +99,23 @@ public final class ConnectionAcceptor {
     connections.forEach(KafkaConnection::close);
   }
 
+  /** Closes the connections of {@code site} that have been idle for {@code idleTimeout}. */
+  public void closeIdleSiteConnections(String site, Duration idleTimeout) {
+    long nowNanos = getMonotonicNanos();
+    for (KafkaConnection connection : connections) {
+      if (site.equals(connection.getClientState().getSite())) {
+        connection.closeIfIdle(nowNanos, idleTimeout);
+      }
+    }
+  }
+
   ApiRegistry getRegistry() {
     return registry;
   }
 
-  KafkaConnectionState createClientState() {
+  KafkaConnectionState createClientState(@Nullable String site) {
     return new KafkaConnectionState(
-        environment.loop().getRandom().nextLong(), environment.loop().getMonotonicNanos());
+        environment.loop().getRandom().nextLong(), environment.loop().getMonotonicNanos(), site);
   }
 
   ClientAuthentication createAuthentication(KafkaConnection connection, Connection socket) {
@@ -166,6 +176,6 @@ public final class ConnectionAcceptor {
 
   private void closeIdleConnections() {
     long nowNanos = getMonotonicNanos();
-    connections.forEach(connection -> connection.closeIfIdle(nowNanos));
+    connections.forEach(connection -> connection.closeIfIdle(nowNanos, limits.idleTimeout()));
   }
 }

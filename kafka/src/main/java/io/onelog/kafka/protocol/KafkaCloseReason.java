@@ -23,6 +23,8 @@ public enum KafkaCloseReason {
 
   /** The metadata may be outdated, and the API has no error that clients retry. */
   STALE_METADATA,
+  /** The node that served a forwarded request would have closed its own connection. */
+  REFUSED_BY_OTHER_NODE,
   CONNECTION_LIMIT,
   MEMORY_LIMIT,
   IDLE_TIMEOUT

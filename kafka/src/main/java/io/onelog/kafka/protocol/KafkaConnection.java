@@ -10,8 +10,10 @@ import io.onelog.core.net.InputState;
 import io.onelog.core.net.RateLimiter;
 import io.onelog.security.Permissions;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.Consumer;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -31,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * int32 size | int16 apiKey | int16 apiVersion | int32 correlationId | rest of header | body
  * </pre>
  */
-final class KafkaConnection implements ConnectionHandler {
+final class KafkaConnection implements ConnectionHandler, RequestOrigin {
   private static final int API_VERSION_OFFSET = 2;
   private static final int CORRELATION_ID_OFFSET = 4;
   private static final int MIN_REQUEST_BYTES = 8;
@@ -57,6 +59,10 @@ final class KafkaConnection implements ConnectionHandler {
   private long stalledSinceNanos;
   private long receiveBufferBytes;
   private @Nullable IncompleteFrame incompleteFrame;
+
+  /** Set while the first started request has sent a probe. */
+  private @Nullable ClientLivenessProbe probe;
+
   private long requestBytes;
   private long pipelinedFrameBytes;
   private long chargedBytes;
@@ -71,10 +77,14 @@ final class KafkaConnection implements ConnectionHandler {
   private int largestCheapRequestBytes = MIN_EXPENSIVE_REQUEST_BYTES;
   private boolean paused;
   private boolean nextIsProduce;
-  private boolean closed;
+  private volatile boolean closed;
   private boolean isSocketClosed;
 
-  KafkaConnection(ConnectionAcceptor acceptor, Connection socket, ConnectionLimits limits) {
+  KafkaConnection(
+      ConnectionAcceptor acceptor,
+      Connection socket,
+      ConnectionLimits limits,
+      @Nullable String site) {
     this.acceptor = acceptor;
     this.socket = socket;
     this.remoteHost = socket.getRemoteAddress().host();
@@ -83,7 +93,7 @@ final class KafkaConnection implements ConnectionHandler {
     this.quotaWait = new QuotaWait(this, acceptor, limits.maxRequestFields());
     this.authentication = acceptor.createAuthentication(this, socket);
     this.lastActivityNanos = acceptor.getMonotonicNanos();
-    this.clientState = acceptor.createClientState();
+    this.clientState = acceptor.createClientState(site);
     this.rateLimiter =
         new RateLimiter(acceptor.getRateLimiting(), lastActivityNanos, this::resumeIfPossible);
   }
@@ -176,7 +186,8 @@ final class KafkaConnection implements ConnectionHandler {
     scheduler.awaitTurn(isExpensive, queuedTurn);
   }
 
-  void addRequestBytes(int addedBytes) {
+  @Override
+  public void addRequestBytes(int addedBytes) {
     requestBytes += addedBytes;
     updateMemory();
   }
@@ -200,19 +211,23 @@ final class KafkaConnection implements ConnectionHandler {
     acceptor.removeConnection(this);
   }
 
-  String getRemoteHost() {
+  @Override
+  public String getRemoteHost() {
     return remoteHost;
   }
 
-  long getEarliestSendNanos() {
+  @Override
+  public long getEarliestSendNanos() {
     return earliestSendNanos;
   }
 
-  EventLoop getLoop() {
+  @Override
+  public EventLoop getLoop() {
     return acceptor.getLoop();
   }
 
-  KafkaConnectionState getClientState() {
+  @Override
+  public KafkaConnectionState getClientState() {
     return clientState;
   }
 
@@ -220,7 +235,8 @@ final class KafkaConnection implements ConnectionHandler {
     return authentication;
   }
 
-  boolean isClosed() {
+  @Override
+  public boolean isClosed() {
     return closed;
   }
 
@@ -244,7 +260,8 @@ final class KafkaConnection implements ConnectionHandler {
     }
   }
 
-  int getResponseAllowanceBytes() {
+  @Override
+  public int getResponseAllowanceBytes() {
     return acceptor.getMemory().getResponseAllowanceBytes();
   }
 
@@ -283,13 +300,16 @@ final class KafkaConnection implements ConnectionHandler {
         + (chargedBytes - transientBytes) * (nowNanos - lastActivityNanos);
   }
 
-  void writeCompletedResponses() {
+  @Override
+  public void writeCompletedResponses() {
     while (!startedRequests.isEmpty() && startedRequests.getFirst().isCompleted()) {
       KafkaRequest request = startedRequests.removeFirst();
       requestBytes -= request.getMemoryBytes();
       pipelinedFrameBytes -= request.getFrameBytes();
+      int sentZeroBytes = probe == null ? 0 : ClientLivenessProbe.PROBE_BYTES;
+      probe = null;
       try {
-        int responseBytes = request.writeResponse(socket);
+        int responseBytes = request.writeResponse(socket, sentZeroBytes);
         wasLastRequestExpensive |=
             scheduler.recordWork(responseBytes / RESPONSE_BYTES_PER_WORK_UNIT);
       } catch (RuntimeException e) { // A value that the request's version cannot represent.
@@ -301,22 +321,27 @@ final class KafkaConnection implements ConnectionHandler {
     updateMemory();
   }
 
-  boolean isAbandoned() {
+  @Override
+  public boolean isAbandoned() {
     return closed || socket.pollInputState() == InputState.CLOSED;
   }
 
-  ClientLivenessProbe sendLivenessProbe() {
-    return new ClientLivenessProbe(getLoop(), socket);
+  @Override
+  public void checkAbandoned(Consumer<Boolean> callback) {
+    if (probe == null) {
+      probe = new ClientLivenessProbe(getLoop(), socket);
+    }
+    probe.awaitOutcome(callback);
   }
 
-  void closeIfIdle(long nowNanos) {
-    if (startedRequests.isEmpty()
-        && nowNanos - lastActivityNanos > limits.idleTimeout().toNanos()) {
-      close(KafkaCloseReason.IDLE_TIMEOUT, "idleTimeout=" + limits.idleTimeout());
+  void closeIfIdle(long nowNanos, Duration idleTimeout) {
+    if (startedRequests.isEmpty() && nowNanos - lastActivityNanos > idleTimeout.toNanos()) {
+      close(KafkaCloseReason.IDLE_TIMEOUT, "idleTimeout=" + idleTimeout);
     }
   }
 
-  void close(KafkaCloseReason reason, String detail) {
+  @Override
+  public void close(KafkaCloseReason reason, String detail) {
     if (!closed) {
       acceptor.recordClose(socket, reason, detail);
       close();
@@ -407,6 +432,7 @@ final class KafkaConnection implements ConnectionHandler {
         new KafkaRequest(
             this,
             header,
+            authentication.getPermissions(),
             frame.limit(),
             WORK_UNITS_PER_REQUEST + reader.estimateWorkUnits(),
             reader.estimateObjectBytes() + (nextIsProduce ? 0 : frame.limit()));

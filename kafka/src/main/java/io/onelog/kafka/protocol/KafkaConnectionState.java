@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What handlers remember about a connection from one request to the next. */
 public final class KafkaConnectionState {
@@ -15,13 +16,16 @@ public final class KafkaConnectionState {
    */
   private static final long REDIRECT_NANOS = Duration.ofMillis(100).toNanos();
 
-  private final long connectionId;
+  private final @Nullable String site;
   private final long acceptedAtNanos;
   private final AbandonedRequestCheck abandonedRequestCheck;
   private final AtomicBoolean redirectRequested = new AtomicBoolean();
 
   /** The last controller version that the node had received. Confined to the main loop. */
   private long acceptedAtVersion;
+
+  /** Confined to the main loop. */
+  private long connectionId;
 
   private int redirectNodeId;
   private long redirectEndNanos;
@@ -37,7 +41,8 @@ public final class KafkaConnectionState {
     }
   }
 
-  KafkaConnectionState(long connectionId, long acceptedAtNanos) {
+  public KafkaConnectionState(long connectionId, long acceptedAtNanos, @Nullable String site) {
+    this.site = site;
     this.connectionId = connectionId;
     this.acceptedAtNanos = acceptedAtNanos;
     this.abandonedRequestCheck = new AbandonedRequestCheck(acceptedAtNanos);
@@ -45,6 +50,19 @@ public final class KafkaConnectionState {
 
   AbandonedRequestCheck getAbandonedRequestCheck() {
     return abandonedRequestCheck;
+  }
+
+  /** Returns the site whose port has accepted the connection, or null for the ordinary port. */
+  public @Nullable String getSite() {
+    return site;
+  }
+
+  /**
+   * Makes later commits count as those of another connection, so that a forwarded commit with an
+   * unknown outcome cannot undo them.
+   */
+  public void replaceConnectionId(long newConnectionId) {
+    connectionId = newConnectionId;
   }
 
   public long getAcceptedAtNanos() {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * memory are for the connection's loop only.
  */
 public final class KafkaRequest {
-  private final KafkaConnection connection;
+  private final RequestOrigin origin;
   private final RequestHeaderData header;
   private final int frameBytes;
   private final int workUnits;
@@ -32,6 +32,7 @@ public final class KafkaRequest {
   private @Nullable Permissions permissions;
   private @Nullable Consumer<ApiMessage> responseEditor;
   private @Nullable Consumer<ApiMessage> responseListener;
+  private @Nullable Consumer<ApiMessage> responseInterceptor;
   private boolean ended;
   private boolean hasStaleRules;
   private boolean isDenied;
@@ -40,27 +41,28 @@ public final class KafkaRequest {
   private int memoryBytes;
   private @Nullable ApiMessage response;
   private @Nullable Runnable closeListener;
-  private @Nullable ClientLivenessProbe probe;
+
   private boolean completed;
 
-  KafkaRequest(
-      KafkaConnection connection,
+  public KafkaRequest(
+      RequestOrigin origin,
       RequestHeaderData header,
+      @Nullable Permissions permissions,
       int frameBytes,
       int workUnits,
       int memoryBytes) {
     this.frameBytes = frameBytes;
     this.workUnits = workUnits;
     this.memoryBytes = memoryBytes;
-    this.connection = connection;
+    this.origin = origin;
     this.header = header;
-    this.earliestSendNanos = connection.getEarliestSendNanos();
-    this.permissions = connection.getAuthentication().getPermissions();
+    this.earliestSendNanos = origin.getEarliestSendNanos();
+    this.permissions = permissions;
   }
 
   /** Returns the loop of the guard and the handler. */
   public EventLoop getLoop() {
-    return requireNonNullElse(otherLoop, connection.getLoop());
+    return requireNonNullElse(otherLoop, origin.getLoop());
   }
 
   public short getVersion() {
@@ -72,7 +74,7 @@ public final class KafkaRequest {
   }
 
   public String getClientHost() {
-    return connection.getRemoteHost();
+    return origin.getRemoteHost();
   }
 
   /**
@@ -84,7 +86,7 @@ public final class KafkaRequest {
   }
 
   public KafkaConnectionState getClientState() {
-    return connection.getClientState();
+    return origin.getClientState();
   }
 
   /** Returns what the client may do. Only ApiVersions and SASL requests come before it is known. */
@@ -113,30 +115,30 @@ public final class KafkaRequest {
    * later request starts meanwhile.
    */
   public void awaitTurn(Runnable task) {
-    connection.awaitTurn(false, task);
+    getConnection().awaitTurn(false, task);
   }
 
   /** Reads and starts none of the connection's later requests until the result has been run. */
   public Runnable suspendConnection() {
-    return connection.suspendReading();
+    return getConnection().suspendReading();
   }
 
-  /** Returns whether the connection has been closed. */
+  /** Returns whether the connection has been closed, on any loop. */
   public boolean isClosed() {
-    return connection.isClosed();
+    return origin.isClosed();
   }
 
   /** Changes the memory that is charged to the connection until this request is completed. */
   public void addMemoryBytes(int deltaBytes) {
     if (!completed) {
       memoryBytes += deltaBytes;
-      connection.addRequestBytes(deltaBytes);
+      origin.addRequestBytes(deltaBytes);
     }
   }
 
   /** Returns the size of a response that the node's memory budget can afford, on any loop. */
   public int getResponseAllowanceBytes() {
-    return connection.getResponseAllowanceBytes();
+    return origin.getResponseAllowanceBytes();
   }
 
   /** Runs {@code listener} if the connection closes before this request is completed. */
@@ -145,7 +147,7 @@ public final class KafkaRequest {
     runOnConnectionLoop(
         () -> {
           closeListener = handlerLoop == null ? listener : () -> handlerLoop.execute(listener);
-          if (connection.isClosed()) {
+          if (origin.isClosed()) {
             notifyClosed();
           }
         });
@@ -155,6 +157,12 @@ public final class KafkaRequest {
    * Sends {@code body} after the responses to all earlier requests. It must not change afterwards.
    */
   public void respond(ApiMessage body) {
+    Consumer<ApiMessage> interceptor = responseInterceptor;
+    if (interceptor != null) {
+      responseInterceptor = null;
+      interceptor.accept(body);
+      return;
+    }
     if (responseListener != null) {
       responseListener.accept(body);
     }
@@ -167,6 +175,16 @@ public final class KafkaRequest {
     } else {
       completeWith(body);
     }
+  }
+
+  /** Makes the next {@link #respond} pass its body to {@code interceptor}, and nothing else. */
+  public void interceptResponse(Consumer<ApiMessage> interceptor) {
+    responseInterceptor = interceptor;
+  }
+
+  /** Returns the response of a completed request, if it has one. */
+  public @Nullable ApiMessage getResponse() {
+    return response;
   }
 
   /** Records that the response has an authorization error. */
@@ -191,14 +209,19 @@ public final class KafkaRequest {
           checkInvariant(!completed, "request completed twice: %s", header);
           completed = true;
           response = body;
-          connection.writeCompletedResponses();
+          origin.writeCompletedResponses();
         });
   }
 
   /** Closes the connection, and so discards the requests that follow this one. */
   public void closeConnection(KafkaCloseReason reason, String detail) {
     ended = true;
-    runOnConnectionLoop(() -> connection.close(reason, detail));
+    runOnConnectionLoop(() -> origin.close(reason, detail));
+  }
+
+  /** As {@link #closeConnection}, on a loop other than the handler's. */
+  public void closeFromAnyLoop(KafkaCloseReason reason, String detail) {
+    origin.getLoop().execute(() -> origin.close(reason, detail));
   }
 
   /**
@@ -208,10 +231,10 @@ public final class KafkaRequest {
   public void checkClosed(EventLoop callerLoop, Consumer<Boolean> callback) {
     Runnable check =
         () -> {
-          boolean isClosed = connection.isAbandoned();
+          boolean isClosed = origin.isAbandoned();
           callerLoop.execute(() -> callback.accept(isClosed));
         };
-    connection.getLoop().execute(check);
+    origin.getLoop().execute(check);
   }
 
   /**
@@ -220,14 +243,18 @@ public final class KafkaRequest {
    * whose response may not be the next one.
    */
   public void checkAbandoned(EventLoop callerLoop, Consumer<Boolean> callback) {
+    Consumer<Boolean> reporter =
+        isAbandoned -> callerLoop.execute(() -> callback.accept(isAbandoned));
     Runnable check =
         () -> {
-          if (probe == null) {
-            probe = connection.sendLivenessProbe();
+          // The response of a forwarded request may have overtaken this check.
+          if (completed) {
+            reporter.accept(true);
+          } else {
+            origin.checkAbandoned(reporter);
           }
-          probe.awaitOutcome(isAbandoned -> callerLoop.execute(() -> callback.accept(isAbandoned)));
         };
-    connection.getLoop().execute(check);
+    origin.getLoop().execute(check);
   }
 
   /** Call it on {@code loop}, to which {@code authorizer} is confined, before the guard. */
@@ -236,11 +263,16 @@ public final class KafkaRequest {
     permissions = authorizer.getPermissions(getPermissions().getPrincipal());
   }
 
+  /** Only the APIs that are never forwarded as requests may use it. */
+  private KafkaConnection getConnection() {
+    return (KafkaConnection) origin;
+  }
+
   private void runOnConnectionLoop(Runnable task) {
     if (otherLoop == null) {
       task.run();
     } else {
-      connection.getLoop().execute(task);
+      origin.getLoop().execute(task);
     }
   }
 
@@ -266,7 +298,7 @@ public final class KafkaRequest {
   }
 
   ClientAuthentication getAuthentication() {
-    return connection.getAuthentication();
+    return getConnection().getAuthentication();
   }
 
   boolean isProduce() {
@@ -274,18 +306,15 @@ public final class KafkaRequest {
   }
 
   /** Returns the size of the response without its records. */
-  int writeResponse(Connection socket) {
+  int writeResponse(Connection socket, int sentZeroBytes) {
     return response == null
         ? 0
         : ResponseWriter.writeResponse(
-            socket,
-            header.correlationId(),
-            response,
-            getVersion(),
-            probe == null ? 0 : ClientLivenessProbe.PROBE_BYTES);
+            socket, header.correlationId(), response, getVersion(), sentZeroBytes);
   }
 
-  void notifyClosed() {
+  /** For the origin, once it has closed. */
+  public void notifyClosed() {
     if (!completed && closeListener != null) {
       closeListener.run();
     }

@@ -2,6 +2,7 @@ package io.onelog.kafka.protocol;
 
 import io.onelog.core.net.Connection;
 import java.nio.ByteBuffer;
+import java.util.function.Consumer;
 import org.apache.kafka.common.message.ResponseHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -9,15 +10,16 @@ import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.MessageSizeAccumulator;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
 import org.apache.kafka.common.record.internal.BaseRecords;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 
 /** Encodes one response frame onto a connection, without an intermediate copy of its records. */
-final class ResponseWriter extends ByteBufferAccessor {
-  private final Connection connection;
+public final class ResponseWriter extends ByteBufferAccessor {
+  private final Consumer<ByteBuffer> output;
   private final ByteBuffer envelope;
 
-  private ResponseWriter(Connection connection, ByteBuffer envelope) {
+  private ResponseWriter(Consumer<ByteBuffer> output, ByteBuffer envelope) {
     super(envelope);
-    this.connection = connection;
+    this.output = output;
     this.envelope = envelope;
   }
 
@@ -37,7 +39,7 @@ final class ResponseWriter extends ByteBufferAccessor {
     body.addSize(size, cache, version);
 
     ByteBuffer envelope = ByteBuffer.allocate(Integer.BYTES + size.sizeExcludingZeroCopy());
-    ResponseWriter writer = new ResponseWriter(connection, envelope);
+    ResponseWriter writer = new ResponseWriter(connection::write, envelope);
     if (Integer.numberOfLeadingZeros(size.totalSize()) < sentZeroBytes * Byte.SIZE) {
       throw new IllegalArgumentException(
           "size=" + size.totalSize() + " is too large for sentZeroBytes=" + sentZeroBytes);
@@ -50,16 +52,33 @@ final class ResponseWriter extends ByteBufferAccessor {
     return envelope.capacity();
   }
 
+  /** Encodes {@code body} without a size or a header. */
+  public static ByteBuffer encodeBody(ApiMessage body, short version) {
+    ObjectSerializationCache cache = new ObjectSerializationCache();
+    MessageSizeAccumulator size = new MessageSizeAccumulator();
+    body.addSize(size, cache, version);
+    ByteBuffer bytes = ByteBuffer.allocate(size.totalSize());
+    ResponseWriter writer =
+        new ResponseWriter(bytes::put, ByteBuffer.allocate(size.sizeExcludingZeroCopy()));
+    body.write(writer, cache, version);
+    writer.flushEnvelope();
+    return bytes.flip();
+  }
+
   @Override
   public void writeRecords(BaseRecords records) {
     if (records.sizeInBytes() > 0) {
       flushEnvelope();
-      ((StreamedRecords) records).writeTo(connection);
+      if (records instanceof MemoryRecords forwarded) {
+        output.accept(forwarded.buffer());
+      } else {
+        ((StreamedRecords) records).writeTo(output);
+      }
     }
   }
 
   private void flushEnvelope() {
-    connection.write(envelope.flip());
+    output.accept(envelope.flip());
     envelope.clear();
   }
 }

@@ -49,7 +49,11 @@ final class SecuredCluster {
   final KafkaCluster cluster;
 
   SecuredCluster(KafkaConfig config) {
-    cluster = KafkaCluster.createAuthenticating(config);
+    this(KafkaCluster.createAuthenticating(config));
+  }
+
+  SecuredCluster(KafkaCluster cluster) {
+    this.cluster = cluster;
     User.Login login = createLogin(PASSWORD);
     changeAccess(
         new AccessChange.CreateUser(
@@ -122,7 +126,10 @@ final class SecuredCluster {
   }
 
   WireClient logIn(String name, int nodeId) {
-    WireClient client = cluster.connect(nodeId);
+    return logIn(name, cluster.connect(nodeId));
+  }
+
+  static WireClient logIn(String name, WireClient client) {
     Requests.assertError(
         authenticate(client, "SCRAM-SHA-256", name, PASSWORD).errorCode(), Errors.NONE);
     return client;

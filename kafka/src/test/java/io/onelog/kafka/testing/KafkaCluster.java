@@ -11,6 +11,7 @@ import io.onelog.kafka.compression.KafkaDecompressor;
 import io.onelog.kafka.protocol.ConnectionLimits;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.ClusterSettings;
+import io.onelog.metadata.Command;
 import io.onelog.metadata.MutableMetadataView;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamConfig;
@@ -32,6 +33,7 @@ import io.onelog.testkit.SimulatedProcess;
 import io.onelog.testkit.Simulator;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
 import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
@@ -44,6 +46,10 @@ public final class KafkaCluster {
   public static final int NODE_COUNT = 3;
   public static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final int KAFKA_PORT = 9092;
+
+  /** Node N is in the site N modulo 3. */
+  private static final Map<String, Integer> SITE_PORTS =
+      Map.of("site0", 9100, "site1", 9101, "site2", 9102);
 
   /** With 0, the main loop does the work of these loops. */
   private static final int SHARD_LOOP_COUNT = Integer.getInteger("onelog.test.shardLoopCount", 3);
@@ -79,12 +85,21 @@ public final class KafkaCluster {
   }
 
   private KafkaCluster(Options options, KafkaConfig config, boolean authenticates) {
+    this(options, config, authenticates, Map.of());
+  }
+
+  private KafkaCluster(
+      Options options, KafkaConfig config, boolean authenticates, Map<String, Integer> sitePorts) {
     nodes =
         new SimulatedReplicationCluster(
             simulator,
             options,
             SHARD_LOOP_COUNT,
-            (node, shardLoops) -> startServices(node, shardLoops, config, authenticates));
+            (node, shardLoops) ->
+                startServices(node, shardLoops, config, authenticates, sitePorts));
+    if (!sitePorts.isEmpty()) {
+      nodes.setRackNamer(KafkaCluster::getSite);
+    }
     nodes.start();
     waitUntilWritable();
   }
@@ -97,6 +112,41 @@ public final class KafkaCluster {
   /** Returns a cluster whose clients must authenticate. It has no users. */
   public static KafkaCluster createAuthenticating(KafkaConfig config) {
     return new KafkaCluster(OPTIONS, config, true);
+  }
+
+  /** Returns a cluster with one node in each of three sites, and with site ports. */
+  public static KafkaCluster createWithSites(boolean authenticates) {
+    KafkaCluster cluster =
+        new KafkaCluster(OPTIONS, KafkaConfig.DEFAULT, authenticates, SITE_PORTS);
+    cluster.runFor(Duration.ofSeconds(1));
+    return cluster;
+  }
+
+  public static String getSite(int nodeId) {
+    return "site" + nodeId % NODE_COUNT;
+  }
+
+  public static int getSitePort(String site) {
+    return requireNonNull(SITE_PORTS.get(site));
+  }
+
+  /** Connects to the port of {@code nodeId} for the clients of {@code site}. */
+  public WireClient connect(int nodeId, String site) {
+    return new WireClient(
+        simulator, clientProcess, getProcess(nodeId).getHost().getAddress(getSitePort(site)));
+  }
+
+  /** Connects to {@code nodeId} as a client in that node's site. */
+  public WireClient connectInSite(int nodeId) {
+    return connect(nodeId, getSite(nodeId));
+  }
+
+  /** Starts node 3, which is in the site of node 0 and gets no replica. */
+  public int addNodeWithoutReplicas() {
+    nodes.getMetadataCluster().executeCommand(0, new Command.SetBalancing(false));
+    nodes.startNode(NODE_COUNT);
+    runFor(Duration.ofSeconds(3));
+    return NODE_COUNT;
   }
 
   public Simulator getSimulator() {
@@ -199,7 +249,8 @@ public final class KafkaCluster {
       SimulatedMetadataCluster.Node node,
       List<StorageNode> shardLoops,
       KafkaConfig config,
-      boolean authenticates) {
+      boolean authenticates,
+      Map<String, Integer> sitePorts) {
     MutableMetadataView view = new MutableMetadataView(node.getClient()::isUpToDate);
     node.getClient().addListener(view::publish);
     MutableMetadataView.follow(shardLoops.getLast().replication().getReadableView(), node.process())
@@ -213,6 +264,7 @@ public final class KafkaCluster {
         new KafkaService(
             node.getEnvironment(),
             config,
+            sitePorts,
             node.messenger(),
             node.getClient(),
             view,

@@ -189,6 +189,7 @@ public final class ControllerStateMachine {
               "the command did not reach the controller before its deadline");
       case Command.MembershipCommand change -> MembershipRules.applyCommand(state, nodeId, change);
       case Command.RegisterNode register -> NodeRules.registerNode(state, batch.bootId(), register);
+      case Command.SetKafkaSitePorts set -> NodeRules.setKafkaSitePorts(state, nodeId, set.ports());
       case Command.ChangeIsr change -> ShardRules.changeIsrs(state, nodeId, change);
       case Command.ReportDamagedReplicas report -> ShardRules.reportDamage(state, nodeId, report);
       case Command.ReportUnreadableReplica report ->

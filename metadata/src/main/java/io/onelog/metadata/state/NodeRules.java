@@ -1,12 +1,14 @@
 package io.onelog.metadata.state;
 
 import static io.onelog.metadata.ShardInfo.NO_NODE;
+import static java.util.Objects.requireNonNull;
 
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.CommandResult.Status;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.state.NodeSession.AppliedBatch;
+import java.util.Map;
 
 /** Registration and liveness of nodes. */
 final class NodeRules {
@@ -39,7 +41,11 @@ final class NodeRules {
           nodeId, new NodeSession(bootId, command.diskId(), AppliedBatch.NONE, AppliedBatch.NONE));
     }
     long incarnation = Math.max(previousIncarnation, state.retiredIncarnation) + 1;
-    state.putNode(new NodeInfo(command.descriptor(), incarnation, true));
+    // A renewed incarnation must not send the node's Kafka clients away.
+    Map<String, Integer> sitePorts =
+        previous == null ? Map.of() : previous.descriptor().kafkaSitePorts();
+    state.putNode(
+        new NodeInfo(command.descriptor().withKafkaSitePorts(sitePorts), incarnation, true));
     state.updateShardsOf(
         nodeId,
         shard ->
@@ -48,6 +54,15 @@ final class NodeRules {
                 : ShardRules.revokeAuthority(shard, nodeId));
     StreamRules.createInitialStreams(state);
     return CommandResult.createSuccess(incarnation);
+  }
+
+  static CommandResult setKafkaSitePorts(
+      ControllerState state, int nodeId, Map<String, Integer> ports) {
+    NodeInfo node = requireNonNull(state.getNode(nodeId));
+    state.putNode(
+        new NodeInfo(
+            node.descriptor().withKafkaSitePorts(ports), node.incarnation(), node.alive()));
+    return CommandResult.OK;
   }
 
   /** Records liveness. A death starts the elections of all the node's shards in the same entry. */

@@ -40,6 +40,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -108,6 +109,7 @@ public final class SimulatedReplicationCluster {
   private final SimulatedMetadataCluster metadataCluster;
   private final SortedMap<Integer, List<StorageNode>> nodes = new TreeMap<>();
   private final Map<Integer, StorageConfig> storageConfigs = new TreeMap<>();
+  private IntFunction<String> rackNamer = _ -> "";
   private final Set<Integer> storageNodeIds = new TreeSet<>();
   private final Map<Integer, List<DelayingMetadataClient>> replicationClients = new TreeMap<>();
 
@@ -163,8 +165,22 @@ public final class SimulatedReplicationCluster {
             ? ClusterMetadataBuilder.createDescriptor(nodeId, NodeRole.STORAGE, NodeRole.GATEWAY)
             : ClusterMetadataBuilder.createDescriptor(nodeId, NodeRole.values());
     int walBytes = storageConfigs.getOrDefault(nodeId, options.storage()).walBytes();
-    metadataCluster.startNode(descriptor.withMaxRecordBytes(walBytes / 32 * 15));
+    NodeDescriptor racked =
+        new NodeDescriptor(
+            nodeId,
+            descriptor.roles(),
+            rackNamer.apply(nodeId),
+            descriptor.clusterAddress(),
+            descriptor.kafkaAddress(),
+            descriptor.mqttAddress(),
+            descriptor.httpAddress());
+    metadataCluster.startNode(racked.withMaxRecordBytes(walBytes / 32 * 15));
     return getNode(nodeId);
+  }
+
+  /** Names the racks of the storage nodes that start afterwards. */
+  public void setRackNamer(IntFunction<String> namer) {
+    rackNamer = namer;
   }
 
   /** Replaces {@link Options#storage} for the later starts of {@code nodeId}. */

@@ -8,6 +8,7 @@ import io.onelog.security.SecurityConfig;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param dataDirectory null on a gateway-only node that has none configured
  * @param voters the cluster addresses of the voters with which the cluster forms, by node id
+ * @param kafkaSitePorts by site, a further port on the hosts of {@code kafka}
  * @param gatewayThreadCount the number of gateway instances, each with its own loop
  * @param kafkaThreadCount the number of loops that serve Kafka connections
  */
@@ -29,6 +31,7 @@ public record NodeConfig(
     ListenerAddress cluster,
     ListenerAddress mqtt,
     ListenerAddress kafka,
+    Map<String, Integer> kafkaSitePorts,
     ListenerAddress http,
     int gatewayThreadCount,
     int kafkaThreadCount,
@@ -40,6 +43,13 @@ public record NodeConfig(
 
   public boolean hasRole(NodeRole role) {
     return roles.contains(role);
+  }
+
+  /** Returns the bind addresses of the Kafka listener and of its site ports. */
+  public List<HostPort> listKafkaBindAddresses() {
+    return Stream.concat(Stream.of(kafka.bind().port()), kafkaSitePorts.values().stream())
+        .map(port -> new HostPort(kafka.bind().host(), port))
+        .toList();
   }
 
   /** Returns what this node registers with the controller, whose client adds the build. */
@@ -54,6 +64,7 @@ public record NodeConfig(
         http.advertised(),
         budget.resources().heapBytes(),
         hasRole(NodeRole.STORAGE) ? modules.computeStorableRecordBytes() : 0,
-        NodeBuild.UNKNOWN);
+        NodeBuild.UNKNOWN,
+        Map.of());
   }
 }

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 
@@ -29,6 +30,8 @@ public final class NodeConfigReader {
   public static final int DEFAULT_HTTP_PORT = 8080;
 
   private static final int MAX_NODE_ID = 65_535;
+  private static final int MAX_PORT = 65_535;
+  private static final int MAX_SITE_COUNT = 16;
   private static final int MAX_DEFAULT_KAFKA_THREADS = 2;
   private static final int MAX_THREADS = 256;
   private static final int MAX_DEFAULT_GATEWAY_THREADS = 8;
@@ -106,6 +109,7 @@ public final class NodeConfigReader {
             readListener("cluster", DEFAULT_CLUSTER_PORT),
             readListener("mqtt", DEFAULT_MQTT_PORT),
             readListener("kafka", DEFAULT_KAFKA_PORT),
+            settings.take("kafka.site_ports", NodeConfigReader::parseSitePorts).orElse(Map.of()),
             readListener("http", DEFAULT_HTTP_PORT),
             gatewayThreadCount,
             readKafkaThreadCount(budget),
@@ -127,6 +131,14 @@ public final class NodeConfigReader {
         "node_id "
             + config.nodeId()
             + " is in cluster.controllers, so roles must include controller");
+    require(
+        !config.kafkaSitePorts().containsValue(config.kafka().bind().port()),
+        "kafka.site_ports must not include the port of kafka.listen");
+    require(
+        config.kafkaSitePorts().isEmpty()
+            || !config.hasRole(NodeRole.STORAGE)
+            || !config.rack().isEmpty(),
+        "kafka.site_ports requires rack, which names the site of this node");
     exposure.checkListeners(config);
     return config;
   }
@@ -233,6 +245,23 @@ public final class NodeConfigReader {
       }
     }
     return voters;
+  }
+
+  private static Map<String, Integer> parseSitePorts(String text) {
+    Map<String, Integer> ports = new TreeMap<>();
+    for (String[] parts : ValueParsers.parseList(text, entry -> entry.split("=", 2))) {
+      if (parts.length != 2
+          || parts[0].isEmpty()
+          || ports.put(parts[0], ValueParsers.createIntParser(1, MAX_PORT).apply(parts[1]))
+              != null) {
+        throw new IllegalArgumentException("expected site=port entries with distinct sites");
+      }
+    }
+    if (ports.size() > MAX_SITE_COUNT || Set.copyOf(ports.values()).size() < ports.size()) {
+      throw new IllegalArgumentException(
+          "expected at most " + MAX_SITE_COUNT + " sites with distinct ports");
+    }
+    return ports;
   }
 
   private static void require(boolean condition, String message) {

@@ -50,9 +50,8 @@ final class ServerNetworks implements AutoCloseable {
               "mqtt", tls.mqtt(), tls.handshakeThreadCount(), clock, metrics));
     }
     if (tls.kafka() != null && config.hasRole(NodeRole.STORAGE)) {
-      endpoints.put(
-          config.kafka().bind(),
-          TlsEndpoint.openForClients("kafka", tls.kafka(), 1, clock, metrics));
+      TlsEndpoint endpoint = TlsEndpoint.openForClients("kafka", tls.kafka(), 1, clock, metrics);
+      config.listKafkaBindAddresses().forEach(address -> endpoints.put(address, endpoint));
     }
     httpEndpoint = tls.http() == null ? null : new JdkEndpoint("http", tls.http(), clock, metrics);
     if (httpEndpoint != null || !endpoints.isEmpty()) {
@@ -79,6 +78,9 @@ final class ServerNetworks implements AutoCloseable {
     network.limitIdleBuffers(config.budget().getIdleBufferBytesPerLoop() / loopCount);
     network.setLimits(
         config.kafka().bind(), "kafka", config.limits().kafka().divideAmong(loopCount), metrics);
+    config
+        .listKafkaBindAddresses()
+        .forEach(address -> network.shareLimits(config.kafka().bind(), address));
     return addTls(loop, network);
   }
 
@@ -110,7 +112,7 @@ final class ServerNetworks implements AutoCloseable {
   }
 
   private void checkFiles() {
-    endpoints.values().forEach(TlsEndpoint::checkFiles);
+    endpoints.values().stream().distinct().forEach(TlsEndpoint::checkFiles);
     if (httpEndpoint != null) {
       httpEndpoint.checkFiles();
     }

@@ -20,7 +20,8 @@ public record ClientContext(
     ClusterShape shape,
     History history,
     Coverage coverage,
-    Function<NodeRole, List<Integer>> nodeDirectory) {
+    Function<NodeRole, List<Integer>> nodeDirectory,
+    KafkaLocation location) {
   private static final int MAX_PAYLOAD_BYTES = 2_000;
 
   public RandomGenerator getRandom() {

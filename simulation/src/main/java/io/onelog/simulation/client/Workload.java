@@ -1,5 +1,7 @@
 package io.onelog.simulation.client;
 
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.NodeRole;
 import io.onelog.simulation.client.kafka.CompactedTableClient;
 import io.onelog.simulation.client.kafka.ConsumerProtocolMember;
 import io.onelog.simulation.client.kafka.GroupLifecycleClient;
@@ -51,6 +53,7 @@ public final class Workload {
   private final Duration maxLoadInterval;
   private final int maxBurstSize;
   private boolean isLoadEnabled;
+  private boolean haveSitePortsOpened;
   private long fullLoadEndNanos = Long.MAX_VALUE;
 
   public Workload(
@@ -139,6 +142,39 @@ public final class Workload {
 
   /** Starts a process for a client. */
   public ClientContext createContext(String name) {
+    return createContext(name, drawLocation());
+  }
+
+  /** Starts a process for a Kafka client that uses the site port of rack {@code rackIndex}. */
+  public ClientContext createSiteContext(String name, int rackIndex) {
+    return createContext(name, new KafkaLocation(rackIndex, this::areSitePortsOpen));
+  }
+
+  /** Returns whether each storage node has announced its site ports at some time. */
+  public boolean areSitePortsOpen() {
+    if (!haveSitePortsOpened) {
+      ClusterMetadata metadata = cluster.getMetadata();
+      haveSitePortsOpened =
+          metadata.getSessionStream() != null
+              && metadata.getNodes().stream()
+                  .allMatch(
+                      node ->
+                          !node.hasRole(NodeRole.STORAGE)
+                              || !node.descriptor().kafkaSitePorts().isEmpty());
+    }
+    return haveSitePortsOpened;
+  }
+
+  private KafkaLocation drawLocation() {
+    if (shape.rackCount() == 0 || Draws.drawChance(random, 20)) {
+      return KafkaLocation.NONE;
+    }
+    return new KafkaLocation(
+        random.nextInt(shape.rackCount()),
+        Draws.drawChance(random, 75) ? this::areSitePortsOpen : () -> false);
+  }
+
+  private ClientContext createContext(String name, KafkaLocation location) {
     SimulatedProcess process =
         simulator.getHost(Draws.drawElement(random, HOST_NAMES)).startProcess();
     process.setTaskRunner(
@@ -146,7 +182,8 @@ public final class Workload {
           LogContext.setLabel(simulator.getNowNanos(), name);
           task.run();
         });
-    return new ClientContext(name, process, shape, history, coverage, cluster::listClientNodeIds);
+    return new ClientContext(
+        name, process, shape, history, coverage, cluster::listClientNodeIds, location);
   }
 
   public List<Client> getClients() {

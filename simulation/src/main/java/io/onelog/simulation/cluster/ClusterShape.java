@@ -111,6 +111,11 @@ public record ClusterShape(
     return rackCount == 0 ? "" : "rack" + nodeId % rackCount;
   }
 
+  /** Returns the port on which every storage node serves the clients of rack {@code rackIndex}. */
+  public static int getKafkaSitePort(int rackIndex) {
+    return KAFKA_PORT + 1 + rackIndex;
+  }
+
   public static String getHostName(int nodeId) {
     return "node" + nodeId;
   }
@@ -184,6 +189,13 @@ public record ClusterShape(
     settings.put("cluster.advertise", new HostPort(host, NodeConfigReader.DEFAULT_CLUSTER_PORT));
     settings.put("mqtt.advertise", new HostPort(host, MQTT_PORT));
     settings.put("kafka.advertise", new HostPort(host, KAFKA_PORT));
+    if (rackCount > 0) {
+      settings.put(
+          "kafka.site_ports",
+          IntStream.range(0, rackCount)
+              .mapToObj(index -> "rack" + index + "=" + getKafkaSitePort(index))
+              .collect(Collectors.joining(",")));
+    }
     settings.put("cluster.initial_storage_nodes", getNodeIds(NodeRole.STORAGE).size());
     settings.put("cluster.shards", shardCount);
     settings.put("cluster.session_shards", sessionShardCount);

@@ -1,5 +1,7 @@
 package io.onelog.transport.netty;
 
+import static java.util.Objects.requireNonNull;
+
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.epoll.LinuxSocket;
 import io.netty.channel.unix.Socket;
@@ -74,6 +76,11 @@ public final class NettyNetwork implements Network {
   public void setLimits(
       HostPort address, String listenerName, AcceptLimits limits, MeterRegistry metrics) {
     limiters.put(address, new AcceptLimiter(loop, loop.getName(), listenerName, limits, metrics));
+  }
+
+  /** Counts the connections of {@code otherAddress} against the limits that {@code address} has. */
+  public void shareLimits(HostPort address, HostPort otherAddress) {
+    limiters.put(otherAddress, requireNonNull(limiters.get(address)));
   }
 
   @Override

@@ -34,6 +34,7 @@ final class BrokerConnection implements ConnectionHandler {
   private static final Duration NEGOTIATION_TIMEOUT = Duration.ofSeconds(30);
 
   private final ClientContext context;
+  private final int port;
   private final Deque<Call> calls = new ArrayDeque<>();
   private @Nullable Connection socket;
   private int nextCorrelationId;
@@ -42,10 +43,15 @@ final class BrokerConnection implements ConnectionHandler {
 
   BrokerConnection(ClientContext context, int nodeId) {
     this.context = context;
-    HostPort address = new HostPort(ClusterShape.getHostName(nodeId), ClusterShape.KAFKA_PORT);
+    this.port = context.location().getPort();
+    HostPort address = new HostPort(ClusterShape.getHostName(nodeId), port);
     context.process().getNetwork().connect(address, this::onConnected, _ -> close());
     sendRequest(
         new ApiVersionsRequestData(), 0, NEGOTIATION_TIMEOUT, _ -> onNegotiated(), () -> {});
+  }
+
+  int getPort() {
+    return port;
   }
 
   boolean isClosed() {

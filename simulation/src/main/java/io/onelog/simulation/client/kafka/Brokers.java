@@ -66,7 +66,11 @@ final class Brokers {
   /** Returns a broker for a request that any may answer, preferably a connected one. */
   int drawBroker() {
     connections.values().removeIf(BrokerConnection::isClosed);
-    boolean reusesConnection = !connections.isEmpty() && context.getRandom().nextBoolean();
+    // With its default timeout the client stands for the Java client, which always prefers one.
+    boolean reusesConnection =
+        !connections.isEmpty()
+            && (requestTimeout.equals(Producer.DEFAULT_REQUEST_TIMEOUT)
+                || context.getRandom().nextBoolean());
     return reusesConnection
         ? Draws.drawElement(context.getRandom(), List.copyOf(connections.keySet()))
         : context.drawNodeId(NodeRole.STORAGE);
@@ -81,6 +85,11 @@ final class Brokers {
       Consumer<T> onResponse,
       Runnable onFailure) {
     BrokerConnection connection = connections.get(nodeId);
+    if (connection != null && connection.getPort() != context.location().getPort()) {
+      // The client has been configured with its site port.
+      context.process().execute(connection::close);
+      connection = null;
+    }
     if (connection == null || connection.isClosed()) {
       connection = new BrokerConnection(context, nodeId);
       connections.put(nodeId, connection);

@@ -1,5 +1,6 @@
 package io.onelog.simulation.client.kafka;
 
+import io.onelog.metadata.ShardInfo;
 import io.onelog.simulation.client.ClientContext;
 import io.onelog.simulation.cluster.Draws;
 import io.onelog.simulation.history.Event;
@@ -33,6 +34,12 @@ final class Fetcher {
     int lastBatchEpoch = NO_EPOCH;
     int validatedEpoch = NO_EPOCH;
     boolean isBusy;
+
+    /** The follower that the leader has named (KIP-392), until an error or a new leader epoch. */
+    int preferredNodeId = ShardInfo.NO_NODE;
+
+    /** The committed end of the log when the latest Fetch was sent. */
+    long knownEndOffset;
 
     Cursor(TopicPartition partition, long position) {
       this.partition = partition;
@@ -88,10 +95,15 @@ final class Fetcher {
       Brokers.Leader leader = cursor.isBusy ? null : brokers.findLeader(cursor.partition);
       if (leader == null && !cursor.isBusy) {
         scheduleRetry();
-      } else if (leader != null
-          && !fetchingNodeIds.contains(leader.nodeId())
-          && prepareFetch(cursor, leader)) {
-        cursorsByLeader.computeIfAbsent(leader.nodeId(), _ -> new ArrayList<>()).add(cursor);
+      } else if (leader != null) {
+        if (cursor.validatedEpoch != leader.epoch()) {
+          cursor.preferredNodeId = ShardInfo.NO_NODE;
+        }
+        int nodeId =
+            cursor.preferredNodeId == ShardInfo.NO_NODE ? leader.nodeId() : cursor.preferredNodeId;
+        if (!fetchingNodeIds.contains(nodeId) && prepareFetch(cursor, leader)) {
+          cursorsByLeader.computeIfAbsent(nodeId, _ -> new ArrayList<>()).add(cursor);
+        }
       }
     }
     cursorsByLeader.forEach(this::sendFetch);
@@ -139,9 +151,14 @@ final class Fetcher {
   }
 
   private void sendFetch(int nodeId, List<Cursor> requested) {
-    FetchRequestData request = new FetchRequestData().setMaxWaitMs(MAX_WAIT_MS).setMinBytes(1);
+    FetchRequestData request =
+        new FetchRequestData()
+            .setMaxWaitMs(MAX_WAIT_MS)
+            .setMinBytes(1)
+            .setRackId(context.location().getClientRack());
     Map<String, FetchRequestData.FetchTopic> topics = new TreeMap<>();
     for (Cursor cursor : requested) {
+      cursor.knownEndOffset = context.history().getEndOffset(cursor.partition);
       topics
           .computeIfAbsent(
               cursor.partition.topic(), name -> new FetchRequestData.FetchTopic().setTopic(name))
@@ -191,7 +208,14 @@ final class Fetcher {
       brokers.requireRetriable(error, "a fetch");
       brokers.refreshMetadata();
       backOff(cursor);
+    } else if (result.preferredReadReplica() != ShardInfo.NO_NODE) {
+      context.coverage().increment("kafka.fetch_redirected_to_follower");
+      cursor.preferredNodeId = result.preferredReadReplica();
     } else if (result.records() instanceof MemoryRecords records) {
+      if (result.highWatermark() == cursor.position) {
+        context.recordEvent(
+            new Event.LatestOffsetListed(cursor.partition, cursor.position, cursor.knownEndOffset));
+      }
       for (Records.Item item :
           Records.readRecords(context.history(), context.name(), cursor.partition, records)) {
         if (item.offset() >= cursor.position) {
@@ -209,6 +233,7 @@ final class Fetcher {
   }
 
   private void backOff(Cursor cursor) {
+    cursor.preferredNodeId = ShardInfo.NO_NODE;
     cursor.isBusy = true;
     brokers.scheduleRetry(() -> releaseCursor(cursor));
   }

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An idempotent producer of commands. Like librdkafka, it need not use a key's own shard. */
 public final class Producer implements Client {
+  /** The {@code request.timeout.ms} of stock clients. */
+  public static final Duration DEFAULT_REQUEST_TIMEOUT = Duration.ofSeconds(30);
+
   private static final int INIT_PRODUCER_ID_VERSION = 4;
   private static final int MAX_BACKLOG_SIZE = 20;
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.onelog.metadata.NodeRole;
 import io.onelog.simulation.client.ClientContext;
+import io.onelog.simulation.client.KafkaLocation;
 import io.onelog.simulation.cluster.SimulatedCluster;
 import io.onelog.simulation.history.Coverage;
 import io.onelog.simulation.history.History;
@@ -85,7 +86,7 @@ public final class ScriptedKafkaClient {
             cluster.getShape(),
             history,
             coverage,
-            cluster::listClientNodeIds);
+            cluster::listClientNodeIds, KafkaLocation.NONE);
   }
 
   public void closeConnections() {

@@ -14,7 +14,12 @@ public final class StandaloneConsumer {
   private final Fetcher fetcher;
 
   public StandaloneConsumer(ClientContext context, Collection<TopicPartition> partitions) {
-    fetcher = new Fetcher(context, new Brokers(context, REQUEST_TIMEOUT), context::recordEvent);
+    this(context, partitions, REQUEST_TIMEOUT);
+  }
+
+  public StandaloneConsumer(
+      ClientContext context, Collection<TopicPartition> partitions, Duration requestTimeout) {
+    fetcher = new Fetcher(context, new Brokers(context, requestTimeout), context::recordEvent);
     Map<TopicPartition, Long> positions = new LinkedHashMap<>();
     partitions.forEach(partition -> positions.put(partition, Fetcher.LOG_START));
     fetcher.assignPartitions(positions);

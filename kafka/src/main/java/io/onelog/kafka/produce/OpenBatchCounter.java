@@ -3,16 +3,16 @@ package io.onelog.kafka.produce;
 import io.onelog.kafka.cluster.TopicDirectory;
 
 /**
- * Counts the groups of batches that one I/O loop has passed to the shard loops and that have no
- * outcome yet, by the version of the users and rules that allowed them. Confined to that loop.
+ * Counts the groups of batches that one loop has passed on to the shards and that have no outcome
+ * yet, by the version of the users and rules that allowed them. Confined to that loop.
  */
-final class ForwardedBatches {
+final class OpenBatchCounter {
   private final TopicDirectory directory;
   private long accessVersion;
   private int currentCount;
   private int olderCount;
 
-  ForwardedBatches(TopicDirectory directory) {
+  OpenBatchCounter(TopicDirectory directory) {
     this.directory = directory;
   }
 

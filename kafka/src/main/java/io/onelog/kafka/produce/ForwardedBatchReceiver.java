@@ -1,0 +1,158 @@
+package io.onelog.kafka.produce;
+
+import io.onelog.core.ShardId;
+import io.onelog.core.loop.EventLoop;
+import io.onelog.kafka.cluster.ClusterView;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.access.AccessOperation;
+import io.onelog.metadata.access.Resource;
+import io.onelog.security.Authorizer;
+import io.onelog.stream.record.ProduceError;
+import io.onelog.stream.server.shard.ProduceResult;
+import io.onelog.stream.server.shard.ProducedBatch;
+import io.onelog.transport.Endpoint;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.Supplier;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends the batches that other nodes forward to one shard loop, each shard's in arrival order. It
+ * validates them again, because the sender may have judged them by older settings or rules.
+ */
+final class ForwardedBatchReceiver {
+  /** The bytes of {@code message} were borrowed, and {@code write} holds their copy. */
+  private record Arrival(
+      Endpoint sender, ForwardedBatch message, PartitionWrite write, int sizeBytes) {}
+
+  private final EventLoop loop;
+  private final ClusterView cluster;
+  private final BatchDispatcher dispatcher;
+  private final Supplier<BatchValidation> validationFactory;
+  private final HeldBytes heldBytes;
+  private final OpenBatchCounter openBatches;
+
+  /** The first batch of each queue is being validated, or waits for the next cycle. */
+  private final Map<ShardId, Queue<Arrival>> arrivalsByShard = new HashMap<>();
+
+  // Created by the first batch, which a cluster without sites never has.
+  private @Nullable BatchValidation validation;
+  private @Nullable Authorizer authorizer;
+
+  ForwardedBatchReceiver(
+      BatchDispatcher dispatcher,
+      Supplier<BatchValidation> validationFactory,
+      HeldBytes heldBytes) {
+    this.loop = dispatcher.getShards().getEnvironment().loop();
+    this.cluster = dispatcher.getShards().getCluster();
+    this.dispatcher = dispatcher;
+    this.validationFactory = validationFactory;
+    this.heldBytes = heldBytes;
+    this.openBatches = new OpenBatchCounter(cluster);
+    cluster.registerRequestHandler(ForwardedBatch.class, this::receiveBatch);
+  }
+
+  /** The sender may have given such a batch up, and so cannot report it. */
+  boolean hasBatchesUnderOlderAccess() {
+    return openBatches.hasBatchesUnderOlderAccess();
+  }
+
+  private void receiveBatch(Endpoint sender, ForwardedBatch message) {
+    int sizeBytes = message.bytes().remaining();
+    if (!heldBytes.tryAddBatch(sizeBytes)) {
+      sendResult(sender, message, heldBytes.createRefusal());
+      return;
+    }
+    PartitionWrite write =
+        new PartitionWrite(
+            message.shardId(), message.bytes(), new ProduceResponseData.PartitionProduceResponse());
+    Queue<Arrival> queue =
+        arrivalsByShard.computeIfAbsent(message.shardId(), _ -> new ArrayDeque<>());
+    queue.add(new Arrival(sender, message, write, sizeBytes));
+    if (queue.size() == 1) {
+      validateBatches(message.shardId(), queue);
+    }
+  }
+
+  private void validateBatches(ShardId shardId, Queue<Arrival> queue) {
+    if (validation == null) {
+      validation = validationFactory.get();
+    }
+    while (!queue.isEmpty()) {
+      if (loop.getWorkBudget().isExhausted()) {
+        loop.executeInNextCycle(() -> validateBatches(shardId, queue));
+        return;
+      }
+      ClusterMetadata image = cluster.getMetadata();
+      PartitionWrite write = queue.element().write();
+      if (image.getStream(shardId.streamId()) == null || image.getShard(shardId) == null) {
+        appendBatch(queue.remove(), null);
+        continue;
+      }
+      ProducedBatch batch = validation.validateInline(image, shardId, write.getBytes());
+      if (batch == null) {
+        validation.validateOnWorker(
+            new ValidationQueue.Job(
+                image,
+                write,
+                validated -> {
+                  appendBatch(queue.remove(), validated);
+                  validateBatches(shardId, queue);
+                }));
+        return;
+      }
+      appendBatch(queue.remove(), batch);
+    }
+    arrivalsByShard.remove(shardId);
+  }
+
+  /** {@code batch} is null if this node does not know the shard. */
+  private void appendBatch(Arrival arrival, @Nullable ProducedBatch batch) {
+    heldBytes.removeBatch(arrival.sizeBytes());
+    Endpoint sender = arrival.sender();
+    ForwardedBatch message = arrival.message();
+    if (batch == null) {
+      sendResult(
+          sender, message, ProduceResult.createFailure(ProduceError.NOT_LEADER_OR_FOLLOWER, null));
+    } else if (hasLostAccess(message)) {
+      // The retry is judged by the node that the client is connected to.
+      sendResult(
+          sender,
+          message,
+          ProduceResult.createFailure(
+              ProduceError.NOT_ENOUGH_REPLICAS, "the users or rules have changed"));
+    } else {
+      long accessVersion = openBatches.addGroup();
+      dispatcher.dispatchBatch(
+          message.isOnlyBatch() ? batch.asOnlyBatch() : batch,
+          result -> {
+            openBatches.removeGroup(accessVersion);
+            sendResult(sender, message, result);
+          });
+    }
+  }
+
+  private boolean hasLostAccess(ForwardedBatch message) {
+    ClusterMetadata image = cluster.getMetadata();
+    StreamInfo stream = image.getStream(message.shardId().streamId());
+    if (stream == null || image.getAccessControl().version() <= message.accessVersion()) {
+      return false;
+    }
+    if (authorizer == null) {
+      authorizer = new Authorizer(cluster.getClient());
+    }
+    return !authorizer
+        .getPermissions(message.principal())
+        .isAllowed(AccessOperation.WRITE, Resource.STREAM, stream.name());
+  }
+
+  private void sendResult(Endpoint sender, ForwardedBatch message, ProduceResult result) {
+    cluster
+        .getMessenger()
+        .send(sender, ForwardedBatch.Result.fromResult(message.attemptId(), result));
+  }
+}

@@ -1,0 +1,239 @@
+package io.onelog.kafka.site;
+
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.core.loop.EventLoop;
+import io.onelog.kafka.cluster.ClusterView;
+import io.onelog.kafka.protocol.AbandonedRequestCheck;
+import io.onelog.kafka.protocol.ApiRegistry;
+import io.onelog.kafka.protocol.KafkaCloseReason;
+import io.onelog.kafka.protocol.KafkaConnectionState;
+import io.onelog.kafka.protocol.KafkaRequest;
+import io.onelog.kafka.protocol.RequestOrigin;
+import io.onelog.kafka.protocol.ResponseWriter;
+import io.onelog.security.Authorizer;
+import io.onelog.transport.Endpoint;
+import io.onelog.transport.Lane;
+import io.onelog.transport.Message;
+import io.onelog.transport.Messenger;
+import io.onelog.transport.PeerListener;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+
+/** Serves the requests that other nodes forward, with the ordinary handlers. On the main loop. */
+public final class ForwardedRequestServer implements PeerListener {
+  private static final int MAX_REQUEST_COUNT = 16_384;
+  private static final int MAX_RESPONSE_BYTES = Messenger.MAX_MESSAGE_BYTES - 1_024;
+
+  private record AttemptKey(int nodeId, long attemptId) {}
+
+  private final EventLoop loop;
+  private final Messenger messenger;
+  private final Authorizer authorizer;
+  private final List<ApiRegistry> registries;
+  private final Map<AttemptKey, RemoteClient> clients = new LinkedHashMap<>();
+
+  /** {@code registries} together offer all APIs that are forwarded. */
+  public ForwardedRequestServer(
+      EventLoop loop, ClusterView cluster, Authorizer authorizer, List<ApiRegistry> registries) {
+    this.loop = loop;
+    this.messenger = cluster.getMessenger();
+    this.authorizer = authorizer;
+    this.registries = registries;
+    cluster.registerRequestHandler(ForwardedRequest.class, this::startRequest);
+    messenger.register(ForwardedRequest.ClientStatus.class, this::handleClientStatus);
+    messenger.addListener(this);
+  }
+
+  @Override
+  public void onDisconnected(Endpoint peer) {
+    abandonClients(peer, Lane.LIVE);
+  }
+
+  @Override
+  public void onBulkDisconnected(Endpoint peer) {
+    abandonClients(peer, Lane.BULK);
+  }
+
+  /** The sender may not know of the loss, so it is told. */
+  private void abandonClients(Endpoint peer, Lane lane) {
+    for (RemoteClient client : List.copyOf(clients.values())) {
+      if (client.sender.equals(peer) && client.lane == lane) {
+        client.sendMessage(new ForwardedRequest.Refusal(client.key.attemptId(), null));
+        client.markClosed();
+      }
+    }
+  }
+
+  private void startRequest(Endpoint sender, ForwardedRequest message) {
+    RemoteClient client = new RemoteClient(sender, message);
+    if (clients.size() >= MAX_REQUEST_COUNT) {
+      client.sendMessage(new ForwardedRequest.Refusal(message.attemptId(), null));
+      return;
+    }
+    ApiKeys api = ApiKeys.forId(message.apiKey());
+    ApiMessage body = api.messageType.newRequest();
+    body.read(new ByteBufferAccessor(message.body()), message.apiVersion());
+    ApiRegistry registry =
+        registries.stream().filter(candidate -> candidate.hasApi(api)).findFirst().orElseThrow();
+    clients.put(client.key, client);
+    Runnable handler = () -> registry.handleForwardedRequest(client.request, body);
+    if (AbandonedRequestCheck.isDestructive(body)) {
+      // This process may have been paused, long after the client has given up.
+      client.checkAbandoned(
+          isAbandoned -> {
+            if (!isAbandoned) {
+              handler.run();
+            }
+          });
+    } else {
+      handler.run();
+    }
+  }
+
+  private void handleClientStatus(Endpoint sender, ForwardedRequest.ClientStatus status) {
+    RemoteClient client = clients.get(new AttemptKey(sender.nodeId(), status.attemptId()));
+    if (client != null && status.isAbandoned()) {
+      client.markClosed();
+    } else if (client != null && !client.statusWaiters.isEmpty()) {
+      client.statusWaiters.remove().accept(false);
+    }
+  }
+
+  /** Stands for the client's connection, for one request. */
+  private final class RemoteClient implements RequestOrigin {
+    final Endpoint sender;
+    final AttemptKey key;
+    final Lane lane;
+    final KafkaRequest request;
+    final Queue<Consumer<Boolean>> statusWaiters = new ArrayDeque<>(0);
+    private final String host;
+    private final KafkaConnectionState state;
+    private final long earliestSendNanos;
+    private volatile boolean isClosed;
+
+    RemoteClient(Endpoint sender, ForwardedRequest message) {
+      this.sender = sender;
+      key = new AttemptKey(sender.nodeId(), message.attemptId());
+      lane = ForwardedRequest.getLane(message.apiKey());
+      host = message.clientHost();
+      state =
+          new KafkaConnectionState(message.origin().connectionId(), loop.getMonotonicNanos(), null);
+      state.setAcceptedAtVersion(message.origin().version());
+      earliestSendNanos = loop.getMonotonicNanos() - message.ageNanos();
+      RequestHeaderData header =
+          new RequestHeaderData()
+              .setRequestApiKey(message.apiKey())
+              .setRequestApiVersion(message.apiVersion())
+              .setClientId(message.clientId());
+      request =
+          new KafkaRequest(
+              this,
+              header,
+              authorizer.getPermissions(message.principal()),
+              message.body().remaining(),
+              0,
+              0);
+    }
+
+    void sendMessage(Message message) {
+      if (!isClosed) {
+        messenger.send(sender, lane, message);
+      }
+    }
+
+    void markClosed() {
+      if (!isClosed) {
+        isClosed = true;
+        clients.remove(key);
+        request.notifyClosed();
+        while (!statusWaiters.isEmpty()) {
+          statusWaiters.remove().accept(true);
+        }
+      }
+    }
+
+    @Override
+    public EventLoop getLoop() {
+      return loop;
+    }
+
+    @Override
+    public String getRemoteHost() {
+      return host;
+    }
+
+    @Override
+    public KafkaConnectionState getClientState() {
+      return state;
+    }
+
+    @Override
+    public long getEarliestSendNanos() {
+      return earliestSendNanos;
+    }
+
+    @Override
+    public boolean isClosed() {
+      return isClosed;
+    }
+
+    @Override
+    public boolean isAbandoned() {
+      return isClosed;
+    }
+
+    @Override
+    public void checkAbandoned(Consumer<Boolean> callback) {
+      if (isClosed) {
+        callback.accept(true);
+      } else {
+        statusWaiters.add(callback);
+        sendMessage(new ForwardedRequest.ClientQuery(key.attemptId()));
+      }
+    }
+
+    /** The sender bounds the sizes of all of its fetches. */
+    @Override
+    public void addRequestBytes(int addedBytes) {}
+
+    @Override
+    public int getResponseAllowanceBytes() {
+      return Integer.MAX_VALUE;
+    }
+
+    @Override
+    public void writeCompletedResponses() {
+      ByteBuffer body;
+      try {
+        body =
+            ResponseWriter.encodeBody(requireNonNull(request.getResponse()), request.getVersion());
+      } catch (RuntimeException e) {
+        // A value that the request's version cannot represent.
+        close(KafkaCloseReason.UNENCODABLE_RESPONSE, e.toString());
+        return;
+      }
+      if (body.remaining() > MAX_RESPONSE_BYTES) {
+        close(KafkaCloseReason.UNENCODABLE_RESPONSE, "responseBytes=" + body.remaining());
+        return;
+      }
+      sendMessage(new ForwardedRequest.Response(key.attemptId(), body));
+      markClosed();
+    }
+
+    @Override
+    public void close(KafkaCloseReason reason, String detail) {
+      sendMessage(new ForwardedRequest.Refusal(key.attemptId(), reason + ": " + detail));
+      markClosed();
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package io.onelog.kafka.site;
+
+import static io.onelog.kafka.testing.Requests.PRODUCE_VERSION;
+import static io.onelog.kafka.testing.Requests.assertError;
+import static io.onelog.kafka.testing.Requests.createBatch;
+import static io.onelog.kafka.testing.Requests.createProduce;
+import static io.onelog.kafka.testing.Requests.fetch;
+import static io.onelog.kafka.testing.Requests.getResult;
+import static io.onelog.kafka.testing.Requests.getValues;
+import static io.onelog.kafka.testing.Requests.produce;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.kafka.testing.KafkaCluster;
+import io.onelog.kafka.testing.Requests;
+import io.onelog.kafka.testing.WireClient;
+import io.onelog.metadata.ShardInfo;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A producer writes through a node that does not lead its partition. */
+class ForwardedProduceTest {
+  private final KafkaCluster cluster = KafkaCluster.createWithSites(false);
+  private final int leaderId = cluster.getShard(0).leaderId();
+  private final int entryId = (leaderId + 1) % KafkaCluster.NODE_COUNT;
+  private final WireClient client = cluster.connectInSite(entryId);
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 300, 600, 900, 1_200, 2_000, 4_000})
+  void shouldStorePipelinedBatchesOnceAndInOrderWhenLeaderGoesSilent(int pauseDelayMicros) {
+    List<WireClient.Call<ProduceResponseData>> calls = sendSequencedBatches(5);
+    cluster.runFor(Duration.ofNanos(pauseDelayMicros * 1_000L));
+    cluster.getProcess(leaderId).pause();
+
+    cluster.runFor(Duration.ofSeconds(3));
+
+    assertStoredInOrder(calls);
+  }
+
+  @Test
+  void shouldResendAfterBrokenConnection() {
+    List<WireClient.Call<ProduceResponseData>> calls = sendSequencedBatches(5);
+    cluster.getSimulator().runUntil(() -> countForwardedBatches() > 0, KafkaCluster.TIMEOUT);
+    cluster.getProcess(leaderId).resetConnections();
+
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertStoredInOrder(calls);
+    assertThat(countForwardedBatches()).isGreaterThan(5);
+  }
+
+  @Test
+  void shouldNeverResendBatchWithoutSequence() {
+    cluster.getProcess(leaderId).pause();
+
+    PartitionProduceResponse result = produce(client, 0, createBatch("a"));
+
+    assertError(result.errorCode(), Errors.NOT_LEADER_OR_FOLLOWER);
+    assertThat(result.currentLeader().leaderId()).isIn(ShardInfo.NO_NODE, entryId);
+    assertThat(countForwardedBatches()).isEqualTo(1);
+    assertThat(produce(client, 0, createBatch("b")).baseOffset()).isZero();
+  }
+
+  @Test
+  void shouldKeepOrderWhenLeaderValidatesOnWorker() {
+    String large = "x".repeat(300 << 10);
+    client.send(
+        createProduce(
+            0,
+            MemoryRecords.withRecords(Compression.gzip().build(), Requests.createRecords(large))),
+        PRODUCE_VERSION);
+
+    assertThat(produce(client, 0, createBatch("small")).baseOffset()).isEqualTo(1);
+  }
+
+  @Test
+  void shouldReportInvalidBatch() {
+    MemoryRecords batch = createBatch("a");
+    batch.buffer().put(batch.sizeInBytes() - 2, (byte) 'b');
+
+    assertError(produce(client, 0, batch).errorCode(), Errors.CORRUPT_MESSAGE);
+  }
+
+  @Test
+  void shouldAnswerBeforeClientTimeoutWithoutQuorum() {
+    WireClient.Call<ProduceResponseData> call = sendSequencedBatches(1).getFirst();
+    IntStream.range(0, KafkaCluster.NODE_COUNT)
+        .filter(id -> id != entryId)
+        .forEach(id -> cluster.getProcess(id).pause());
+
+    cluster.runFor(Duration.ofSeconds(6));
+
+    assertThat(call.isDone()).isTrue();
+    assertThat(Errors.forCode(getResult(call.awaitResponse()).errorCode()))
+        .isIn(Errors.NOT_LEADER_OR_FOLLOWER, Errors.REQUEST_TIMED_OUT);
+  }
+
+  private List<WireClient.Call<ProduceResponseData>> sendSequencedBatches(int count) {
+    InitProducerIdResponseData producer =
+        client.call(new InitProducerIdRequestData().setTransactionalId(null), 4);
+    List<WireClient.Call<ProduceResponseData>> calls = new ArrayList<>();
+    for (int sequence = 0; sequence < count; sequence++) {
+      MemoryRecords batch =
+          MemoryRecords.withIdempotentRecords(
+              Compression.NONE,
+              producer.producerId(),
+              (short) 0,
+              sequence,
+              Requests.createRecords("v" + sequence));
+      calls.add(client.send(createProduce(0, batch), PRODUCE_VERSION));
+    }
+    return calls;
+  }
+
+  private void assertStoredInOrder(List<WireClient.Call<ProduceResponseData>> calls) {
+    assertThat(calls).allMatch(WireClient.Call::isDone);
+    assertThat(calls)
+        .extracting(call -> getResult(call.awaitResponse()).baseOffset())
+        .containsExactly(0L, 1L, 2L, 3L, 4L);
+    assertThat(getValues(fetch(client, 0))).containsExactly("v0", "v1", "v2", "v3", "v4");
+  }
+
+  private double countForwardedBatches() {
+    return cluster.getCount(entryId, "onelog.kafka.forwarded", "api", "Produce");
+  }
+}
