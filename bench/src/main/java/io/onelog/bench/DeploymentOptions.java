@@ -8,6 +8,7 @@ import io.onelog.bench.cluster.PasswordImport;
 import io.onelog.bench.control.Deployment;
 import io.onelog.bench.workload.Addresses;
 import io.onelog.bench.workload.Credentials;
+import io.onelog.bench.workload.KafkaClientSettings;
 import io.onelog.bench.workload.RunPlan;
 import io.onelog.bench.workload.Workload;
 import java.io.IOException;
@@ -24,6 +25,7 @@ import picocli.CommandLine.Option;
 public final class DeploymentOptions {
   private static final int MAX_REMOTE_WORKERS = 1_000;
   static final int MAX_TIMEOUT_SECONDS = 86_400;
+  private static final String NO_SITE = "none";
 
   @Option(
       names = "--cluster",
@@ -44,6 +46,22 @@ public final class DeploymentOptions {
       paramLabel = "HOST:PORT",
       description = "Kafka bootstrap servers; replaces those of --cluster.")
   private List<String> kafkaAddresses = new ArrayList<>();
+
+  @Option(
+      names = "--kafka-site",
+      paramLabel = "SITE",
+      description =
+          "Use the Kafka ports of this site in --cluster, or none for the ordinary ones. Default: the first site, if the cluster has site ports.")
+  private @Nullable String kafkaSite;
+
+  @Option(names = "--kafka-rack", paramLabel = "RACK", description = "The consumers' client.rack.")
+  private String kafkaRack = "";
+
+  @Option(
+      names = "--kafka-defaults",
+      description =
+          "Keep the Kafka clients' default timeouts, under which they wait 30 s for a frozen node.")
+  private boolean usesKafkaDefaults;
 
   @Option(
       names = "--metrics",
@@ -119,8 +137,7 @@ public final class DeploymentOptions {
     ClusterFile cluster = readClusterFile();
     List<String> mqtt =
         mqttAddresses.isEmpty() ? cluster.collectField(ClusterFile.Node::mqtt) : mqttAddresses;
-    List<String> kafka =
-        kafkaAddresses.isEmpty() ? cluster.collectField(ClusterFile.Node::kafka) : kafkaAddresses;
+    List<String> kafka = kafkaAddresses.isEmpty() ? listKafkaAddresses(cluster) : kafkaAddresses;
     if (workload.hasDevices()) {
       checkAddresses("--mqtt", mqtt);
     }
@@ -132,7 +149,26 @@ public final class DeploymentOptions {
         workload,
         List.copyOf(mqtt),
         List.copyOf(kafka),
-        credentialOptions.createCredentials(cluster));
+        credentialOptions.createCredentials(cluster),
+        new KafkaClientSettings(kafkaRack, usesKafkaDefaults));
+  }
+
+  private List<String> listKafkaAddresses(ClusterFile cluster) {
+    List<String> sites =
+        cluster.nodes().stream()
+            .flatMap(node -> node.kafkaSites().keySet().stream())
+            .distinct()
+            .sorted()
+            .toList();
+    if (NO_SITE.equals(kafkaSite) || (kafkaSite == null && sites.isEmpty())) {
+      return cluster.collectField(ClusterFile.Node::kafka);
+    }
+    String site = kafkaSite == null ? sites.getFirst() : kafkaSite;
+    if (!sites.contains(site)) {
+      throw new IllegalArgumentException(
+          "--kafka-site=" + site + " is not among the cluster's sites " + sites);
+    }
+    return cluster.collectField(node -> node.kafkaSites().get(site));
   }
 
   /** Registers the devices of {@code plan} with the broker, if they log in with passwords. */

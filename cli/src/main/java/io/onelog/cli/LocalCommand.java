@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -71,6 +72,15 @@ final class LocalCommand implements Callable<Integer> {
                         System.out.printf(
                             "node %d exited with code %d; to restart it: onelog server --config %s%n",
                             node.id(), process.exitValue(), quoteForShell(node.config())));
+      }
+      for (String site : cluster.listNodes().getFirst().kafkaSites().keySet()) {
+        System.out.printf(
+            "Kafka clients in site %s: %s%n",
+            site,
+            cluster.listNodes().stream()
+                .map(node -> node.kafkaSites().get(site))
+                .filter(Objects::nonNull)
+                .collect(Collectors.joining(",")));
       }
       LocalSecurity security = layout.getSecurity();
       if (security != null) {

@@ -2,6 +2,7 @@ package io.onelog.cli;
 
 import static io.onelog.core.Ranges.checkRange;
 
+import io.onelog.core.HostPort;
 import io.onelog.metadata.ClusterSettings;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
@@ -10,6 +11,8 @@ import io.onelog.server.config.NodeConfigReader;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -45,6 +48,7 @@ record LocalLayout(
       @Nullable String site,
       String mqtt,
       @Nullable String kafka,
+      Map<String, String> kafkaSites,
       String http,
       String config,
       String dataDir,
@@ -64,7 +68,10 @@ record LocalLayout(
           "--port-offset",
           portOffset,
           1 - NodeConfigReader.DEFAULT_MQTT_PORT,
-          MAX_PORT - NodeConfigReader.DEFAULT_KAFKA_PORT - nodeCount - gatewayCount);
+          MAX_PORT
+              - NodeConfigReader.DEFAULT_KAFKA_PORT
+              - nodeCount * (siteCount + 1)
+              - gatewayCount);
     } catch (IllegalArgumentException e) {
       throw new ConfigException(String.valueOf(e.getMessage()), e);
     }
@@ -105,7 +112,7 @@ record LocalLayout(
         listen = "%7$s"
 
         [kafka]
-        listen = "%8$s"
+        listen = "%8$s"%11$s
 
         [http]
         listen = "%9$s"
@@ -127,7 +134,18 @@ record LocalLayout(
                 node.mqtt(),
                 formatAddress(NodeConfigReader.DEFAULT_KAFKA_PORT, node.id()),
                 node.http(),
-                node.site() == null ? "" : "\nrack = \"" + node.site() + "\"")
+                node.site() == null ? "" : "\nrack = \"" + node.site() + "\"",
+                node.kafkaSites().isEmpty()
+                    ? ""
+                    : "\nsite_ports = [%s]"
+                        .formatted(
+                            formatStrings(
+                                node.kafkaSites().entrySet().stream()
+                                    .map(
+                                        site ->
+                                            site.getKey()
+                                                + "="
+                                                + HostPort.parse(site.getValue()).port()))))
         + (isSecure ? LocalSecurity.formatConfig(node.id()) : "");
   }
 
@@ -145,13 +163,29 @@ record LocalLayout(
     return new Node(
         id,
         roles,
-        siteCount == 0 ? null : Character.toString('a' + id % siteCount),
+        siteCount == 0 ? null : getSiteName(id % siteCount),
         formatAddress(NodeConfigReader.DEFAULT_MQTT_PORT, id),
         id < nodeCount ? formatAddress(NodeConfigReader.DEFAULT_KAFKA_PORT, id) : null,
+        listKafkaSiteAddresses(id),
         formatAddress(NodeConfigReader.DEFAULT_HTTP_PORT, id),
         getNodePath(id, ".toml").toString(),
         getNodePath(id, "").toString(),
         getNodePath(id, ".pid").toString());
+  }
+
+  /** Each site has a block of {@code nodeCount} ports, after those of the ordinary listeners. */
+  private Map<String, String> listKafkaSiteAddresses(int nodeId) {
+    Map<String, String> addresses = new TreeMap<>();
+    for (int index = 0; index < siteCount && nodeId < nodeCount; index++) {
+      addresses.put(
+          getSiteName(index),
+          formatAddress(NodeConfigReader.DEFAULT_KAFKA_PORT + nodeCount * (index + 1), nodeId));
+    }
+    return addresses;
+  }
+
+  private static String getSiteName(int siteIndex) {
+    return Character.toString('a' + siteIndex);
   }
 
   private Path getNodePath(int nodeId, String suffix) {

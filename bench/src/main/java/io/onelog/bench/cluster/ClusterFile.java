@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes and credentials in the {@code cluster.json} of {@code onelog local} or of a peer. */
@@ -18,6 +20,7 @@ public record ClusterFile(List<Node> nodes, JsonNode security) {
   public record Node(
       @Nullable String mqtt,
       @Nullable String kafka,
+      Map<String, String> kafkaSites,
       @Nullable String http,
       @Nullable Path pidFile,
       @Nullable Path configFile) {}
@@ -61,7 +64,12 @@ public record ClusterFile(List<Node> nodes, JsonNode security) {
                     node.kafka() == null
                         ? node
                         : new Node(
-                            null, node.kafka(), node.http(), node.pidFile(), node.configFile()))
+                            null,
+                            node.kafka(),
+                            node.kafkaSites(),
+                            node.http(),
+                            node.pidFile(),
+                            node.configFile()))
             .toList(),
         security);
   }
@@ -70,6 +78,9 @@ public record ClusterFile(List<Node> nodes, JsonNode security) {
     return new Node(
         hasRole(node, "gateway") ? node.path("mqtt").textValue() : null,
         hasRole(node, "storage") ? node.path("kafka").textValue() : null,
+        node.path("kafka_sites")
+            .propertyStream()
+            .collect(Collectors.toMap(Map.Entry::getKey, site -> site.getValue().asText())),
         node.path("http").textValue(),
         resolvePath(file, node.path("pid_file")),
         resolvePath(file, node.path("config")));

@@ -34,6 +34,9 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** Creates stock Kafka clients. Every setting that differs from the client's default is here. */
 public final class KafkaClients {
+  private static final int REQUEST_TIMEOUT_MS = 2_000;
+  private static final long CONNECTION_TIMEOUT_MS = 1_000;
+  private static final int HEARTBEAT_INTERVAL_MS = 1_000;
   private static final int MAX_POLL_RECORDS = 5_000;
   private static final int MAX_REQUEST_BYTES = 32 << 20;
   private static final long BUFFERED_BATCH_COUNT = 256;
@@ -92,6 +95,7 @@ public final class KafkaClients {
 
   static Consumer<byte[], byte[]> createScanner(RunPlan plan, int scanner) {
     Map<String, Object> config = createConfig(plan, "scanner-" + scanner);
+    config.put(ConsumerConfig.CLIENT_RACK_CONFIG, plan.kafkaSettings().rack());
     config.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
     config.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, MAX_POLL_RECORDS);
     return createConsumer(config);
@@ -106,6 +110,11 @@ public final class KafkaClients {
     config.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
     config.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, MAX_POLL_RECORDS);
     config.put(ConsumerConfig.FETCH_MIN_BYTES_CONFIG, plan.workload().fetchMinBytes());
+    config.put(ConsumerConfig.CLIENT_RACK_CONFIG, plan.kafkaSettings().rack());
+    if (!plan.kafkaSettings().usesDefaultTimeouts()) {
+      addFailoverTimeouts(config);
+      config.put(ConsumerConfig.HEARTBEAT_INTERVAL_MS_CONFIG, HEARTBEAT_INTERVAL_MS);
+    }
     return createConsumer(config);
   }
 
@@ -122,6 +131,9 @@ public final class KafkaClients {
     // An outage appears as latency; only the end of the run abandons a message.
     config.put(ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG, Integer.MAX_VALUE);
     config.put(ProducerConfig.MAX_BLOCK_MS_CONFIG, (long) Integer.MAX_VALUE);
+    if (!plan.kafkaSettings().usesDefaultTimeouts()) {
+      addFailoverTimeouts(config);
+    }
     return new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
   }
 
@@ -145,6 +157,15 @@ public final class KafkaClients {
     config.put(CommonClientConfigs.SEND_BUFFER_CONFIG, -1);
     addCredentials(config, plan.credentials());
     return config;
+  }
+
+  /** Adds the timeouts of docs/kafka.md, with which a client leaves a frozen node within 3 s. */
+  private static void addFailoverTimeouts(Map<String, Object> config) {
+    config.put(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, REQUEST_TIMEOUT_MS);
+    config.put(
+        CommonClientConfigs.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG, CONNECTION_TIMEOUT_MS);
+    config.put(
+        CommonClientConfigs.SOCKET_CONNECTION_SETUP_TIMEOUT_MAX_MS_CONFIG, CONNECTION_TIMEOUT_MS);
   }
 
   private static void addCredentials(Map<String, Object> config, Credentials credentials) {

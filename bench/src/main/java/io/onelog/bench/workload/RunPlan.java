@@ -16,7 +16,8 @@ public record RunPlan(
     Workload workload,
     List<String> mqttAddresses,
     List<String> kafkaAddresses,
-    Credentials credentials) {
+    Credentials credentials,
+    KafkaClientSettings kafkaSettings) {
   public static final String READINGS_TOPIC = "readings";
   public static final String COMMANDS_TOPIC = "commands";
   public static final String BROADCASTS_TOPIC = "mqtt";
@@ -26,8 +27,17 @@ public record RunPlan(
 
   private static final double COMMAND_ZIPF_EXPONENT = 1;
 
+  public RunPlan(
+      int runId,
+      Workload workload,
+      List<String> mqttAddresses,
+      List<String> kafkaAddresses,
+      Credentials credentials) {
+    this(runId, workload, mqttAddresses, kafkaAddresses, credentials, KafkaClientSettings.DEFAULT);
+  }
+
   public RunPlan withMqttAddresses(List<String> addresses) {
-    return new RunPlan(runId, workload, addresses, kafkaAddresses, credentials);
+    return new RunPlan(runId, workload, addresses, kafkaAddresses, credentials, kafkaSettings);
   }
 
   public String getDeviceIdPrefix() {

@@ -111,13 +111,12 @@ final class RequestSplitter {
   /** Returns {@code body} with only the partitions or groups whose nodes {@code filter} accepts. */
   private ApiMessage copyItems(ApiMessage body, IntPredicate filter) {
     Predicate<String> isOtherGroup = groupId -> !filter.test(coordinatorFinder.applyAsInt(groupId));
-    switch (body) {
-      case FetchRequestData data -> {
-        return FetchParts.copyPartitions(
-            data,
-            (topic, query) ->
-                filter.test(findLeaderId(cluster.findStream(topic), query.partition())));
-      }
+    return switch (body) {
+      case FetchRequestData data ->
+          FetchParts.copyPartitions(
+              data,
+              (topic, query) ->
+                  filter.test(findLeaderId(cluster.findStream(topic), query.partition())));
       case ListOffsetsRequestData data -> {
         ListOffsetsRequestData copy = data.duplicate();
         retainPartitions(
@@ -126,7 +125,7 @@ final class RequestSplitter {
             (topic, query) ->
                 filter.test(
                     findLeaderId(cluster.findStream(topic.name()), query.partitionIndex())));
-        return copy;
+        yield copy;
       }
       case OffsetForLeaderEpochRequestData data -> {
         OffsetForLeaderEpochRequestData copy = data.duplicate();
@@ -135,7 +134,7 @@ final class RequestSplitter {
             topic -> topic.partitions(),
             (topic, query) ->
                 filter.test(findLeaderId(cluster.findStream(topic.topic()), query.partition())));
-        return copy;
+        yield copy;
       }
       case DeleteRecordsRequestData data -> {
         DeleteRecordsRequestData copy = data.duplicate();
@@ -145,27 +144,25 @@ final class RequestSplitter {
             (topic, query) ->
                 filter.test(
                     findLeaderId(cluster.findStream(topic.name()), query.partitionIndex())));
-        return copy;
+        yield copy;
       }
       case DescribeGroupsRequestData data -> {
         DescribeGroupsRequestData copy = data.duplicate();
         copy.groups().removeIf(isOtherGroup);
-        return copy;
+        yield copy;
       }
       case ConsumerGroupDescribeRequestData data -> {
         ConsumerGroupDescribeRequestData copy = data.duplicate();
         copy.groupIds().removeIf(isOtherGroup);
-        return copy;
+        yield copy;
       }
       case DeleteGroupsRequestData data -> {
         DeleteGroupsRequestData copy = data.duplicate();
         copy.groupsNames().removeIf(isOtherGroup);
-        return copy;
+        yield copy;
       }
-      default -> {
-        return body;
-      }
-    }
+      default -> body;
+    };
   }
 
   /** This node supplies the error for an unknown partition. */

@@ -25,6 +25,9 @@ public final class SitePortAnnouncer {
     this.gate = gate;
     this.metadata = metadata;
     this.ports = ports;
+    if (!ports.isEmpty()) {
+      metadata.addListener(_ -> announcePorts());
+    }
   }
 
   /** Must be called periodically, which also repeats a failed command. */

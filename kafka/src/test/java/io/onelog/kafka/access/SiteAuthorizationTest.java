@@ -89,12 +89,13 @@ class SiteAuthorizationTest {
   }
 
   @Test
-  void shouldNotAppendResentBatchAfterItsRuleIsRemoved() {
+  void shouldRefuseForwardedBatchWhoseRuleIsRemovedOnTheWay() {
     secured.addRules(Resource.STREAM, TOPIC, AccessOperation.WRITE);
     int controllerId = cluster.getNodes().getMetadataCluster().getControllerLeaderId();
     int partition = leaderId == controllerId ? 1 : 0;
     WireClient client =
-        SecuredCluster.logIn(SecuredCluster.USER, cluster.connectInSite(controllerId));
+        SecuredCluster.logIn(
+            SecuredCluster.USER, cluster.connectInSite(cluster.addNodeWithoutReplicas()));
     InitProducerIdResponseData producer =
         client.call(new InitProducerIdRequestData().setTransactionalId(null), 4);
     cluster.getProcess(cluster.getShard(partition).leaderId()).pause();

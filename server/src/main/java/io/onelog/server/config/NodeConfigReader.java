@@ -31,7 +31,7 @@ public final class NodeConfigReader {
 
   private static final int MAX_NODE_ID = 65_535;
   private static final int MAX_PORT = 65_535;
-  private static final int MAX_SITE_COUNT = 16;
+  private static final int MAX_SITE_COUNT = 26;
   private static final int MAX_DEFAULT_KAFKA_THREADS = 2;
   private static final int MAX_THREADS = 256;
   private static final int MAX_DEFAULT_GATEWAY_THREADS = 8;

@@ -107,6 +107,10 @@ class NodeConfigReaderTest {
           """
       mqtt.lisen = "127.0.0.1:1"               | unknown key mqtt.lisen
       mqtt.listen = "1883"                     | invalid value '1883' for mqtt.listen: expected host:port
+      kafka.site_ports = ["a=9101"]            | kafka.site_ports requires rack
+      kafka.site_ports = ["a=9092"]            | must not include the port of kafka.listen
+      kafka.site_ports = ["a=1", "b=1"]        | with distinct ports
+      kafka.site_ports = ["9101"]              | expected site=port entries
       mqtt.threads = 0                         | for mqtt.threads: expected an integer from 1 to 256
       roles = ["broker"]                       | for roles: expected one of
       roles = ["storage"]                      | is in cluster.controllers, so roles must include controller

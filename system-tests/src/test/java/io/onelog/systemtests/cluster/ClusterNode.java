@@ -69,6 +69,10 @@ public final class ClusterNode {
     return HostPort.parse(description.get("kafka").asText());
   }
 
+  public HostPort getKafkaAddress(String site) {
+    return HostPort.parse(description.get("kafka_sites").get(site).asText());
+  }
+
   public HostPort getHttpAddress() {
     return HostPort.parse(description.get("http").asText());
   }

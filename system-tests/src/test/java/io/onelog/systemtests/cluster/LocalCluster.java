@@ -33,6 +33,7 @@ public final class LocalCluster implements BeforeAllCallback, AfterEachCallback,
 
   public static final int SHARD_COUNT = 6;
   public static final int STORAGE_NODE_COUNT = 3;
+  public static final int SITE_COUNT = 3;
 
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
 
@@ -43,6 +44,7 @@ public final class LocalCluster implements BeforeAllCallback, AfterEachCallback,
   private Path directory;
   private Process launcher;
   private int storageNodeCount = STORAGE_NODE_COUNT;
+  private int siteCount;
   private boolean isSecure;
   private ClusterCredentials credentials;
 
@@ -60,6 +62,12 @@ public final class LocalCluster implements BeforeAllCallback, AfterEachCallback,
   /** Makes the cluster start with {@code --secure}. */
   public LocalCluster enableSecurity() {
     isSecure = true;
+    return this;
+  }
+
+  /** Assigns the nodes in turn to the sites a, b and c. */
+  public LocalCluster enableSites() {
+    siteCount = SITE_COUNT;
     return this;
   }
 
@@ -93,6 +101,17 @@ public final class LocalCluster implements BeforeAllCallback, AfterEachCallback,
     return getStorageNodes().stream()
         .map(node -> node.getKafkaAddress().toString())
         .collect(joining(","));
+  }
+
+  /** Returns every storage node's port for the clients of {@code site}. */
+  public String getBootstrapServers(String site) {
+    return getStorageNodes().stream()
+        .map(node -> node.getKafkaAddress(site).toString())
+        .collect(joining(","));
+  }
+
+  public boolean hasSites() {
+    return siteCount > 0;
   }
 
   /** Waits until every node is ready and every shard has all of its replicas in sync. */
@@ -139,7 +158,7 @@ public final class LocalCluster implements BeforeAllCallback, AfterEachCallback,
     directory = newDirectory;
     deleteRecursively(directory);
     Files.createDirectories(directory);
-    ports = PortReservation.acquire(storageNodeCount + gatewayCount);
+    ports = PortReservation.acquire(storageNodeCount * (siteCount + 1) + gatewayCount);
     Runtime.getRuntime().addShutdownHook(new Thread(LocalCluster::killDescendants));
     start();
   }
@@ -209,6 +228,7 @@ public final class LocalCluster implements BeforeAllCallback, AfterEachCallback,
             "--data-dir=" + directory,
             "--nodes=" + storageNodeCount,
             "--gateways=" + gatewayCount,
+            "--sites=" + siteCount,
             "--shards=" + SHARD_COUNT,
             "--secure=" + isSecure,
             "--port-offset=" + ports.offset());

@@ -62,7 +62,7 @@ record FaultRun(
       LocalCluster cluster, ClientTimeouts timeouts, int deviceCount, long seed)
       throws IOException {
     return new FaultRun(
-        cluster.getBootstrapServers(),
+        cluster.hasSites() ? cluster.getBootstrapServers("a") : cluster.getBootstrapServers(),
         cluster.getNodes().stream().map(ClusterNode::getMqttAddress).toList(),
         cluster.getCredentials() == null
             ? null

@@ -96,6 +96,12 @@ public final class FaultTestCommand implements Callable<Integer> {
   private boolean isSecure;
 
   @Option(
+      names = "--sites",
+      description =
+          "Spreads the local cluster over three sites. Kafka clients use the first one's ports.")
+  private boolean hasSites;
+
+  @Option(
       names = "--storage-nodes",
       description = "For the local cluster. KILL_TWO needs 3, and KILL_DURING_MOVES needs more.")
   private int storageNodeCount = LocalCluster.STORAGE_NODE_COUNT;
@@ -180,6 +186,9 @@ public final class FaultTestCommand implements Callable<Integer> {
     cluster.setStorageNodeCount(storageNodeCount);
     if (isSecure) {
       cluster.enableSecurity();
+    }
+    if (hasSites) {
+      cluster.enableSites();
     }
     try {
       cluster.create(outputDirectory.resolve("cluster").toAbsolutePath());

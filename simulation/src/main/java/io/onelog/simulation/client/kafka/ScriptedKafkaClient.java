@@ -86,7 +86,8 @@ public final class ScriptedKafkaClient {
             cluster.getShape(),
             history,
             coverage,
-            cluster::listClientNodeIds, KafkaLocation.NONE);
+            cluster::listClientNodeIds,
+            KafkaLocation.NONE);
   }
 
   public void closeConnections() {

@@ -1,0 +1,45 @@
+# Kafka clients stay in their own site
+
+## Problem
+
+With three sites and one of them silent, devices' acknowledgments recovered in about a second, but over a third of the commands waited 30 s.
+A stock Kafka client has a connection to every leader, and gives a request up only at `request.timeout.ms`. No response from another node
+can shorten that. So a client must have no request in flight to a site that may go silent.
+
+## What clients do
+
+Read in the sources of kafka-clients 4.4.0 and of librdkafka.
+
+| Behavior | Consequence |
+|---|---|
+| Java's `leastLoadedNode` prefers a connection with nothing in flight, and without a connection takes a random node of the last Metadata response. A producer's first `send` therefore connects to a random node. | The node that answers Metadata says nothing about the client's site. That idle connection then attracts every later Metadata request. |
+| librdkafka prefers its most recently used connection, and drops brokers that a response omits. | It stays in its site by itself, but forgets any fallback that is not listed. |
+| Both ignore metadata with a lower leader epoch, and accept another leader in the same epoch. | A stand-in can be named in the actual epoch, and can change without an election. |
+| Java follows a KIP-951 hint with a newer epoch, and adds the hint's endpoint. | Hints must be translated. Those in forwarded responses are removed. |
+| Only Java 4.0 and later bootstrap again by default. | A client must know nodes outside its site. |
+
+## How a node learns the client's site
+
+| Option | Result |
+|---|---|
+| The site of the node that answers; list all nodes | Rejected on paper: the client moves to a random site at its first refresh. |
+| The same, but list only that site's nodes | Rejected on paper. With one node per site a client knows one broker, and Java 3.x never recovers from its loss. A bootstrap list with other sites would choose the site at random. ListGroups would miss groups. Existing clusters with racks would change their behavior. |
+| The client's address or id | Fails behind NAT and on loopback, or is no stock client. |
+| **A port for each site on every node** | Chosen. Every node gives the same answer, all nodes are listed, and the ordinary port is unchanged. It costs one setting. |
+
+The idle connection to another site remains, so that node closes it after 2 s. A client that has started within those 2 s can still lose a Metadata
+request to a silent site. It keeps producing and fetching meanwhile, because its stand-in does not change and hints carry the new epochs.
+
+Omitting leader epochs would have spared consumers a validation after each failover. But the epochs are what makes a consumer notice an accepted loss or a
+topic that was created again, so they stay.
+
+## Forwarding
+
+Produce is forwarded between shard loops, batch by batch, because order is a property of a shard's queue. Everything else is forwarded as a Kafka request to the
+ordinary handler, so no handler has a second implementation. Only batches with a sequence are sent twice: a producer with `retries=0` must never get a duplicate.
+
+A follower asks its leader for the range of offsets on every Fetch. That costs two round trips between sites per response. Kafka's followers report their own
+high watermark instead, which is a false end of the log when they lag or are cut off.
+
+The simulator found one mistake. A node that had started on an erased disk answered a forwarded request before it knew the cluster version, and stopped. Such a boot now
+drops the requests, and their senders repeat them when the node's incarnation changes.
