@@ -82,6 +82,8 @@ final class UpgradePhase {
     Node running = node.getNode();
     node.installBuild(ClusterVersion.NEWEST);
     if (running != null && running.getVersionGate().getNewestVersion() != ClusterVersion.NEWEST) {
+      // A paused process would resume with its old build.
+      faults.runNode(node);
       restartOnBuild(node, ClusterVersion.NEWEST);
     }
   }

@@ -7,6 +7,7 @@ import static io.onelog.stream.client.PublishOutcome.RETAINED_QUOTA_EXCEEDED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.onelog.replication.Replica;
 import io.onelog.stream.client.FenceClient;
 import io.onelog.stream.client.PublishClient;
 import io.onelog.stream.client.PublishOutcome;
@@ -79,6 +80,32 @@ class RetainedQuotaTest {
 
     assertThat(errors).containsExactly(ProduceError.NONE, ProduceError.NONE);
     assertThat(getRetainedCount()).isOne();
+  }
+
+  @Test
+  void shouldNotAcknowledgeReplacementAtCommitOfPrecedingCopy() {
+    assertThat(publish("a", 1, NO_PACKET_ID)).isEqualTo(COMMITTED);
+    int leaderId = cluster.waitForLeader();
+    Replica replica = cluster.getReplica(leaderId);
+    replica.getStateMachine().prepareDeletion(replica.getEndOffset());
+    long copyIndex = replica.getLastIndex() + 1;
+    Header[] headers = {new RecordHeader("mqtt.retain", "1".getBytes(UTF_8))};
+    SimpleRecord record = new SimpleRecord(0, new byte[] {'a'}, new byte[1], headers);
+    List<ProduceError> errors = new ArrayList<>();
+    cluster
+        .getService(leaderId)
+        .produce(
+            cluster.shard,
+            KafkaBatches.createBatch(Compression.NONE, record),
+            result -> errors.add(result.error()));
+    replica.getStateMachine().flush();
+    assertThat(replica.getLastIndex()).isEqualTo(copyIndex + 1);
+
+    replica.getStateMachine().onCommit(copyIndex);
+    assertThat(errors).isEmpty();
+
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    assertThat(errors).containsExactly(ProduceError.NONE);
   }
 
   @Test

@@ -28,6 +28,9 @@ final class EntryAppender {
   /** Bounds the work of a read of one copy, unless that is larger. */
   private static final int MAX_COPY_ENTRY_BYTES = 64 << 10;
 
+  /** An entry whose requests wait for {@code expectedIndex}, which a preceding copy has taken. */
+  private record DisplacedEntry(long expectedIndex, long index) {}
+
   private final StreamShardContext context;
   private final LoggedReplacements loggedReplacements;
   private final Replica replica;
@@ -35,6 +38,7 @@ final class EntryAppender {
   private final Supplier<StreamConfig> config;
   private final ArrayDeque<CommitWaiter> waiters = new ArrayDeque<>();
   private final LongArrayQueue waiterIndexes = new LongArrayQueue(-1);
+  private final ArrayDeque<DisplacedEntry> displacedEntries = new ArrayDeque<>();
   private @Nullable EntryBuffer openEntry;
 
   /** The settings by which the sizes of the batches in {@link #openEntry} were checked. */
@@ -184,6 +188,7 @@ final class EntryAppender {
     awaitCommit(waiter);
   }
 
+  /** Everything accepted so far is committed once {@link #findAnswerableIndex} reaches this. */
   long getLastAcceptedIndex() {
     return replica.getLastIndex() + (openEntry == null ? 0 : 1);
   }
@@ -193,6 +198,7 @@ final class EntryAppender {
     if (entry == null) {
       return;
     }
+    long expectedIndex = getLastAcceptedIndex();
     openEntry = null;
     BatchWriter batches = entry.batches();
     long nowMillis = context.loop().getClock().getTimeMillis();
@@ -218,6 +224,9 @@ final class EntryAppender {
           loggedReplacements.logReplacements(
               replacements, replica.getEndOffset(), replica.getLogStartOffset(), entry.changes());
     }
+    if (replica.getLastIndex() >= expectedIndex) {
+      displacedEntries.add(new DisplacedEntry(expectedIndex, replica.getLastIndex() + 1));
+    }
     replica.append(changes, records, batches.getRecordCount(), maxTimestamp, appendTime);
     ShardMetrics metrics = context.metrics();
     metrics.publishAppendStage.finishStage(
@@ -229,6 +238,17 @@ final class EntryAppender {
     context.bufferPool().release(entry);
   }
 
+  /** Returns the greatest {@link #getLastAcceptedIndex} that {@code commitIndex} covers. */
+  long findAnswerableIndex(long commitIndex) {
+    while (!displacedEntries.isEmpty() && displacedEntries.element().index() <= commitIndex) {
+      displacedEntries.remove();
+    }
+    return displacedEntries.isEmpty()
+        ? commitIndex
+        : Math.min(commitIndex, displacedEntries.element().expectedIndex() - 1);
+  }
+
+  /** {@code commitIndex} is a result of {@link #findAnswerableIndex}. */
   void onCommit(long commitIndex) {
     context.metrics().publishCommitStage.finishStage(this, commitIndex);
     context.metrics().produceCommitStage.finishStage(this, commitIndex);

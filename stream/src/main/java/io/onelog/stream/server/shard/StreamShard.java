@@ -257,8 +257,9 @@ final class StreamShard
   public void onCommit(long commitIndex) {
     commitRetainedChanges();
     if (leadership != null) {
-      leadership.shardBatches().onCommit(commitIndex);
-      leadership.appender().onCommit(commitIndex);
+      long answerableIndex = leadership.appender().findAnswerableIndex(commitIndex);
+      leadership.shardBatches().onCommit(answerableIndex);
+      leadership.appender().onCommit(answerableIndex);
     }
     if (leadership != null && state.getRetainedPart().isUsed()) {
       leadership.tombstoneCollector().startCollectionIfDue();
