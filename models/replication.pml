@@ -26,6 +26,9 @@
 #define MOVE_VERSION 19        /* A change of the replica set raises the ISR version. */
 #define REMOVAL_BARRIER 20     /* A log is deleted only after an image newer than its last ack. */
 #define LARGE_ISR_VOTES 21     /* Two votes do not suffice in an ISR of four. */
+#define SURVIVOR_ISR_SIZE 22   /* A member continues alone only if every commit needed it. */
+#define SURVIVOR_MEMBER 23     /* A replica outside the ISR never does. */
+#define SURVIVOR_COMMITS 24    /* Without this exemption, the search prints a completed repair. */
 
 /* Bounds, from models/checks.txt: QUORUM (3 is all of three replicas, 4 all of four), MAX_EPOCH and MAX_LENGTH (each at most 4),
  * MAX_ISR_CHANGES, MAX_DISK_LOSSES, and optionally MAX_MOVES, which counts changes of the target. */
@@ -104,7 +107,16 @@ hidden byte i, j, count, held_index, leader_index, quorum_index, proposal, new_a
 #define HOLDS_COMMITTED(node, set) \
   (CONTAINS(set, node) && EXTENDS(replicas[node].disk, committed_log))
 
+/* RepairPlanner copies from a sole survivor that is the leader, or that its own vote can elect. */
+#define ISR_SIZE (CONTAINS(isr, 0) + CONTAINS(isr, 1) + CONTAINS(isr, 2) + CONTAINS(isr, 3))
+#define IS_ELECTED_ALONE(node) \
+  ((ISR_SIZE <= QUORUM || !HAS_RULE(SURVIVOR_ISR_SIZE)) && \
+   (IS_INTACT_MEMBER(node) || !HAS_RULE(SURVIVOR_MEMBER)))
+#define IS_INCOMPLETE_SURVIVOR(node, set) \
+  (CONTAINS(set, node) && IS_ELECTED_ALONE(node) && !HOLDS_COMMITTED(node, set))
+
 inline check_promises() {
+  assert(SUM(IS_INCOMPLETE_SURVIVOR, assigned) == 0);
   /* P1: what is committed is on the disks of two current replicas, less those that were lost. */
   assert(SUM(HOLDS_COMMITTED, assigned) + disk_loss_count >= 2);
   /* P1, P2: the elected leader has everything that is committed. */
@@ -196,6 +208,9 @@ inline advance_commit(node) {
     assert(EXTENDS(replicas[node].log, committed_log) ||
            EXTENDS(committed_log, PREFIX(replicas[node].log, quorum_index)));
     committed_log = MAX(committed_log, PREFIX(replicas[node].log, quorum_index));
+    /* Node 0 has dropped node 2 from the ISR, both have stopped, and node 1 commits again. */
+    assert(HAS_RULE(SURVIVOR_COMMITS) || node != 1 || replicas[0].open_proposals != BIT(3) ||
+           replicas[0].known_epoch > 1 || replicas[2].known_epoch > 1);
     check_promises()
   :: else
   fi

@@ -67,7 +67,7 @@ function renderNodes(nodes, coresByNode) {
     role === "controller" && node.is_controller ? "controller (leader)" : role;
   const table = createTable(nodes, "No node has registered.", [
     { title: "Node", render: (n) => String(n.id) },
-    { title: "State", render: (n) => createPill(n.state) },
+    { title: "State", render: (n) => createPill(n.state === "up" && n.is_demoted ? "demoted" : n.state) },
     { title: "Roles", render: (n) => n.roles.map((role) => formatRole(n, role)).join(", ") },
     { title: "Address", render: (n) => createCode(n.cluster_address) },
     { title: "Rack", render: (n) => n.rack || UNKNOWN },

@@ -18,6 +18,7 @@ interface ClusterNode {
   state: string;
   roles: string[];
   is_controller: boolean;
+  is_demoted: boolean;
   rack: string;
   incarnation: number;
   build: string;

@@ -6,16 +6,20 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cluster's voters, and what operators have decided about its nodes.
+ * The cluster's voters, and what operators and the controller have decided about its nodes.
  *
  * @param drainingIds the nodes that give up their replicas and devices, and get no new ones
  * @param releasedIds the draining nodes that have reported that they hold no device
  * @param removedIds the nodes that have been removed. Their ids are never accepted again.
  * @param isBalancing whether the controller evens out replicas and leaders by itself
+ * @param demotions by the id of each slow node
+ * @param replacements by the id of each node whose replicas are being rebuilt on others
+ * @param loadProfile null while all streams are balanced by counts
  */
 public record ClusterMembership(
     VoterSet voters,
@@ -25,7 +29,10 @@ public record ClusterMembership(
     boolean isBalancing,
     UpgradeState upgrade,
     ReplicationFactor replicationFactor,
-    @Since(ClusterVersion.V2) Map<Integer, StopLease> stopLeases) {
+    @Since(ClusterVersion.V2) Map<Integer, StopLease> stopLeases,
+    @Since(ClusterVersion.V3) Map<Integer, Demotion> demotions,
+    @Since(ClusterVersion.V3) Map<Integer, NodeReplacement> replacements,
+    @Since(ClusterVersion.V3) @Nullable LoadProfile loadProfile) {
   public static final ClusterMembership EMPTY =
       new ClusterMembership(
           VoterSet.EMPTY,
@@ -35,13 +42,18 @@ public record ClusterMembership(
           true,
           UpgradeState.ofActiveVersion(ClusterVersion.OLDEST.getNumber()),
           ReplicationFactor.UNKNOWN,
-          Map.of());
+          Map.of(),
+          Map.of(),
+          Map.of(),
+          null);
 
   public ClusterMembership {
     drainingIds = List.copyOf(drainingIds);
     releasedIds = List.copyOf(releasedIds);
     removedIds = List.copyOf(removedIds);
     stopLeases = Collections.unmodifiableMap(new TreeMap<>(stopLeases));
+    demotions = Collections.unmodifiableMap(new TreeMap<>(demotions));
+    replacements = Collections.unmodifiableMap(new TreeMap<>(replacements));
   }
 
   public boolean isDraining(int nodeId) {
@@ -60,96 +72,121 @@ public record ClusterMembership(
     return removedIds.contains(nodeId);
   }
 
+  public boolean isDemoted(int nodeId) {
+    return demotions.containsKey(nodeId);
+  }
+
+  /** Returns whether all replicas of {@code nodeId} are due to be rebuilt on other nodes. */
+  public boolean isReplacing(int nodeId) {
+    NodeReplacement replacement = replacements.get(nodeId);
+    return replacement != null && replacement.isOverdue();
+  }
+
   public ClusterMembership withVoters(VoterSet newVoters) {
-    return new ClusterMembership(
-        newVoters,
-        drainingIds,
-        releasedIds,
-        removedIds,
-        isBalancing,
-        upgrade,
-        replicationFactor,
-        stopLeases);
+    return createCopy(copy -> copy.voters = newVoters);
   }
 
   public ClusterMembership withReplicationFactor(ReplicationFactor factor) {
-    return new ClusterMembership(
-        voters, drainingIds, releasedIds, removedIds, isBalancing, upgrade, factor, stopLeases);
+    return createCopy(copy -> copy.replicationFactor = factor);
   }
 
   public ClusterMembership withDraining(int nodeId, boolean isDraining) {
-    return new ClusterMembership(
-        voters,
-        isDraining ? addId(drainingIds, nodeId) : removeId(drainingIds, nodeId),
-        isDraining ? releasedIds : removeId(releasedIds, nodeId),
-        removedIds,
-        isBalancing,
-        upgrade,
-        replicationFactor,
-        stopLeases);
+    return createCopy(
+        copy -> {
+          copy.drainingIds =
+              isDraining ? addId(drainingIds, nodeId) : removeId(drainingIds, nodeId);
+          copy.releasedIds = isDraining ? releasedIds : removeId(releasedIds, nodeId);
+        });
   }
 
   public ClusterMembership withDevicesReleased(int nodeId) {
-    return new ClusterMembership(
-        voters,
-        drainingIds,
-        addId(releasedIds, nodeId),
-        removedIds,
-        isBalancing,
-        upgrade,
-        replicationFactor,
-        stopLeases);
+    return createCopy(copy -> copy.releasedIds = addId(releasedIds, nodeId));
   }
 
   public ClusterMembership withRemoved(int nodeId) {
-    return new ClusterMembership(
-        voters,
-        removeId(drainingIds, nodeId),
-        removeId(releasedIds, nodeId),
-        addId(removedIds, nodeId),
-        isBalancing,
-        upgrade,
-        replicationFactor,
-        stopLeases);
+    return withDraining(nodeId, false)
+        .withDemotion(nodeId, null)
+        .withReplacement(nodeId, null)
+        .createCopy(copy -> copy.removedIds = addId(removedIds, nodeId));
   }
 
   public ClusterMembership withBalancing(boolean isEnabled) {
-    return new ClusterMembership(
-        voters,
-        drainingIds,
-        releasedIds,
-        removedIds,
-        isEnabled,
-        upgrade,
-        replicationFactor,
-        stopLeases);
+    return createCopy(copy -> copy.isBalancing = isEnabled);
   }
 
   public ClusterMembership withUpgrade(UpgradeState newUpgrade) {
-    return new ClusterMembership(
-        voters,
-        drainingIds,
-        releasedIds,
-        removedIds,
-        isBalancing,
-        newUpgrade,
-        replicationFactor,
-        stopLeases);
+    return createCopy(copy -> copy.upgrade = newUpgrade);
   }
 
   /** A null {@code lease} ends that of {@code nodeId}. */
   public ClusterMembership withStopLease(int nodeId, @Nullable StopLease lease) {
-    Map<Integer, StopLease> leases = new TreeMap<>(stopLeases);
-    leases.compute(nodeId, (_, _) -> lease);
+    return createCopy(copy -> copy.stopLeases = replaceValue(stopLeases, nodeId, lease));
+  }
+
+  /** A null {@code demotion} ends that of {@code nodeId}. */
+  public ClusterMembership withDemotion(int nodeId, @Nullable Demotion demotion) {
+    return createCopy(copy -> copy.demotions = replaceValue(demotions, nodeId, demotion));
+  }
+
+  /** A null {@code replacement} ends that of {@code nodeId}. */
+  public ClusterMembership withReplacement(int nodeId, @Nullable NodeReplacement replacement) {
+    return createCopy(copy -> copy.replacements = replaceValue(replacements, nodeId, replacement));
+  }
+
+  public ClusterMembership withLoadProfile(@Nullable LoadProfile profile) {
+    return createCopy(copy -> copy.loadProfile = profile);
+  }
+
+  private ClusterMembership createCopy(Consumer<MutableCopy> change) {
+    MutableCopy copy = new MutableCopy(this);
+    change.accept(copy);
     return new ClusterMembership(
-        voters,
-        drainingIds,
-        releasedIds,
-        removedIds,
-        isBalancing,
-        upgrade,
-        replicationFactor,
-        leases);
+        copy.voters,
+        copy.drainingIds,
+        copy.releasedIds,
+        copy.removedIds,
+        copy.isBalancing,
+        copy.upgrade,
+        copy.replicationFactor,
+        copy.stopLeases,
+        copy.demotions,
+        copy.replacements,
+        copy.loadProfile);
+  }
+
+  private static final class MutableCopy {
+    VoterSet voters;
+    List<Integer> drainingIds;
+    List<Integer> releasedIds;
+    List<Integer> removedIds;
+    boolean isBalancing;
+    UpgradeState upgrade;
+    ReplicationFactor replicationFactor;
+    Map<Integer, StopLease> stopLeases;
+    Map<Integer, Demotion> demotions;
+    Map<Integer, NodeReplacement> replacements;
+    @Nullable LoadProfile loadProfile;
+
+    MutableCopy(ClusterMembership original) {
+      voters = original.voters;
+      drainingIds = original.drainingIds;
+      releasedIds = original.releasedIds;
+      removedIds = original.removedIds;
+      isBalancing = original.isBalancing;
+      upgrade = original.upgrade;
+      replicationFactor = original.replicationFactor;
+      stopLeases = original.stopLeases;
+      demotions = original.demotions;
+      replacements = original.replacements;
+      loadProfile = original.loadProfile;
+    }
+  }
+
+  private static <T> Map<Integer, T> replaceValue(
+      Map<Integer, T> values, int nodeId, @Nullable T value) {
+    Map<Integer, T> changed = new TreeMap<>(values);
+    changed.compute(nodeId, (_, _) -> value);
+    return changed;
   }
 
   private static List<Integer> addId(List<Integer> nodeIds, int nodeId) {

@@ -35,7 +35,9 @@ public record MetadataConfig(
     Duration groupProtectionAge,
     int maxQueuedCommands,
     int maxMovesPerNode,
-    boolean trustsDataDirectories) {
+    boolean trustsDataDirectories,
+    SlowNodeConfig slowNodes,
+    PlacementConfig placement) {
 
   public static final MetadataConfig DEFAULT =
       new MetadataConfig(
@@ -51,7 +53,9 @@ public record MetadataConfig(
           Duration.ofHours(1),
           16_384,
           8,
-          false);
+          false,
+          SlowNodeConfig.DEFAULT,
+          PlacementConfig.DEFAULT);
 
   public MetadataConfig withClusterSettings(ClusterSettings settings) {
     return new MetadataConfig(
@@ -67,7 +71,9 @@ public record MetadataConfig(
         groupProtectionAge,
         maxQueuedCommands,
         maxMovesPerNode,
-        trustsDataDirectories);
+        trustsDataDirectories,
+        slowNodes,
+        placement);
   }
 
   public MetadataConfig withGroupRetention(Duration retention) {
@@ -88,6 +94,27 @@ public record MetadataConfig(
         protectionAge,
         maxQueuedCommands,
         maxMovesPerNode,
-        trustsDataDirectories);
+        trustsDataDirectories,
+        slowNodes,
+        placement);
+  }
+
+  public MetadataConfig withPlacement(PlacementConfig newPlacement) {
+    return new MetadataConfig(
+        clusterSettings,
+        heartbeatInterval,
+        failureTimeout,
+        retryInterval,
+        commandTimeout,
+        voteTimeout,
+        groupCommitInterval,
+        generationInterval,
+        groupRetention,
+        groupProtectionAge,
+        maxQueuedCommands,
+        maxMovesPerNode,
+        trustsDataDirectories,
+        slowNodes,
+        newPlacement);
   }
 }

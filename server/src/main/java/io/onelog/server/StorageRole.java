@@ -10,6 +10,7 @@ import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.MutableMetadataView;
 import io.onelog.metadata.identity.DiskIdentity;
 import io.onelog.metadata.identity.IdentityManager;
+import io.onelog.metadata.load.ReplicaSample;
 import io.onelog.metadata.service.MetadataService;
 import io.onelog.server.admin.LogProbe;
 import io.onelog.server.admin.RetentionMonitor;
@@ -29,7 +30,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -130,6 +131,7 @@ final class StorageRole {
             shardLoops.stream().map(ShardLoop::describeForKafka).toList(),
             loopFactory.getWorkers());
     identity.addDivergenceListener(kafka::close);
+    metadata.setReplicaSource(this::sampleReplicas);
     for (int number = 1; number <= config.kafkaThreadCount(); number++) {
       startKafkaLoop(config, environment, loopFactory.createKafkaLoop("kafka-" + number));
     }
@@ -190,20 +192,24 @@ final class StorageRole {
   }
 
   void findWritableShards(Consumer<Set<ShardId>> callback) {
-    LoopCalls.<ShardLoop, List<ShardId>>collectResults(
-        mainLoop,
-        shardLoops,
-        ShardLoop::getLoop,
-        (shards, onResult) -> onResult.accept(shards.listWritableShards()),
-        lists -> callback.accept(lists.stream().flatMap(List::stream).collect(Collectors.toSet())));
+    collectFromLoops(ShardLoop::listWritableShards, ids -> callback.accept(Set.copyOf(ids)));
+  }
+
+  private void sampleReplicas(Consumer<List<ReplicaSample>> callback) {
+    collectFromLoops(shards -> shards.replication().sampleReplicas(), callback);
   }
 
   void findIncompleteShards(Consumer<List<ShardId>> callback) {
-    LoopCalls.<ShardLoop, List<ShardId>>collectResults(
+    collectFromLoops(shards -> shards.replication().listIncompleteShards(), callback);
+  }
+
+  private <T> void collectFromLoops(
+      Function<ShardLoop, List<T>> query, Consumer<List<T>> callback) {
+    LoopCalls.<ShardLoop, List<T>>collectResults(
         mainLoop,
         shardLoops,
         ShardLoop::getLoop,
-        (shards, onResult) -> onResult.accept(shards.replication().listIncompleteShards()),
+        (shards, onResult) -> onResult.accept(query.apply(shards)),
         lists -> callback.accept(lists.stream().flatMap(List::stream).toList()));
   }
 

@@ -98,6 +98,14 @@ final class RandomScenario {
       new IdentityPhase(simulation, random).run();
       simulation.recover();
     }
+    if (Draws.drawChance(random, 15)) {
+      new SlowNodePhase(simulation, random).run();
+      simulation.recover();
+    }
+    if (Draws.drawChance(random, 15)) {
+      new RepairPhase(simulation, random).run();
+      simulation.recover();
+    }
     simulation.finish();
   }
 

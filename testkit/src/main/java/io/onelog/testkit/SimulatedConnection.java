@@ -220,7 +220,10 @@ final class SimulatedConnection implements Connection {
   }
 
   private void sendSegment(byte[] bytes) {
-    long arrivalNanos = simulator.getNetwork().drawArrivalNanos();
+    SimulatedNetwork network = simulator.getNetwork();
+    long arrivalNanos =
+        network.drawArrivalNanos()
+            + network.getHostDelayNanos(loop.getHost().getName(), remoteAddress.host());
     inTransit.add(new Segment(arrivalNanos, bytes));
     simulator.scheduleAt(arrivalNanos, this::transmitSegments);
   }

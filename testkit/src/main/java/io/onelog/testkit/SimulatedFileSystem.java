@@ -71,4 +71,9 @@ final class SimulatedFileSystem implements FileSystem {
   public long getFreeBytes() {
     return disk.getFreeBytes();
   }
+
+  @Override
+  public long getUsedBytes() {
+    return disk.getUsedBytes();
+  }
 }

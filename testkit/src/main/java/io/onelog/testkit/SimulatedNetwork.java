@@ -21,6 +21,7 @@ public final class SimulatedNetwork {
   private final Simulator simulator;
   private final Set<Link> blockedLinks = new HashSet<>();
   private final Map<HostPort, List<SimulatedListener>> listeners = new HashMap<>();
+  private final Map<String, Duration> hostDelays = new HashMap<>();
   private final List<Runnable> retransmissions = new ArrayList<>();
   private long minDelayNanos = Duration.ofNanos(50_000).toNanos();
   private long maxDelayNanos = Duration.ofNanos(300_000).toNanos();
@@ -35,6 +36,20 @@ public final class SimulatedNetwork {
   public void setDelay(Duration min, Duration max) {
     minDelayNanos = min.toNanos();
     maxDelayNanos = max.toNanos();
+  }
+
+  /** Adds {@code delay} to the data between {@code host} and any other host, in each direction. */
+  public void setHostDelay(String host, Duration delay) {
+    hostDelays.put(host, delay);
+  }
+
+  long getHostDelayNanos(String source, String target) {
+    return hostDelays.isEmpty() || source.equals(target)
+        ? 0
+        : hostDelays
+            .getOrDefault(source, Duration.ZERO)
+            .plus(hostDelays.getOrDefault(target, Duration.ZERO))
+            .toNanos();
   }
 
   public Duration getMaxDelay() {

@@ -10,6 +10,8 @@ import io.onelog.cli.client.Output;
 import io.onelog.cli.client.Table;
 import io.onelog.server.admin.LoadSample;
 import io.onelog.server.api.NodeView;
+import java.util.ArrayList;
+import java.util.List;
 import picocli.CommandLine.Command;
 
 /** {@code onelog nodes}. */
@@ -36,7 +38,7 @@ public final class NodesCommand extends ApiCommand {
       LoadSample load = node.load();
       table.addRow(
           node.id() + (node.isController() ? "*" : ""),
-          node.state(),
+          listStates(node.state(), node.isDemoted(), node.isReplacing()),
           node.roles(),
           node.rack(),
           node.clusterAddress(),
@@ -50,5 +52,17 @@ public final class NodesCommand extends ApiCommand {
     }
     output.printResult(listing, table);
     return ExitCodes.OK;
+  }
+
+  /** Returns a node's {@code state} and the controller's decisions about it, for one table cell. */
+  public static List<Object> listStates(Enum<?> state, boolean isDemoted, boolean isReplacing) {
+    List<Object> states = new ArrayList<>(List.of(state));
+    if (isDemoted) {
+      states.add("demoted");
+    }
+    if (isReplacing) {
+      states.add("replacing");
+    }
+    return states;
   }
 }

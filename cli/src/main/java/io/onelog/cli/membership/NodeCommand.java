@@ -1,5 +1,6 @@
 package io.onelog.cli.membership;
 
+import io.onelog.cli.admin.NodesCommand;
 import io.onelog.cli.client.ApiClient;
 import io.onelog.cli.client.ApiCommand;
 import io.onelog.cli.client.CommandException;
@@ -67,7 +68,7 @@ public final class NodeCommand {
             node.id(),
             node.rack(),
             node.alive(),
-            node.state(),
+            NodesCommand.listStates(node.state(), node.demoted(), node.replacing()),
             node.vote(),
             node.replicas(),
             node.leaders(),

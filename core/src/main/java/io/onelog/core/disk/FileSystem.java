@@ -54,6 +54,9 @@ public interface FileSystem {
 
   long getFreeBytes() throws IOException;
 
+  /** Returns the space that all files on the same disk occupy. */
+  long getUsedBytes() throws IOException;
+
   /** Returns the contents of {@code path}, or null if it is missing. */
   default byte @Nullable [] readFile(String path) throws IOException {
     if (!exists(path)) {

@@ -41,7 +41,7 @@ public final class SiteView {
 
   /** Returns whether clients should use other nodes than {@code nodeId} where they can. */
   static boolean isAvoided(ClusterMetadata image, int nodeId) {
-    return image.getMembership().hasStopLease(nodeId);
+    return image.getMembership().hasStopLease(nodeId) || image.getMembership().isDemoted(nodeId);
   }
 
   public boolean isServing(int nodeId) {

@@ -11,6 +11,7 @@ import io.onelog.core.loop.LoopCalls;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
+import io.onelog.metadata.DelayTracker;
 import io.onelog.metadata.DiskStatus;
 import io.onelog.metadata.GroupDirectory;
 import io.onelog.metadata.GroupMembership;
@@ -68,6 +69,7 @@ public final class ControllerClient implements MetadataClient {
   private final VoteReporter voteReporter;
   private final ImagePropagation propagation;
   private final Counter receivedParts;
+  private final DelayTracker loopDelays;
   private final List<LoopMetadataClient> loopClients = new ArrayList<>();
   private final List<EventLoop> watchedLoops = new ArrayList<>();
   private final MutableMetadataView view = new MutableMetadataView();
@@ -95,7 +97,6 @@ public final class ControllerClient implements MetadataClient {
   private long registeredIncarnation;
   private boolean isRegistering;
   private boolean isStarted;
-  private boolean isProbingLoops;
 
   /** {@code identityManager} is null on a node that has no data directory. */
   public ControllerClient(
@@ -125,6 +126,7 @@ public final class ControllerClient implements MetadataClient {
         new CommandChannel(
             environment, config, node.id(), bootId, CommandLane.GROUP, this::sendToController);
     this.receivedParts = environment.metrics().counter("onelog.metadata.update.parts");
+    this.loopDelays = new DelayTracker(loop);
     this.voteReporter = new VoteReporter(loop, this::sendToController);
     this.propagation = new ImagePropagation(loop, config, messenger, view);
     loop.schedulePeriodic(config.heartbeatInterval(), this::onTick);
@@ -164,6 +166,11 @@ public final class ControllerClient implements MetadataClient {
   /** See {@link io.onelog.metadata.service.MetadataService#watchLoop}. */
   public void watchLoop(EventLoop otherLoop) {
     watchedLoops.add(otherLoop);
+  }
+
+  /** Returns the durations of the passes through all watched loops that precede the heartbeats. */
+  public DelayTracker getLoopDelays() {
+    return loopDelays;
   }
 
   @Override
@@ -281,15 +288,15 @@ public final class ControllerClient implements MetadataClient {
 
   /** Heartbeats wait for a task on each loop, so a stuck loop makes the whole node fail over. */
   private void sendHeartbeatsThroughLoops() {
-    if (!isProbingLoops) {
-      isProbingLoops = true;
+    if (!loopDelays.isRunning()) {
+      loopDelays.startOperation();
       LoopCalls.awaitAll(
           loop,
           watchedLoops,
           Function.identity(),
           (_, onDone) -> onDone.run(),
           () -> {
-            isProbingLoops = false;
+            loopDelays.finishOperation();
             voterTracker.getVoters().getNodeIds().forEach(this::sendHeartbeat);
           });
     }

@@ -15,7 +15,6 @@ import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.consensus.ConsensusLog;
-import io.onelog.metadata.placement.MovePlanner;
 import io.onelog.metadata.protocol.CommandRequest;
 import io.onelog.metadata.protocol.CommandResponse;
 import io.onelog.metadata.protocol.Heartbeat;
@@ -50,6 +49,7 @@ final class ActiveController {
   private final int newestVersion;
   private final ControllerStateMachine stateMachine;
   private final FailureDetector detector;
+  private final NodeSupervisor supervisor;
   private final Supplier<List<NodeDescriptor>> logHolders;
   private final ProposalQueue proposals;
   private final ElectionCoordinator elections;
@@ -63,9 +63,7 @@ final class ActiveController {
   private final Counter expiredGroups;
   private final Counter startedMoves;
   private final Counter completedMoves;
-
-  /** The last image for which no move was needed. */
-  private long settledVersion;
+  private final Counter demotionCount;
 
   private ControllerRecord.@Nullable SkipIdentifiers skipRecord;
   private boolean hasSkippedIdentifiers;
@@ -76,6 +74,7 @@ final class ActiveController {
       long clusterId,
       ControllerStateMachine stateMachine,
       FailureDetector detector,
+      NodeSupervisor supervisor,
       ConsensusLog log,
       UpdatePublisher publisher,
       VoterReconciler voterReconciler,
@@ -88,6 +87,7 @@ final class ActiveController {
     this.newestVersion = environment.getVersionGate().getNewestVersion().getNumber();
     this.stateMachine = stateMachine;
     this.detector = detector;
+    this.supervisor = supervisor;
     this.logHolders = logHolders;
     this.publisher = publisher;
     this.voterReconciler = voterReconciler;
@@ -104,6 +104,7 @@ final class ActiveController {
     this.expiredGroups = environment.metrics().counter("onelog.metadata.groups.expired");
     this.startedMoves = environment.metrics().counter("onelog.metadata.moves.started");
     this.completedMoves = environment.metrics().counter("onelog.metadata.moves.completed");
+    this.demotionCount = environment.metrics().counter("onelog.metadata.demotions");
     Duration expiryInterval =
         config
             .groupRetention()
@@ -253,18 +254,13 @@ final class ActiveController {
     }
   }
 
-  /** Equal images give equal plans, so a plan that is still in flight is only repeated. */
+  void propose(ControllerRecord record) {
+    proposals.proposeOnce(record);
+  }
+
   private void planMoves() {
     voterReconciler.announceVotersToDeadNodes();
-    ClusterMetadata metadata = stateMachine.getMetadata();
-    if (metadata.getVersion() != settledVersion) {
-      List<ControllerRecord.StartMove> moves =
-          MovePlanner.planMoves(metadata, config.maxMovesPerNode());
-      moves.forEach(proposals::proposeOnce);
-      if (moves.isEmpty()) {
-        settledVersion = metadata.getVersion();
-      }
-    }
+    supervisor.planMoves().forEach(proposals::proposeOnce);
   }
 
   private void expireGroups() {
@@ -301,6 +297,7 @@ final class ActiveController {
           membership.removedIds(),
           membership.isBalancing(),
           membership.upgrade());
+      reportDecisions(previous.getMembership(), membership);
     }
     for (NodeInfo node : delta.nodes()) {
       LOG.info(
@@ -324,5 +321,23 @@ final class ActiveController {
                 (shard.move() == null ? completedMoves : startedMoves).increment();
               }
             });
+  }
+
+  private void reportDecisions(ClusterMembership previous, ClusterMembership membership) {
+    membership
+        .demotions()
+        .forEach(
+            (nodeId, demotion) -> {
+              if (!previous.isDemoted(nodeId)) {
+                demotionCount.increment();
+                LOG.warn("Demoted nodeId={} for a {}", nodeId, demotion.describe());
+              }
+            });
+    previous.demotions().keySet().stream()
+        .filter(nodeId -> !membership.isDemoted(nodeId))
+        .forEach(nodeId -> LOG.info("nodeId={} may lead again", nodeId));
+    if (!membership.replacements().equals(previous.replacements())) {
+      LOG.warn("Dead nodes that are being replaced: {}", membership.replacements());
+    }
   }
 }

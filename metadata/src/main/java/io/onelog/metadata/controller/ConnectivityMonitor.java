@@ -16,8 +16,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Moves the controller's leadership to a voter that receives heartbeats from more nodes. Each
- * transfer raises that number, or keeps it and leaves a slow disk, so lasting faults cause a
- * bounded number of transfers.
+ * transfer raises that number, or keeps it and leaves a slow disk or a demoted node, so lasting
+ * faults cause a bounded number of transfers.
  */
 final class ConnectivityMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(ConnectivityMonitor.class);
@@ -55,13 +55,12 @@ final class ConnectivityMonitor {
     messenger.register(ContactQuery.Report.class, this::onReport);
   }
 
-  /** On the leader, queries the other voters while a node is silent or the disk is slow. */
+  /** On the leader, queries the other voters while a node is silent or this one is slow. */
   void onTick(boolean isLeader) {
     previousReportCounts = reportCounts;
     reportCounts = new HashMap<>();
     if (isLeader
-        && (log.isDiskSlow()
-            || streamNodes().anyMatch(node -> !detector.isResponsive(node.id())))) {
+        && (isSlow() || streamNodes().anyMatch(node -> !detector.isResponsive(node.id())))) {
       stateMachine.getVoters().getNodeIds().stream()
           .filter(nodeId -> nodeId != localNodeId && detector.isResponsive(nodeId))
           .forEach(nodeId -> messenger.send(Endpoint.ofNode(nodeId), new ContactQuery()));
@@ -71,7 +70,7 @@ final class ConnectivityMonitor {
   private void onReport(Endpoint sender, ContactQuery.Report report) {
     // A successor that reaches no quorum would fail in each election that a transfer starts.
     if (!stateMachine.getVoters().isQuorum(report.nodeIds()::contains)
-        || !isBetterLeader(report.nodeIds())) {
+        || !isBetterLeader(sender.nodeId(), report.nodeIds())) {
       return;
     }
     int reportCount = previousReportCounts.getOrDefault(sender.nodeId(), 0) + 1;
@@ -80,23 +79,32 @@ final class ConnectivityMonitor {
       return;
     }
     LOG.warn(
-        "Transferring the controller's leadership to nodeId={}, which reaches nodes {}; this node reaches {}, isDiskSlow={}",
+        "Transferring the controller's leadership to nodeId={}, which reaches nodes {}; this node reaches {}, isSlow={}",
         sender.nodeId(),
         report.nodeIds(),
         listResponsiveNodeIds(),
-        log.isDiskSlow());
+        isSlow());
+    previousReportCounts = Map.of();
     log.transferLeadership(sender.nodeId());
   }
 
   /**
    * Compares the counts of storage nodes, which shards need, then the counts of all nodes, and then
-   * the disks.
+   * the speed.
    */
-  private boolean isBetterLeader(List<Integer> reportedIds) {
+  private boolean isBetterLeader(int voterId, List<Integer> reportedIds) {
     List<Integer> ownIds = listResponsiveNodeIds();
     long storageGain = countStorageNodes(reportedIds) - countStorageNodes(ownIds);
     long gain = storageGain != 0 ? storageGain : reportedIds.size() - ownIds.size();
-    return gain > 0 || (gain == 0 && log.isDiskSlow());
+    return gain > 0 || (gain == 0 && isSlow() && !isDemoted(voterId));
+  }
+
+  private boolean isSlow() {
+    return log.isDiskSlow() || isDemoted(localNodeId);
+  }
+
+  private boolean isDemoted(int nodeId) {
+    return stateMachine.getMetadata().getMembership().isDemoted(nodeId);
   }
 
   private long countStorageNodes(List<Integer> nodeIds) {

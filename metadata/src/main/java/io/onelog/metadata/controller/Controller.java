@@ -47,6 +47,7 @@ public final class Controller implements ConsensusLog.Listener {
   private final ControllerStateMachine stateMachine;
   private final FailureDetector detector;
   private final ConnectivityMonitor connectivityMonitor;
+  private final NodeSupervisor supervisor;
   private final Counter foreignHeartbeats;
   private final Counter termsLed;
   private final Counter replacedVoters;
@@ -76,6 +77,7 @@ public final class Controller implements ConsensusLog.Listener {
     this.stateMachine = new ControllerStateMachine(environment.getVersionGate());
     this.detector = new FailureDetector(environment.loop(), config);
     this.connectivityMonitor = new ConnectivityMonitor(messenger, stateMachine, detector, log);
+    this.supervisor = new NodeSupervisor(environment.loop(), config, stateMachine);
     this.foreignHeartbeats = environment.metrics().counter("onelog.metadata.heartbeats.foreign");
     this.termsLed = environment.metrics().counter("onelog.metadata.controller.terms");
     this.replacedVoters = environment.metrics().counter("onelog.metadata.voter.replacements");
@@ -116,6 +118,7 @@ public final class Controller implements ConsensusLog.Listener {
           }
         });
     connectivityMonitor.registerHandlers();
+    supervisor.start(messenger, record -> runIfLeader(leader -> leader.propose(record)));
     environment
         .loop()
         .schedulePeriodic(config.retryInterval(), () -> connectivityMonitor.onTick(isLeader()));
@@ -210,6 +213,7 @@ public final class Controller implements ConsensusLog.Listener {
             clusterId,
             stateMachine,
             detector,
+            supervisor,
             log,
             new UpdatePublisher(environment.loop(), messenger, stateMachine, clusterId, term),
             new VoterReconciler(stateMachine, log, voterTracker),

@@ -3,6 +3,7 @@ package io.onelog.metadata.controller;
 import static io.onelog.metadata.ShardInfo.NO_NODE;
 import static java.util.Objects.requireNonNull;
 
+import io.onelog.metadata.ClusterMembership;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.LogEnd;
 import io.onelog.metadata.ShardInfo;
@@ -47,7 +48,8 @@ final class Election {
 
   /**
    * Returns the winner, or {@link ShardInfo#NO_NODE} if more votes are needed. It is the named
-   * successor if that is eligible, and otherwise the greatest log, with a resigned leader last.
+   * successor if that is eligible, and otherwise the greatest log, with demoted nodes and a
+   * resigned leader last.
    *
    * @param isOverdue whether to stop waiting for live members whose votes safety does not need
    * @param leaderCounts the number of shards that each node leads, to break ties
@@ -70,7 +72,8 @@ final class Election {
         if (nodeId == shard.successorId()) {
           return nodeId;
         }
-        if (winnerId == NO_NODE || compareCandidates(shard, leaderCounts, nodeId, winnerId) > 0) {
+        if (winnerId == NO_NODE
+            || compareCandidates(shard, metadata, leaderCounts, nodeId, winnerId) > 0) {
           winnerId = nodeId;
         }
       }
@@ -90,7 +93,11 @@ final class Election {
 
   /** Returns a positive value if {@code firstId} is the better leader. */
   private int compareCandidates(
-      ShardInfo shard, Map<Integer, Integer> leaderCounts, int firstId, int secondId) {
+      ShardInfo shard,
+      ClusterMetadata metadata,
+      Map<Integer, Integer> leaderCounts,
+      int firstId,
+      int secondId) {
     LogEnd first = getVote(firstId);
     LogEnd second = getVote(secondId);
     // Only a disk that has lost a sync can be eligible without a committed entry.
@@ -100,6 +107,10 @@ final class Election {
     int resignedId = isCommitMissing ? NO_NODE : shard.resignedLeaderId();
     int preferredId = shard.getPreferredLeaderId();
     int order = Boolean.compare(firstId != resignedId, secondId != resignedId);
+    if (order == 0 && !isCommitMissing) {
+      ClusterMembership membership = metadata.getMembership();
+      order = Boolean.compare(membership.isDemoted(secondId), membership.isDemoted(firstId));
+    }
     if (order == 0) {
       order = compareLogs(first, second);
     }

@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.Gauge;
 import io.onelog.core.Environment;
 import io.onelog.core.disk.FileSystem;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.DelayTracker;
 import io.onelog.metadata.DiskStatus;
 import io.onelog.metadata.IdentifierSkip;
 import io.onelog.metadata.MetadataClient;
@@ -109,11 +109,7 @@ public final class IdentityManager {
     this.walPosition = writer.getDurableIdentity().evidence()::walPosition;
     this.requestId = DiskIdentity.createId(loop.getRandom());
     this.replacedDisks = environment.metrics().counter("onelog.metadata.disk.replacements");
-    Gauge.builder("onelog.metadata.disk.unverified", () -> outcome == DiskState.UNVERIFIED ? 1 : 0)
-        .register(environment.metrics());
-    Gauge.builder("onelog.metadata.disk.diverged", () -> isDiverged() ? 1 : 0)
-        .register(environment.metrics());
-    new PeerStateGauges(environment).startSampling(witness);
+    new DiskStateGauges(environment).startSampling(() -> outcome, this::isDiverged, witness);
   }
 
   /** Sets the source of the node's metadata. It must be called before {@link #start}. */
@@ -135,6 +131,10 @@ public final class IdentityManager {
   /** Returns whether the disk has blocked the identity file's write for a command timeout. */
   public boolean isWriteOverdue() {
     return writer.isWriteOverdue(config.commandTimeout());
+  }
+
+  public DelayTracker getWriteDelays() {
+    return writer.getWriteDelays();
   }
 
   /** Returns the disk id, or 0 while the directory is new, a known older copy, or diverged. */

@@ -5,6 +5,7 @@ import io.onelog.core.Environment;
 import io.onelog.core.disk.FileSystem;
 import io.onelog.core.disk.IoExecutor;
 import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.DelayTracker;
 import io.onelog.metadata.MetadataConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -38,6 +39,7 @@ final class IdentityWriter {
   private final IoExecutor executor;
   private final IdentityFile file;
   private final Counter writeFailures;
+  private final DelayTracker writeDelays;
   private final ArrayDeque<Write> recentWrites = new ArrayDeque<>();
   private final List<Runnable> writeCallbacks = new ArrayList<>();
   private UnaryOperator<DiskIdentity> successorFunction = UnaryOperator.identity();
@@ -49,7 +51,6 @@ final class IdentityWriter {
 
   private long minVouchingGeneration;
   private boolean isStarted;
-  private boolean isWriting;
   private boolean isWriteOutdated;
   private int consecutiveFailureCount;
   private long lastDurableNanos;
@@ -59,6 +60,7 @@ final class IdentityWriter {
       Environment environment, MetadataConfig config, int nodeId, FileSystem fileSystem) {
     this.loop = environment.loop();
     this.config = config;
+    this.writeDelays = new DelayTracker(loop);
     this.executor = fileSystem.createExecutor("identity");
     this.file = new IdentityFile(fileSystem);
     this.writeFailures = environment.metrics().counter("onelog.metadata.identity.write.failures");
@@ -86,6 +88,10 @@ final class IdentityWriter {
       writeListener = newWriteListener;
       loop.schedulePeriodic(config.generationInterval(), this::onTick);
     }
+  }
+
+  DelayTracker getWriteDelays() {
+    return writeDelays;
   }
 
   IoExecutor getExecutor() {
@@ -141,10 +147,10 @@ final class IdentityWriter {
    * files, because a boot cannot order two files of one generation.
    */
   void rewriteGeneration(DiskIdentity identity) {
-    if (isWriting) {
+    if (writeDelays.isRunning()) {
       return;
     }
-    isWriting = true;
+    writeDelays.startOperation();
     current = identity;
     executor.submit(
         () -> {
@@ -152,7 +158,7 @@ final class IdentityWriter {
           return file.write(identity);
         },
         written -> {
-          isWriting = false;
+          writeDelays.finishOperation();
           durable = written;
         },
         this::onWriteFailed);
@@ -173,10 +179,10 @@ final class IdentityWriter {
   }
 
   private void writeNextGeneration() {
-    if (isWriting) {
+    if (writeDelays.isRunning()) {
       return;
     }
-    isWriting = true;
+    writeDelays.startOperation();
     isWriteOutdated = false;
     DiskIdentity next = successorFunction.apply(current);
     current = next;
@@ -184,7 +190,7 @@ final class IdentityWriter {
   }
 
   private void onWritten(DiskIdentity written) {
-    isWriting = false;
+    writeDelays.finishOperation();
     consecutiveFailureCount = 0;
     lastDurableNanos = loop.getMonotonicNanos();
     durable = written;
@@ -202,7 +208,7 @@ final class IdentityWriter {
    * would make every later copy of its directory look current.
    */
   private void onWriteFailed(IOException failure) {
-    isWriting = false;
+    writeDelays.finishOperation();
     writeFailures.increment();
     if (++consecutiveFailureCount >= MAX_WRITE_FAILURE_COUNT) {
       throw new UncheckedIOException(

@@ -29,6 +29,12 @@ public final class ClusterProgress {
             "node %d is draining, with %d replicas left".formatted(nodeId, summary.replicaCount()));
       }
     }
+    metadata
+        .getMembership()
+        .demotions()
+        .forEach(
+            (nodeId, demotion) ->
+                work.add("node %d is demoted for a %s".formatted(nodeId, demotion.describe())));
     int changingId = metadata.getMembership().voters().getChangingId();
     if (changingId != ShardInfo.NO_NODE) {
       work.add("node %d is joining or leaving the voters".formatted(changingId));

@@ -6,6 +6,7 @@ import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.consensus.ConsensusLog;
 import io.onelog.metadata.controller.Controller;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 
 /** Moves the controller's leadership away from a node that stops, so that no election times out. */
@@ -34,6 +35,7 @@ final class ControllerHandover {
         metadata.getMembership().voters().getNodeIds().stream()
             .filter(id -> id != client.getNodeId() && metadata.isAlive(id))
             .filter(id -> !metadata.getMembership().hasStopLease(id))
+            .sorted(Comparator.comparing(metadata.getMembership()::isDemoted))
             .limit(MAX_SUCCESSOR_COUNT)
             .toList();
     pollLeadership(successorIds, 0, onDone);

@@ -19,6 +19,8 @@ import io.onelog.metadata.controller.Controller;
 import io.onelog.metadata.identity.DiskIdentity;
 import io.onelog.metadata.identity.IdentityManager;
 import io.onelog.metadata.identity.VoterTracker;
+import io.onelog.metadata.load.LatencyReporter;
+import io.onelog.metadata.load.LoadReporter;
 import io.onelog.metadata.protocol.AbsenceDeclaration;
 import io.onelog.metadata.protocol.AddressDeclaration;
 import io.onelog.metadata.state.ControllerEntry;
@@ -40,6 +42,7 @@ public final class MetadataService {
   private final @Nullable VoterLagMonitor lagMonitor;
   private final @Nullable SavedImage savedImage;
   private final @Nullable ControllerHandover handover;
+  private final @Nullable LoadReporter loadReporter;
 
   /**
    * Creates the components. The service keeps the addresses in {@code messenger} up to date.
@@ -111,7 +114,23 @@ public final class MetadataService {
     if (controller != null) {
       environment.loop().schedulePeriodic(config.heartbeatInterval(), this::retireVoterIfRemoved);
     }
+    if (identityManager != null) {
+      new LatencyReporter(
+              environment,
+              node,
+              messenger,
+              client,
+              client.getLoopDelays(),
+              identityManager.getWriteDelays())
+          .start(config.slowNodes());
+    }
+
+    this.loadReporter =
+        node.hasRole(NodeRole.STORAGE)
+            ? new LoadReporter(environment, messenger, client, requireNonNull(fileSystem))
+            : null;
     if (node.hasRole(NodeRole.STORAGE)) {
+      requireNonNull(loadReporter).start(config);
       new SavedMemberships(environment.loop(), config, client, requireNonNull(fileSystem))
           .start(getSavedView());
       getIdentityManager().setSavedView(getSavedView());
@@ -134,6 +153,11 @@ public final class MetadataService {
   /** Withholds the node's heartbeats whenever {@code otherLoop} runs no tasks. */
   public void watchLoop(EventLoop otherLoop) {
     client.watchLoop(otherLoop);
+  }
+
+  /** Sets where the load reports get the replicas. Requires the storage role. */
+  public void setReplicaSource(LoadReporter.ReplicaSource source) {
+    requireNonNull(loadReporter).setSource(source);
   }
 
   /** Requires the storage or the controller role. */

@@ -2,12 +2,17 @@ package io.onelog.metadata.state;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.AddedIn;
+import io.onelog.core.codec.ClusterVersion;
+import io.onelog.core.codec.Since;
 import io.onelog.core.codec.TypeId;
 import io.onelog.metadata.ClusterSettings;
 import io.onelog.metadata.Command;
+import io.onelog.metadata.Demotion;
+import io.onelog.metadata.LoadProfile;
 import io.onelog.metadata.NodeDescriptor;
 import io.onelog.metadata.VoterSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One change in the controller's log. Applying a record again, or too late, has no effect. */
 public sealed interface ControllerRecord {
@@ -64,6 +69,39 @@ public sealed interface ControllerRecord {
   /** The consensus group has reached the target of the voter set of {@code version}. */
   @TypeId(11)
   record CompleteVoterChange(long version) implements ControllerRecord {}
+
+  /** Demotes an incarnation, or ends its demotion if {@code demotion} is null. */
+  @Since(ClusterVersion.V3)
+  @TypeId(1550)
+  record SetDemotion(int nodeId, long incarnation, @Nullable Demotion demotion)
+      implements ControllerRecord {}
+
+  /**
+   * Starts or widens the {@link NodeReplacement} of a node, unless it is alive or has restarted.
+   */
+  @Since(ClusterVersion.V3)
+  @TypeId(1551)
+  record StartReplacement(int nodeId, long incarnation, boolean isOverdue)
+      implements ControllerRecord {}
+
+  /** Ends the {@link NodeReplacement} of a node, unless it is dead. */
+  @Since(ClusterVersion.V3)
+  @TypeId(1552)
+  record EndReplacement(int nodeId) implements ControllerRecord {}
+
+  /**
+   * One step in the replacement of the vote of {@code replacedId}: adds or removes {@code nodeId},
+   * unless the voter set has changed since {@code votersVersion}.
+   */
+  @Since(ClusterVersion.V3)
+  @TypeId(1553)
+  record ReplaceVoter(int replacedId, long votersVersion, int nodeId, boolean isVoter)
+      implements ControllerRecord {}
+
+  /** Replaces the measurements by which shards are balanced. */
+  @Since(ClusterVersion.V3)
+  @TypeId(1554)
+  record SetLoadProfile(@Nullable LoadProfile profile) implements ControllerRecord {}
 
   /**
    * Raises the counters beyond the values that lost entries may have issued. A repetition only

@@ -139,6 +139,14 @@ public final class ControllerStateMachine {
         case ControllerRecord.StartMove move -> MoveRules.startPlannedMove(state, move);
         case ControllerRecord.CompleteVoterChange change ->
             VoterRules.completeChange(state, change);
+        case ControllerRecord.SetDemotion demotion -> NodeRules.setDemotion(state, demotion);
+        case ControllerRecord.StartReplacement start ->
+            ReplacementRules.startReplacement(state, start);
+        case ControllerRecord.EndReplacement end ->
+            ReplacementRules.endReplacement(state, end.nodeId());
+        case ControllerRecord.ReplaceVoter step -> ReplacementRules.replaceVoter(state, step);
+        case ControllerRecord.SetLoadProfile load ->
+            state.setMembership(state.getMembership().withLoadProfile(load.profile()));
       }
     }
     NodeAdmission.adoptVersion(state.getMembership(), versionGate);

@@ -3,15 +3,19 @@ package io.onelog.metadata.state;
 import static io.onelog.metadata.ShardInfo.NO_NODE;
 import static java.util.Objects.requireNonNull;
 
+import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.CommandResult.Status;
 import io.onelog.metadata.NodeInfo;
+import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.VoterSet;
 import io.onelog.metadata.state.NodeSession.AppliedBatch;
+import java.util.List;
 import java.util.Map;
 
-/** Registration and liveness of nodes. */
-final class NodeRules {
+/** Registration, liveness and demotion of nodes. */
+public final class NodeRules {
   private NodeRules() {}
 
   /**
@@ -37,6 +41,7 @@ final class NodeRules {
     boolean isDiskReplaced = session != null && session.diskId() != command.diskId();
     if (session == null || session.bootId() != bootId) {
       StopLeaseRules.endLease(state, nodeId);
+      state.setMembership(state.getMembership().withDemotion(nodeId, null));
       state.sessions.put(
           nodeId, new NodeSession(bootId, command.diskId(), AppliedBatch.NONE, AppliedBatch.NONE));
     }
@@ -63,6 +68,37 @@ final class NodeRules {
         new NodeInfo(
             node.descriptor().withKafkaSitePorts(ports), node.incarnation(), node.alive()));
     return CommandResult.OK;
+  }
+
+  /**
+   * Returns the live nodes that could take over the leaderships of {@code node}, and {@code node}
+   * itself. An idle voter is no standard for a busy storage node.
+   */
+  public static List<NodeInfo> listComparableNodes(ClusterMetadata metadata, NodeInfo node) {
+    return node.hasRole(NodeRole.STORAGE)
+        ? metadata.getLiveNodes(NodeRole.STORAGE)
+        : metadata.getLiveNodes(NodeRole.CONTROLLER).stream()
+            .filter(other -> metadata.getMembership().voters().contains(other.id()))
+            .toList();
+  }
+
+  /** Returns whether most comparable nodes would remain to carry the load without {@code node}. */
+  public static boolean mayDemote(ClusterMetadata metadata, NodeInfo node) {
+    return node.alive()
+        && VoterSet.isMajority(
+            listComparableNodes(metadata, node).stream().map(NodeInfo::id).toList(),
+            id -> id != node.id() && !metadata.getMembership().isDemoted(id));
+  }
+
+  static void setDemotion(ControllerState state, ControllerRecord.SetDemotion record) {
+    NodeInfo node = state.getNode(record.nodeId());
+    boolean isDemoting = record.demotion() != null;
+    if (node != null
+        && node.incarnation() == record.incarnation()
+        && isDemoting != state.getMembership().isDemoted(node.id())
+        && (!isDemoting || mayDemote(state.getMetadataWithoutStreams(), node))) {
+      state.setMembership(state.getMembership().withDemotion(node.id(), record.demotion()));
+    }
   }
 
   /** Records liveness. A death starts the elections of all the node's shards in the same entry. */

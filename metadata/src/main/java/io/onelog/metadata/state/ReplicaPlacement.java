@@ -70,13 +70,11 @@ final class ReplicaPlacement {
   static ShardInfo createShard(ClusterMetadata metadata, List<Integer> replicas, int leaderEpoch) {
     List<Integer> live = replicas.stream().filter(metadata::isAlive).toList();
     List<Integer> isr = live.size() >= ShardInfo.MIN_ISR_SIZE ? live : replicas;
-    return new ShardInfo(
-        replicas,
-        live.isEmpty() ? ShardInfo.NO_NODE : live.getFirst(),
-        leaderEpoch,
-        isr,
-        List.of(),
-        0);
+    int leaderId =
+        live.stream()
+            .min(Comparator.comparing(metadata.getMembership()::isDemoted))
+            .orElse(ShardInfo.NO_NODE);
+    return new ShardInfo(replicas, leaderId, leaderEpoch, isr, List.of(), 0);
   }
 
   /** Dead nodes get replicas only if there are too few live ones. */

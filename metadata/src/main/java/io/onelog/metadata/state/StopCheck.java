@@ -7,6 +7,7 @@ import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.VoterSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
 
 /**
@@ -58,6 +59,25 @@ public final class StopCheck {
           .forEach(id -> blockers.add("node %d holds a stop lease".formatted(id)));
     }
     return blockers;
+  }
+
+  /** Returns whether the failure of {@code nodeIds} would stop a shard that can write now. */
+  public static boolean stopsShard(ClusterMetadata metadata, Set<Integer> nodeIds) {
+    return metadata
+        .streamShards()
+        .anyMatch(
+            shard ->
+                shard.isr().stream().anyMatch(nodeIds::contains)
+                    && staysWritable(metadata, shard, metadata::isAlive)
+                    && !staysWritable(
+                        metadata, shard, id -> metadata.isAlive(id) && !nodeIds.contains(id)));
+  }
+
+  /** Returns whether the failure of {@code nodeIds} would cost the controller its majority. */
+  public static boolean stopsController(ClusterMetadata metadata, Set<Integer> nodeIds) {
+    VoterSet voters = metadata.getMembership().voters();
+    return voters.isQuorum(metadata::isAlive)
+        && !voters.isQuorum(id -> metadata.isAlive(id) && !nodeIds.contains(id));
   }
 
   /** The remaining members must suffice both to commit and to elect a leader. */

@@ -1,5 +1,7 @@
 package io.onelog.metadata.state;
 
+import static java.util.Objects.requireNonNull;
+
 import io.onelog.core.HostPort;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.CommandResult;
@@ -13,12 +15,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Changes of the voter set, one node at a time. The controller's leader carries them out. */
-final class VoterRules {
+public final class VoterRules {
   /** Fewer voters tolerate no failure. */
   private static final int MIN_VOTER_COUNT = 3;
 
   /** Leaves room to replace voters of five by adding first. */
-  private static final int MAX_VOTER_COUNT = 7;
+  public static final int MAX_VOTER_COUNT = 7;
 
   private VoterRules() {}
 
@@ -51,6 +53,16 @@ final class VoterRules {
     }
     state.setMembership(state.getMembership().withVoters(changed));
     return CommandResult.OK;
+  }
+
+  /** Returns whether the removal of the voter {@code nodeId} would be accepted now. */
+  public static boolean mayRemove(ClusterMetadata metadata, int nodeId) {
+    VoterSet voters = metadata.getMembership().voters();
+    int changingId = voters.getChangingId();
+    VoterSet changed =
+        voters.withChange(nodeId, requireNonNull(voters.addresses().get(nodeId)), false);
+    return (changingId == ShardInfo.NO_NODE || changingId == nodeId)
+        && findRemovalBlocker(metadata, changed, changingId == nodeId) == null;
   }
 
   static void completeChange(ControllerState state, ControllerRecord.CompleteVoterChange record) {

@@ -91,7 +91,9 @@ class DeclarationTest extends ClusterTestBase {
             defaults.groupProtectionAge(),
             defaults.maxQueuedCommands(),
             defaults.maxMovesPerNode(),
-            true);
+            true,
+            defaults.slowNodes(),
+            defaults.placement());
     SimulatedMetadataCluster trusting = new SimulatedMetadataCluster(simulator, 3, config);
     trusting.startVoters();
     trusting.getRunningNodes().forEach(node -> node.process().crash());

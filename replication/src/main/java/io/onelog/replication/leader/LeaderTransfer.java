@@ -8,6 +8,8 @@ import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.context.ReplicationEvent;
 import io.onelog.storage.ShardLog;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,10 @@ final class LeaderTransfer {
   private boolean handoverSubmitted;
   private long handoverChangedAtNanos;
   private long healthyAtNanos;
+
+  /** The last time at which the preferred replica was demoted, or the start of the epoch. */
+  private long preferredDemotedAtNanos;
+
   private long observedDurableIndex;
   private long observedLastIndex;
 
@@ -46,6 +52,7 @@ final class LeaderTransfer {
     this.diskLagTracker = new LagTracker(context);
     this.handoverChangedAtNanos = context.getTickNanos();
     this.healthyAtNanos = context.getTickNanos();
+    this.preferredDemotedAtNanos = context.getTickNanos();
   }
 
   boolean isHandingOver() {
@@ -54,7 +61,8 @@ final class LeaderTransfer {
 
   /** Starts a handover to any suitable follower, and returns whether one is in progress. */
   boolean handOverToAnyFollower() {
-    return handOverToFollower(_ -> true);
+    return handOverToFollower(link -> !isDemoted(link.getNodeId()))
+        || handOverToFollower(_ -> true);
   }
 
   private boolean handOverToFollower(Predicate<FollowerLink> isEligible) {
@@ -84,21 +92,15 @@ final class LeaderTransfer {
       successor = null;
       handoverChangedAtNanos = context.getTickNanos();
     }
-    // A leader that a move replaces waits only long enough that failed attempts leave time for
-    // writes.
-    Duration delay =
-        inSyncSet.isLeaderReplaced()
-            ? context.getTimeouts().responseTimeout()
-            : computeReturnDelay();
+    handOverToIntendedLeader();
     ReachabilityMonitor reachability = context.getReachability();
-    for (FollowerLink link : inSyncSet.getIntactMembers()) {
-      if (link.getNodeId() == inSyncSet.getShard().getPreferredLeaderId()
-          && !link.isNodeCatchingUp()
-          && (link.getDisconnectedNodeCount() <= reachability.getDisconnectedNodeCount()
-              || inSyncSet.isLeaderReplaced())
-          && context.hasElapsed(handoverChangedAtNanos, delay)) {
-        beginHandover(link, delay);
-      }
+    // A cut link outweighs slowness, or the next rule would hand the shard back.
+    if (isDemoted(context.getNodeId()) && context.isResponseOverdue(handoverChangedAtNanos)) {
+      handOverToFollower(
+          link ->
+              link.isResponsive()
+                  && !isDemoted(link.getNodeId())
+                  && link.getDisconnectedNodeCount() <= reachability.getDisconnectedNodeCount());
     }
     // Each such handover lowers the leader's count, so a lasting partition causes few of them.
     if (reachability.getUnreachableNodeCount() > 0
@@ -124,6 +126,43 @@ final class LeaderTransfer {
     observedLastIndex = log.getLastIndex();
   }
 
+  private void handOverToIntendedLeader() {
+    // A leader that a move replaces waits only long enough that failed attempts leave time for
+    // writes.
+    Duration delay =
+        inSyncSet.isLeaderReplaced()
+            ? context.getTimeouts().responseTimeout()
+            : computeReturnDelay();
+    int intendedLeaderId = selectIntendedLeaderId();
+    if (intendedLeaderId == ShardInfo.NO_NODE) {
+      preferredDemotedAtNanos = context.getTickNanos();
+    }
+    ReachabilityMonitor reachability = context.getReachability();
+    for (FollowerLink link : inSyncSet.getIntactMembers()) {
+      if (link.getNodeId() == intendedLeaderId
+          && !link.isNodeCatchingUp()
+          && (link.getDisconnectedNodeCount() <= reachability.getDisconnectedNodeCount()
+              || inSyncSet.isLeaderReplaced())
+          && context.hasElapsed(Math.max(handoverChangedAtNanos, preferredDemotedAtNanos), delay)) {
+        beginHandover(link, delay);
+      }
+    }
+  }
+
+  /**
+   * Returns the preferred replica, or {@link ShardInfo#NO_NODE} while that is demoted. A leader
+   * that a move replaces needs a successor in any case.
+   */
+  private int selectIntendedLeaderId() {
+    ShardInfo shard = inSyncSet.getShard();
+    if (!isDemoted(shard.getPreferredLeaderId())) {
+      return shard.getPreferredLeaderId();
+    }
+    return inSyncSet.isLeaderReplaced()
+        ? Collections.min(shard.getTargetReplicas(), Comparator.comparing(this::isDemoted))
+        : ShardInfo.NO_NODE;
+  }
+
   /**
    * A restarted node interprets its leader code at first, so it gets its leaderships back in steps,
    * between one and three times the configured delay.
@@ -145,6 +184,10 @@ final class LeaderTransfer {
       handoverSubmitted = false;
       handoverChangedAtNanos = context.getTickNanos();
     }
+  }
+
+  private boolean isDemoted(int nodeId) {
+    return context.getMetadata().getMembership().isDemoted(nodeId);
   }
 
   private boolean isIsolated() {

@@ -94,7 +94,7 @@ public final class StateMachineDriver {
   }
 
   /** Returns the total length of the entries that have been applied, replays included. */
-  long getAppliedBytes() {
+  public long getAppliedBytes() {
     return appliedBytes;
   }
 

@@ -9,6 +9,7 @@ import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.load.ReplicaSample;
 import io.onelog.replication.CommitListener;
 import io.onelog.replication.ReadableReplicas;
 import io.onelog.replication.Replica;
@@ -149,6 +150,17 @@ public final class ReplicationService implements ReadableReplicas {
    */
   public List<ShardId> listIncompleteShards() {
     return missingSegmentRepairer.listIncompleteShards();
+  }
+
+  public List<ReplicaSample> sampleReplicas() {
+    return replicas.getReplicas().stream()
+        .map(
+            replica ->
+                new ReplicaSample(
+                    replica.getShardId(),
+                    replica.getLog().getStoredLog().getSizeBytes(),
+                    replica.getLog().getDriver().getAppliedBytes()))
+        .toList();
   }
 
   /** Returns the readers that hold back retention in the shards that this loop leads. */

@@ -10,12 +10,10 @@ import io.onelog.server.admin.QueryResult;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +79,7 @@ public record Health(
     for (Problem finding : retention.listFindings()) {
       (finding.severity() == Status.HEALTHY ? warnings : problems).add(finding);
     }
+    warnings.addAll(RedundancyFindings.listWarnings(snapshot.getMetadata()));
     checkVoterRacks(snapshot.getMetadata(), warnings);
     checkReplicaCount(snapshot.getMetadata(), warnings);
     warnings.addAll(UpgradeFindings.listWarnings(snapshot.getMetadata()));
@@ -137,7 +136,7 @@ public record Health(
         Status.DEGRADED,
         "nodes_dead",
         hasDeadReplicas
-            ? "only a drain rebuilds the replicas of a node that is declared dead"
+            ? "declared dead, with replicas that are rebuilt after cluster.repair_delay or by a drain"
             : "declared dead",
         selectNodes(snapshot, NodeView.State.DEAD));
     addProblem(
@@ -176,15 +175,7 @@ public record Health(
 
   /** Finds each rack without which the voters have no majority, unless it is the only rack. */
   private static void checkVoterRacks(ClusterMetadata metadata, List<Problem> warnings) {
-    Map<String, Set<Integer>> nodeIdsByRack = new TreeMap<>();
-    metadata
-        .getNodes()
-        .forEach(
-            node ->
-                nodeIdsByRack
-                    .computeIfAbsent(node.descriptor().rack(), _ -> new HashSet<>())
-                    .add(node.id()));
-    nodeIdsByRack.remove("");
+    Map<String, Set<Integer>> nodeIdsByRack = RedundancyFindings.groupNodesByRack(metadata);
     if (nodeIdsByRack.size() > 1) {
       nodeIdsByRack
           .values()

@@ -37,6 +37,8 @@ public record MembershipStatus(
       String rack,
       String clusterAddress,
       boolean alive,
+      boolean demoted,
+      boolean replacing,
       NodeSummary.State state,
       NodeSummary.Vote vote,
       int replicas,
@@ -89,7 +91,7 @@ public record MembershipStatus(
         membership.removedIds(),
         List.copyOf(membership.stopLeases().keySet()),
         NodeSummary.summarizeNodes(metadata).stream()
-            .map(MembershipStatus::describeMember)
+            .map(summary -> describeMember(membership, summary))
             .toList(),
         moves,
         pendingWork);
@@ -99,7 +101,7 @@ public record MembershipStatus(
     return nodes.stream().filter(node -> node.id() == nodeId).findFirst();
   }
 
-  private static Member describeMember(NodeSummary summary) {
+  private static Member describeMember(ClusterMembership membership, NodeSummary summary) {
     NodeDescriptor node = summary.node().descriptor();
     return new Member(
         node.id(),
@@ -107,6 +109,8 @@ public record MembershipStatus(
         node.rack(),
         node.clusterAddress().toString(),
         summary.node().alive(),
+        membership.isDemoted(node.id()),
+        membership.replacements().containsKey(node.id()),
         summary.state(),
         summary.vote(),
         summary.replicaCount(),

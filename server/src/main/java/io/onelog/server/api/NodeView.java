@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * A node in {@code GET /v1/nodes}.
  *
  * @param isController whether it leads the controller
+ * @param isDemoted whether it is too slow to lead
+ * @param isReplacing whether its replicas are being rebuilt on other nodes
  * @param storedBytes the size of its replicas' logs; null if it has opened none of them or, like
  *     {@code load}, if it did not answer
  */
@@ -25,6 +27,8 @@ public record NodeView(
     State state,
     List<NodeRole> roles,
     boolean isController,
+    boolean isDemoted,
+    boolean isReplacing,
     String rack,
     long incarnation,
     String build,
@@ -67,6 +71,8 @@ public record NodeView(
               computeState(snapshot, node),
               descriptor.roles(),
               snapshot.isControllerReachable() && node.id() == metadata.getControllerId(),
+              metadata.getMembership().isDemoted(node.id()),
+              metadata.getMembership().replacements().containsKey(node.id()),
               descriptor.rack(),
               node.incarnation(),
               descriptor.build().name(),

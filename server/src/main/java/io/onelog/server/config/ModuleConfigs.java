@@ -2,7 +2,6 @@ package io.onelog.server.config;
 
 import io.onelog.kafka.KafkaConfig;
 import io.onelog.metadata.BatchConfig;
-import io.onelog.metadata.ClusterSettings;
 import io.onelog.metadata.MetadataConfig;
 import io.onelog.metadata.clock.ClockConfig;
 import io.onelog.metadata.ratis.RatisConfig;
@@ -143,10 +142,10 @@ public record ModuleConfigs(
     return Math.max(appendBytes, publishBytes) + RECORD_OVERHEAD_BYTES;
   }
 
-  static ModuleConfigs createDefault(ClusterSettings clusterSettings, MqttConfig mqtt) {
+  static ModuleConfigs createDefault(MetadataConfig metadata, MqttConfig mqtt) {
     return new ModuleConfigs(
         TransportConfig.DEFAULT,
-        MetadataConfig.DEFAULT.withClusterSettings(clusterSettings),
+        metadata,
         ClockConfig.DEFAULT,
         RatisConfig.DEFAULT,
         StorageConfig.DEFAULT,

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.HostPort;
 import io.onelog.metadata.ClusterSettings;
+import io.onelog.metadata.MetadataConfig;
 import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.PlacementConfig;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.mqtt.MqttConfig;
 import io.onelog.storage.StorageConfig;
@@ -199,13 +201,23 @@ public final class NodeConfigReader {
                     MqttConfig.DEFAULT.capacity().maxConnections()));
     ModuleConfigs configured =
         ModuleConfigs.createDefault(
-            clusterSettings,
+            MetadataConfig.DEFAULT
+                .withClusterSettings(clusterSettings)
+                .withPlacement(readPlacement()),
             MqttConfig.DEFAULT
                 .withMaxConnections(Math.ceilDiv(maxConnections, gatewayThreadCount))
                 .withFeatures(readMqttFeatures()));
     return (ModuleConfigs)
         RecordBinder.bindRecord(
             settings, "tuning", configured, budget.computeMaxDefaults(gatewayThreadCount));
+  }
+
+  private PlacementConfig readPlacement() {
+    SettingRange range = SettingRange.getRange("tuning.metadata.placement.repair_delay");
+    return settings
+        .take("cluster.repair_delay", text -> ValueParsers.parseDuration(range.checkValue(text)))
+        .map(PlacementConfig.DEFAULT::withRepairDelay)
+        .orElse(PlacementConfig.DEFAULT);
   }
 
   private MqttConfig.Features readMqttFeatures() {

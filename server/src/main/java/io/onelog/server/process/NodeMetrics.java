@@ -48,6 +48,12 @@ final class NodeMetrics {
     metrics.addGauge(
         "onelog.cluster.nodes.dead",
         () -> client.getMetadata().getNodes().stream().filter(info -> !info.alive()).count());
+    metrics.addGauge(
+        "onelog.cluster.nodes.demoted",
+        () -> client.getMetadata().getMembership().demotions().size());
+    metrics.addGauge(
+        "onelog.cluster.nodes.replacing",
+        () -> client.getMetadata().getMembership().replacements().size());
     metrics.addShardGauge(
         "onelog.cluster.shards.leaderless", (cluster, shard) -> !cluster.isAlive(shard.leaderId()));
     metrics.addShardGauge(

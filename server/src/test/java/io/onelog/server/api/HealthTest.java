@@ -47,6 +47,35 @@ class HealthTest {
   }
 
   @Test
+  void shouldNameNodesAndRacksWhoseFailureWouldStopWrites() {
+    var builder = new ClusterMetadataBuilder();
+    List<String> racks = List.of("a", "a", "b", "c");
+    for (int id = 0; id < racks.size(); id++) {
+      var node =
+          new NodeDescriptor(
+              id,
+              List.of(NodeRole.STORAGE),
+              racks.get(id),
+              new HostPort("host", 1),
+              null,
+              null,
+              null);
+      builder.putNode(new NodeInfo(node, 1, true));
+    }
+    builder.addStream(0, "s", "s/{key}", 1);
+    assertThat(RedundancyFindings.listWarnings(builder.build()))
+        .extracting(Health.Problem::message)
+        .containsExactly("writes would stop with the failure of any one of: rack a");
+
+    builder.updateNode(0, node -> node.withAlive(false));
+    assertThat(RedundancyFindings.listWarnings(builder.build()))
+        .extracting(Health.Problem::message)
+        .containsExactly(
+            "writes would stop with the failure of any one of: node 1, node 2",
+            "writes would stop with the failure of any one of: rack a, rack b");
+  }
+
+  @Test
   void shouldReportNodeWhoseReadsHang() {
     var metadata = new ClusterMetadataBuilder().addNodes(3).addInitialStreams(1).build();
     var reports = Map.of(1, NodeReports.createReport(1, List.of(), 0, true, false));

@@ -43,6 +43,12 @@ final class PlacementChecker extends Checker {
                 }
               });
     }
+    cluster
+        .getMetadata()
+        .getMembership()
+        .replacements()
+        .keySet()
+        .forEach(id -> obligations.add("node " + id + " has returned and is still being replaced"));
     return obligations.isEmpty() ? null : obligations.toString();
   }
 

@@ -9,6 +9,7 @@ import io.onelog.server.config.NodeConfig;
 import io.onelog.server.config.NodeConfigReader;
 import io.onelog.server.config.NodeResources;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -147,6 +148,14 @@ public record ClusterShape(
     return tuning.containsKey(Tuning.RETENTION_BYTES)
         ? 0
         : Long.parseLong(tuning.getOrDefault(Tuning.RETENTION_MS, Long.toString(Long.MAX_VALUE)));
+  }
+
+  public boolean hasShortTimeouts() {
+    return tuning.containsKey("metadata.failure_timeout");
+  }
+
+  public Duration getRepairDelay() {
+    return Duration.parse("PT" + tuning.get(Tuning.REPAIR_DELAY));
   }
 
   /** With one session shard, no move of a replica lowers the limit that the heap implies. */

@@ -13,6 +13,7 @@ import java.util.random.RandomGenerator;
 final class Tuning {
   static final String RETENTION_BYTES = "metadata.cluster_settings.retention_bytes";
   static final String MAX_PRODUCER_COUNT = "stream.shards.max_producer_count";
+  static final String REPAIR_DELAY = "metadata.placement.repair_delay";
   static final String RETENTION_MS = "metadata.cluster_settings.retention_ms";
 
   /** The values of one setting. The first is that of {@link #createSmallTuning}. */
@@ -27,6 +28,11 @@ final class Tuning {
           new Choice("metadata.cluster_settings.commit_quorum", "2", "2", "3"),
           new Choice("metadata.group_retention", "2s", "604800s"),
           new Choice("metadata.group_protection_age", "0ms"),
+          new Choice("metadata.slow_nodes.recovery_time", "300ms"),
+          new Choice(REPAIR_DELAY, "1800s", "1800s", "2s", "10s"),
+          new Choice("metadata.placement.profile_interval", "600s", "600s", "20s"),
+          new Choice("metadata.placement.min_stream_bytes", "1KiB"),
+          new Choice("metadata.placement.min_stream_bytes_per_second", "1KiB"),
           new Choice("transport.shard_loop_count", "4", "2", "2", "3", "1", "0"),
           new Choice("storage.wal_bytes", "128KiB", "64KiB", "256KiB"),
           new Choice("storage.segment_bytes", "8KiB", "2KiB", "32KiB"),

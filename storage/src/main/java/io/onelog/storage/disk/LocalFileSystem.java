@@ -159,6 +159,11 @@ public final class LocalFileSystem implements FileSystem, Closeable {
     return fileStore.getUsableSpace();
   }
 
+  @Override
+  public long getUsedBytes() throws IOException {
+    return fileStore.getTotalSpace() - fileStore.getUnallocatedSpace();
+  }
+
   /** Waits for queued tasks, drops their callbacks, and unlocks the directory. */
   @Override
   public void close() throws IOException {

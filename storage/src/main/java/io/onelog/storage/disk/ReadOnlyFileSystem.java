@@ -81,6 +81,11 @@ public final class ReadOnlyFileSystem implements FileSystem, Closeable {
   }
 
   @Override
+  public long getUsedBytes() {
+    return 0;
+  }
+
+  @Override
   public IoExecutor createExecutor(String name) {
     throw new UnsupportedOperationException("a read-only file system has no loop");
   }

@@ -165,4 +165,9 @@ final class ReplacementFileSystem implements FileSystem {
   public long getFreeBytes() throws IOException {
     return delegate.getFreeBytes();
   }
+
+  @Override
+  public long getUsedBytes() throws IOException {
+    return delegate.getUsedBytes();
+  }
 }

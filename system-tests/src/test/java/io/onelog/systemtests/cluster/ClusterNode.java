@@ -207,6 +207,13 @@ public final class ClusterNode {
         .asInt();
   }
 
+  /** Returns whether {@code nodeId} leads the controller or a shard, in this node's view. */
+  public boolean isLeading(int nodeId) throws IOException, InterruptedException {
+    return fetchControllerId() == nodeId
+        || fetchStatus().findParents("isr").stream()
+            .anyMatch(shard -> shard.get("leader").asInt() == nodeId);
+  }
+
   /** Returns whether this node leads every shard whose first replica it is. */
   public boolean isLeadingPreferredShards() throws IOException, InterruptedException {
     return fetchStatus().findParents("isr").stream()

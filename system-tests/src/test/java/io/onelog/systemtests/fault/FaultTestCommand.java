@@ -14,7 +14,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
@@ -103,7 +105,8 @@ public final class FaultTestCommand implements Callable<Integer> {
 
   @Option(
       names = "--storage-nodes",
-      description = "For the local cluster. KILL_TWO needs 3, and KILL_DURING_MOVES needs more.")
+      description =
+          "For the local cluster. KILL_TWO needs 3; KILL_DURING_MOVES and KILL_UNTIL_REPAIR need more.")
   private int storageNodeCount = LocalCluster.STORAGE_NODE_COUNT;
 
   @Option(
@@ -182,7 +185,11 @@ public final class FaultTestCommand implements Callable<Integer> {
           "--kinds %s does not suit --storage-nodes %d".formatted(selected, storageNodeCount));
     }
     System.out.println("Fault kinds: " + selected);
-    LocalCluster cluster = new LocalCluster(1, FaultRun.SMALL_FILES);
+    Map<String, String> environment = new HashMap<>(FaultRun.SMALL_FILES);
+    if (selected.contains(FaultKind.KILL_UNTIL_REPAIR)) {
+      environment.put("ONELOG_CLUSTER_REPAIR_DELAY", "5s");
+    }
+    LocalCluster cluster = new LocalCluster(1, environment);
     cluster.setStorageNodeCount(storageNodeCount);
     if (isSecure) {
       cluster.enableSecurity();

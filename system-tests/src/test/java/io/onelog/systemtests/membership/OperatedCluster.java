@@ -17,6 +17,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
 
@@ -53,6 +54,7 @@ final class OperatedCluster implements AutoCloseable {
   private final Map<Integer, Process> processes = new ConcurrentSkipListMap<>();
   private final Path directory;
   private String nodeLauncher = LAUNCHER;
+  private final Map<String, String> addedSettings = new TreeMap<>();
 
   OperatedCluster(String name) throws IOException {
     directory = Path.of(System.getProperty("onelog.clusters.directory"), name);
@@ -68,19 +70,29 @@ final class OperatedCluster implements AutoCloseable {
     Files.writeString(
         getPath(nodeId, ".toml"),
         CONFIG.formatted(
-            nodeId,
-            roles,
-            getAddress(7070, nodeId),
-            getAddress(7070, 0),
-            getAddress(7070, 1),
-            getAddress(7070, 2),
-            getMqttAddress(nodeId),
-            getKafkaAddress(nodeId),
-            getAddress(8080, nodeId)));
+                nodeId,
+                roles,
+                getAddress(7070, nodeId),
+                getAddress(7070, 0),
+                getAddress(7070, 1),
+                getAddress(7070, 2),
+                getMqttAddress(nodeId),
+                getKafkaAddress(nodeId),
+                getAddress(8080, nodeId))
+            + String.join("", addedSettings.values()));
     if (nodeId == 0 && Files.notExists(getPath(nodeId, ".log"))) {
       assertThat(runOnNode(nodeId, "cluster init").exitCode()).isZero();
     }
     startNode(nodeId);
+  }
+
+  /** Applies to the nodes that are added from now on. */
+  void addSetting(String key, String value) {
+    addedSettings.put(key, "%s = '%s'\n".formatted(key, value));
+  }
+
+  void signalNode(int nodeId, String signal) throws IOException, InterruptedException {
+    Program.run("kill -%s %d".formatted(signal, processes.get(nodeId).pid()));
   }
 
   /** Makes the nodes that start from now on run {@code launcher}. */

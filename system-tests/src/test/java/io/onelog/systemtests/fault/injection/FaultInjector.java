@@ -100,6 +100,7 @@ public final class FaultInjector {
           case KILL, FREEZE, PLANNED_RESTART, ISOLATE -> List.of(anyNode);
           case KILL_CONTROLLER_LEADER,
               FREEZE_CONTROLLER_LEADER,
+              SLOW_PROCESS,
               HANG_CONTROLLER_DISK,
               SLOW_CONTROLLER_DISK,
               FAIL_CONTROLLER_READS ->
@@ -142,6 +143,11 @@ public final class FaultInjector {
         node.restart();
       }
       case KILL_DURING_MOVES -> killDuringMoves(affected);
+      case KILL_UNTIL_REPAIR ->
+          new UnattendedFaults(load, random).killUntilRepair(node, storage.getLast());
+      case SLOW_PROCESS ->
+          new UnattendedFaults(load, random)
+              .slowDownProcess(node, cluster.getNode((node.getId() + 1) % VOTER_COUNT));
       case CLOCK_STEP -> stepClock(node, affected.getLast());
       case ERASE_DISK -> restartNode(node, node::eraseData);
       case RESTORE_OLDER_DISK -> restoreOlderDisk(node);

@@ -23,10 +23,14 @@ public enum FaultKind {
   FREEZE_CONTROLLER_LEADER,
   /** SIGSTOP of each node in turn, for less than a second. */
   FREEZE_BRIEFLY,
+  /** The controller's leader is stopped for 150 of every 300 ms, until it leads nothing. */
+  SLOW_PROCESS,
   /** SIGTERM of any node. */
   PLANNED_RESTART,
   /** A node is drained and undrained. During each set of moves, a node is killed or erased. */
   KILL_DURING_MOVES,
+  /** A node stays dead beyond the repair delay, and it returns during or after the repair. */
+  KILL_UNTIL_REPAIR,
   /** A node's clock is years wrong, then days wrong the other way while another node is down. */
   CLOCK_STEP,
   ERASE_DISK,
@@ -81,7 +85,8 @@ public enum FaultKind {
           RESTORE_FILES_WITHOUT_HOLDER,
           ZERO_WAL_WITHOUT_HOLDER ->
           storageNodeCount == LocalCluster.STORAGE_NODE_COUNT;
-      case KILL_DURING_MOVES -> storageNodeCount > LocalCluster.STORAGE_NODE_COUNT;
+      case KILL_DURING_MOVES, KILL_UNTIL_REPAIR ->
+          storageNodeCount > LocalCluster.STORAGE_NODE_COUNT;
       default -> true;
     };
   }

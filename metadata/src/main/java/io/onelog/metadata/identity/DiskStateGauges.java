@@ -6,22 +6,29 @@ import io.onelog.metadata.protocol.DiskState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
- * Counts the other running nodes by disk state. A diverged or outdated node has no users, so it
- * cannot authenticate a scrape of its own gauges.
+ * Shows this node's disk state, and counts the other running nodes by theirs. A diverged or
+ * outdated node has no users, so it cannot authenticate a scrape of its own gauges.
  */
-final class PeerStateGauges {
+final class DiskStateGauges {
   private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
 
   private final Environment environment;
   private volatile List<DiskState> states = List.of();
 
-  PeerStateGauges(Environment environment) {
+  DiskStateGauges(Environment environment) {
     this.environment = environment;
   }
 
-  void startSampling(DiskWitness witness) {
+  void startSampling(Supplier<DiskState> outcome, BooleanSupplier isDiverged, DiskWitness witness) {
+    Gauge.builder(
+            "onelog.metadata.disk.unverified", () -> outcome.get() == DiskState.UNVERIFIED ? 1 : 0)
+        .register(environment.metrics());
+    Gauge.builder("onelog.metadata.disk.diverged", () -> isDiverged.getAsBoolean() ? 1 : 0)
+        .register(environment.metrics());
     registerGauge("onelog.metadata.peers.diverged", Set.of(DiskState.DIVERGED));
     registerGauge("onelog.metadata.peers.unverified", DiskWitness.UNVERIFIED_STATES);
     environment

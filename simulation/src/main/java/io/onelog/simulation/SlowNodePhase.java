@@ -1,0 +1,121 @@
+package io.onelog.simulation;
+
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.placement.ClusterProgress;
+import io.onelog.simulation.cluster.Draws;
+import io.onelog.simulation.cluster.SimulatedCluster;
+import io.onelog.simulation.cluster.SimulatedNode;
+import io.onelog.simulation.history.Violation;
+import io.onelog.testkit.Simulator;
+import java.time.Duration;
+import java.util.random.RandomGenerator;
+
+/**
+ * One slow storage node loses every leadership within 5 s, and regains its shards once it has
+ * recovered. Nodes that are all slow alike keep theirs.
+ */
+final class SlowNodePhase {
+  private static final String CHECKER = "slow-node";
+  private static final Duration MAX_DEMOTION_TIME = Duration.ofSeconds(5);
+
+  /** Shorter than the failure timeout of every tuning, less a heartbeat interval. */
+  private static final Duration PAUSE_DURATION = Duration.ofMillis(150);
+
+  private static final Duration LINK_DELAY = Duration.ofMillis(100);
+  private static final Duration UNIFORM_DELAY = Duration.ofMillis(40);
+
+  private final Simulation simulation;
+  private final Simulator simulator;
+  private final SimulatedCluster cluster;
+  private final RandomGenerator random;
+
+  SlowNodePhase(Simulation simulation, RandomGenerator random) {
+    this.simulation = simulation;
+    this.simulator = simulation.getSimulator();
+    this.cluster = simulation.getCluster();
+    this.random = random;
+  }
+
+  void run() {
+    simulation.waitForPendingEffects();
+    simulation.getWorkload().reduceLoadAfter(Duration.ZERO);
+    waitUntilLeadersReturn();
+    if (Draws.drawChance(random, 25)) {
+      slowDownAllNodes();
+    } else {
+      slowDownNode(Draws.drawElement(random, cluster.getNodes(NodeRole.STORAGE)));
+    }
+  }
+
+  private void slowDownAllNodes() {
+    simulation.getCoverage().increment("phase.slow_network");
+    simulator.getNetwork().setDelay(UNIFORM_DELAY.dividedBy(2), UNIFORM_DELAY);
+    simulator.runFor(MAX_DEMOTION_TIME.multipliedBy(2));
+    if (!cluster.getMetadata().getMembership().demotions().isEmpty()) {
+      throw new Violation(
+          CHECKER,
+          "all nodes are slow alike, but the demotions are "
+              + cluster.getMetadata().getMembership().demotions());
+    }
+  }
+
+  private void slowDownNode(SimulatedNode node) {
+    // A handover across such a link takes longer than the short timeouts allow.
+    boolean hasSlowLink = !cluster.getShape().hasShortTimeouts() && random.nextBoolean();
+    simulation.getCoverage().increment(hasSlowLink ? "phase.slow_link" : "phase.slow_process");
+    Runnable runInterval =
+        hasSlowLink ? () -> simulator.runFor(PAUSE_DURATION) : () -> pauseBriefly(node);
+    simulator
+        .getNetwork()
+        .setHostDelay(node.getHost().getName(), hasSlowLink ? LINK_DELAY : Duration.ZERO);
+    long deadlineNanos = simulator.getNowNanos() + MAX_DEMOTION_TIME.toNanos();
+    while (simulator.getNowNanos() < deadlineNanos) {
+      runInterval.run();
+    }
+    for (int remaining = random.nextInt(1, 40); remaining > 0; remaining--) {
+      requireNoLeadership(node);
+      runInterval.run();
+    }
+    simulator.getNetwork().setHostDelay(node.getHost().getName(), Duration.ZERO);
+    waitUntilLeadersReturn();
+  }
+
+  private void requireNoLeadership(SimulatedNode node) {
+    ClusterMetadata metadata = cluster.getMetadata();
+    long leaderCount =
+        metadata.streamShards().filter(shard -> shard.leaderId() == node.getId()).count();
+    if (metadata.getControllerId() == node.getId() || leaderCount > 0) {
+      throw new Violation(
+          CHECKER,
+          "%s is slow and still leads: leaderCount=%d, controllerId=%d, demotions=%s"
+              .formatted(
+                  node,
+                  leaderCount,
+                  metadata.getControllerId(),
+                  metadata.getMembership().demotions()));
+    }
+  }
+
+  private void pauseBriefly(SimulatedNode node) {
+    node.getProcess().pause();
+    simulator.runFor(PAUSE_DURATION);
+    node.getProcess().resume();
+    simulator.runFor(PAUSE_DURATION);
+  }
+
+  private void waitUntilLeadersReturn() {
+    simulation.waitUntilResolved(
+        CHECKER,
+        () ->
+            cluster.getMetadata().getMembership().demotions().isEmpty()
+                ? null
+                : "a healthy node is still demoted");
+    simulation.waitUntilResolved(
+        CHECKER,
+        () ->
+            ClusterProgress.findPendingWork(cluster.getMetadata()).stream()
+                .findFirst()
+                .orElse(null));
+  }
+}
