@@ -26,6 +26,7 @@
     <module>metadata</module>
     <module>replication</module>
     <module>stream</module>
+    <module>tiering</module>
     <module>security</module>
     <module>session</module>
     <module>mqtt</module>

@@ -15,6 +15,11 @@
   <dependencies>
     <dependency>
       <groupId>io.onelog</groupId>
+      <artifactId>onelog-tiering</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.onelog</groupId>
       <artifactId>onelog-mqtt</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -34,6 +34,7 @@ class ArchitectureTest {
           "metadata",
           "replication",
           "stream",
+          "tiering",
           "security",
           "session",
           "mqtt",
@@ -68,11 +69,12 @@ class ArchitectureTest {
       metadata,    core transport
       replication, core transport storage metadata
       stream,      core transport storage metadata replication
+      tiering,     core transport storage metadata replication stream
       security,    core metadata stream
       session,     core transport storage metadata replication stream security
       mqtt,        core metadata stream security session
       kafka,       core transport storage metadata replication stream security
-      server,      core transport storage metadata replication stream security session mqtt kafka
+      server,      core transport storage metadata replication stream tiering security session mqtt kafka
       bench,       core transport
       """)
   void shouldPointDependenciesTowardTheLog(String module, String dependencies) {

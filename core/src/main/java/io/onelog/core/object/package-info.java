@@ -1,0 +1,5 @@
+/** The injected object store. */
+@NullMarked
+package io.onelog.core.object;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,46 @@
+package io.onelog.tiering.layout;
+
+import io.onelog.core.ShardId;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.replication.remote.RemoteRange;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keys of one shard's objects, which sort by end offset.
+ *
+ * <pre>
+ * streams/ID-UUID/SHARD-GENERATION/END_OFFSET-BASE_OFFSET-LAST_INDEX-LAST_EPOCH-WRITER_EPOCH-SEQUENCE.range
+ * streams/ID-UUID/SHARD-GENERATION/END_OFFSET-BASE_OFFSET-LAST_INDEX-LAST_EPOCH-WRITER_EPOCH-SEQUENCE.manifest
+ * </pre>
+ */
+public record ShardDirectory(ShardId shardId, UUID streamUuid, int logGeneration) {
+  public static final String STREAMS_PREFIX = "streams/";
+
+  /** Returns null if {@code metadata} lacks the shard. */
+  public static @Nullable ShardDirectory find(ClusterMetadata metadata, ShardId shardId) {
+    StreamInfo stream = metadata.getStoredStream(shardId.streamId());
+    ShardInfo shard = stream == null ? null : stream.getShard(shardId.index());
+    return stream == null || shard == null
+        ? null
+        : new ShardDirectory(shardId, stream.uuid(), shard.logGeneration());
+  }
+
+  public String getPrefix() {
+    return STREAMS_PREFIX
+        + shardId.streamId()
+        + "-"
+        + streamUuid
+        + "/"
+        + shardId.index()
+        + "-"
+        + logGeneration
+        + "/";
+  }
+
+  public String getKey(RemoteRange range) {
+    return getPrefix() + ObjectName.fromRange(range).format();
+  }
+}
