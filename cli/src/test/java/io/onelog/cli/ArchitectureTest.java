@@ -50,6 +50,7 @@ class ArchitectureTest {
               "transport.netty",
               "transport.tls",
               "storage.disk",
+              "tiering.store",
               "metadata.ratis",
               "server",
               "bench",
@@ -92,6 +93,7 @@ class ArchitectureTest {
   @CsvSource({
     "org.apache.kafka.., kafka bench",
     "org.apache.ratis.., metadata.ratis",
+    "software.amazon.., tiering.store",
     "io.netty.., transport.netty transport.tls server.http bench"
   })
   void shouldKeepLibraryBehindItsModule(String libraryPackage, String users) {

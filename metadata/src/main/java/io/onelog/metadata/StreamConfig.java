@@ -1,8 +1,12 @@
 package io.onelog.metadata;
 
 import io.onelog.core.codec.AddedIn;
+import io.onelog.core.codec.ClusterVersion;
+import io.onelog.core.codec.Since;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of a stream.
@@ -22,6 +26,7 @@ import java.util.function.Consumer;
  *     unread, or {@link #UNLIMITED}. Both limits bound the disk space of a stopped reader, and are
  *     off by default because that reader then misses records. Set them where writes matter more
  *     than complete reads (journal/35-group-protection-and-rewinds.md).
+ * @param tieringOverride null for {@link TieringConfig#DEFAULT}
  */
 public record StreamConfig(
     TopicTemplate template,
@@ -35,7 +40,8 @@ public record StreamConfig(
     boolean isPinned,
     @AddedIn(formatVersion = 4, defaultValue = StreamConfig.UNLIMITED) long maxUnreadMs,
     @AddedIn(formatVersion = 4, defaultValue = StreamConfig.UNLIMITED) long maxUnreadBytes,
-    @AddedIn(formatVersion = 6) ExpiryStart messageExpiryStart) {
+    @AddedIn(formatVersion = 6) ExpiryStart messageExpiryStart,
+    @Since(ClusterVersion.V3) @Nullable TieringConfig tieringOverride) {
 
   /** The value of a retention limit that is switched off. */
   public static final long UNLIMITED = -1;
@@ -68,7 +74,8 @@ public record StreamConfig(
         false,
         UNLIMITED,
         UNLIMITED,
-        ExpiryStart.APPEND);
+        ExpiryStart.APPEND,
+        null);
   }
 
   /** Returns the default settings, with the template {@code $streams/NAME/{key}/#}. */
@@ -85,6 +92,16 @@ public record StreamConfig(
     return cleanup.isCompacted()
         ? Math.min(segments.maxOpenMs(), cleanup.maxCompactionLagMs() / 2)
         : segments.maxOpenMs();
+  }
+
+  public TieringConfig getTiering() {
+    return Objects.requireNonNullElse(tieringOverride, TieringConfig.DEFAULT);
+  }
+
+  public StreamConfig withTiering(TieringConfig newTiering) {
+    return createCopy(
+        copy ->
+            copy.tieringOverride = newTiering.equals(TieringConfig.DEFAULT) ? null : newTiering);
   }
 
   public StreamConfig withTemplate(TopicTemplate newTemplate) {
@@ -157,7 +174,8 @@ public record StreamConfig(
         copy.isPinned,
         copy.maxUnreadMs,
         copy.maxUnreadBytes,
-        copy.messageExpiryStart);
+        copy.messageExpiryStart,
+        copy.tieringOverride);
   }
 
   private final class MutableCopy {
@@ -173,5 +191,6 @@ public record StreamConfig(
     long maxUnreadMs = StreamConfig.this.maxUnreadMs;
     long maxUnreadBytes = StreamConfig.this.maxUnreadBytes;
     ExpiryStart messageExpiryStart = StreamConfig.this.messageExpiryStart;
+    @Nullable TieringConfig tieringOverride = StreamConfig.this.tieringOverride;
   }
 }

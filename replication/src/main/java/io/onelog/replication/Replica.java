@@ -3,6 +3,7 @@ package io.onelog.replication;
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.VersionGate;
 import io.onelog.core.time.AppendTime;
+import io.onelog.replication.remote.RemoteIndex;
 import io.onelog.storage.Entry;
 import io.onelog.storage.SegmentSummary;
 import java.nio.ByteBuffer;
@@ -150,6 +151,16 @@ public interface Replica extends RecordSource {
 
   /** Returns whether the node of another replica of this shard is connected. */
   boolean hasConnectedPeer();
+
+  /** Returns the first offset on this replica's disk. Reads below it go to the object store. */
+  default long getLocalStartOffset() {
+    return getLogStartOffset();
+  }
+
+  /** Returns the ranges that the object store holds. */
+  default RemoteIndex getRemoteIndex() {
+    return RemoteIndex.EMPTY;
+  }
 
   /** Returns this replica's segments, oldest first. Other replicas divide the log differently. */
   List<SegmentSummary> getSegments();

@@ -66,6 +66,9 @@ class SettingExtremesTest {
       retention.delete.unread true
       retention.unread.max.ms 0 MAX
       retention.unread.max.bytes 0 MAX
+      remote.storage.enable false
+      local.retention.ms -2 0 MAX
+      local.retention.bytes 0 MAX
       mqtt.message.expiry.seconds 4294967295
       mqtt.message.expiry.from timestamp
       mqtt.topic.template $streams/events/{key}/#

@@ -15,6 +15,7 @@ import io.onelog.cli.client.Quantities;
 import io.onelog.cli.client.Table;
 import io.onelog.metadata.CleanupConfig;
 import io.onelog.metadata.ExpiryStart;
+import io.onelog.metadata.TieringConfig;
 import io.onelog.server.api.StreamSettings;
 import io.onelog.server.api.StreamView;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +81,16 @@ public final class StreamCommand {
               .addRow("Deletes unread records", stream.deleteUnread())
               .addRow("Unread time limit", formatDuration(stream.maxUnreadMs()))
               .addRow("Unread size limit", formatBytes(stream.maxUnreadBytes()))
+              .addRow("Remote storage", stream.remoteStorage())
+              .addRow(
+                  "Local retention time",
+                  formatDuration(
+                      TieringConfig.resolveLimit(stream.localRetentionMs(), stream.retentionMs())))
+              .addRow(
+                  "Local retention size",
+                  formatBytes(
+                      TieringConfig.resolveLimit(
+                          stream.localRetentionBytes(), stream.retentionBytes())))
               .addRow("Message expiry", formatDuration(Math.max(-1, expirySeconds * 1000)))
               .addRow("Expiry from", stream.messageExpiryFrom())
               .addRow("Records", stream.recordCount())
@@ -157,6 +168,27 @@ public final class StreamCommand {
         description = "delete (the default), compact or compact_and_delete.")
     private CleanupConfig.@Nullable Policy policy;
 
+    @Option(
+        names = "--remote-storage",
+        arity = "1",
+        paramLabel = "true|false",
+        description = "Whether records are uploaded, if the cluster has an object store.")
+    private @Nullable Boolean remoteStorage;
+
+    @Option(
+        names = "--local-retention-time",
+        paramLabel = "DURATION",
+        converter = Quantities.MillisConverter.class,
+        description = "The age at which uploaded records leave the disks, or unlimited.")
+    private @Nullable Long localRetentionMs;
+
+    @Option(
+        names = "--local-retention-size",
+        paramLabel = "SIZE",
+        converter = Quantities.BytesConverter.class,
+        description = "The size per shard above which they do, or unlimited.")
+    private @Nullable Long localRetentionBytes;
+
     StreamSettings toSettings(@Nullable String template) {
       Long expirySeconds =
           messageExpiryMs == null || messageExpiryMs < 0
@@ -172,7 +204,10 @@ public final class StreamCommand {
           maxUnreadMs,
           maxUnreadBytes,
           expirySeconds,
-          messageExpiryStart);
+          messageExpiryStart,
+          remoteStorage,
+          localRetentionMs,
+          localRetentionBytes);
     }
   }
 

@@ -6,7 +6,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /**
- * A store of immutable objects, such as an S3 bucket. Thread-safe.
+ * A store of objects that are written whole, such as an S3 bucket. Thread-safe.
  *
  * <p>Each call passes exactly one callback to {@code executor}, within the store's own timeout and
  * never during the call. A failed write may have taken effect, or may yet do so. Calls are not

@@ -6,6 +6,7 @@ import io.onelog.metadata.ExpiryStart;
 import io.onelog.metadata.SegmentConfig;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamConfig;
+import io.onelog.metadata.TieringConfig;
 import io.onelog.metadata.TopicTemplate;
 import java.util.Arrays;
 import java.util.List;
@@ -24,6 +25,9 @@ enum TopicSetting {
   DELETE_UNREAD("retention.delete.unread", Type.BOOLEAN),
   MAX_UNREAD_MS("retention.unread.max.ms", Type.LONG),
   MAX_UNREAD_BYTES("retention.unread.max.bytes", Type.LONG),
+  REMOTE_STORAGE("remote.storage.enable", Type.BOOLEAN),
+  LOCAL_RETENTION_MS("local.retention.ms", Type.LONG),
+  LOCAL_RETENTION_BYTES("local.retention.bytes", Type.LONG),
   PINNED("replicas.pinned", Type.BOOLEAN),
   MQTT_TEMPLATE(TopicHandler.TEMPLATE_KEY, Type.STRING),
   MQTT_MESSAGE_EXPIRY("mqtt.message.expiry.seconds", Type.LONG),
@@ -118,6 +122,9 @@ enum TopicSetting {
       case DELETE_UNREAD -> Boolean.toString(config.deleteUnread());
       case MAX_UNREAD_MS -> Long.toString(config.maxUnreadMs());
       case MAX_UNREAD_BYTES -> Long.toString(config.maxUnreadBytes());
+      case REMOTE_STORAGE -> Boolean.toString(config.getTiering().isEnabled());
+      case LOCAL_RETENTION_MS -> Long.toString(config.getTiering().localRetentionMs());
+      case LOCAL_RETENTION_BYTES -> Long.toString(config.getTiering().localRetentionBytes());
       case PINNED -> Boolean.toString(config.isPinned());
       case MQTT_TEMPLATE -> config.template().toString();
       case MQTT_MESSAGE_EXPIRY -> Long.toString(config.messageExpirySeconds());
@@ -149,12 +156,19 @@ enum TopicSetting {
     CleanupConfig cleanup = config.cleanup();
     SegmentConfig segments = config.segments();
     BatchConfig batches = config.batches();
+    TieringConfig tiering = config.getTiering();
     return switch (this) {
       case RETENTION_MS -> config.withRetentionMs(parseLimit(text));
       case RETENTION_BYTES -> config.withRetentionBytes(parseLimit(text));
       case DELETE_UNREAD -> config.withDeleteUnread(SettingValues.parseBoolean(key, text));
       case MAX_UNREAD_MS -> config.withMaxUnreadMs(parseLimit(text));
       case MAX_UNREAD_BYTES -> config.withMaxUnreadBytes(parseLimit(text));
+      case REMOTE_STORAGE ->
+          config.withTiering(tiering.withEnabled(SettingValues.parseBoolean(key, text)));
+      case LOCAL_RETENTION_MS ->
+          config.withTiering(tiering.withLocalRetentionMs(parseLocalLimit(text)));
+      case LOCAL_RETENTION_BYTES ->
+          config.withTiering(tiering.withLocalRetentionBytes(parseLocalLimit(text)));
       case PINNED -> config.withPinned(SettingValues.parseBoolean(key, text));
       case MQTT_TEMPLATE -> config.withTemplate(TopicTemplate.parse(text));
       case MQTT_MESSAGE_EXPIRY -> config.withMessageExpirySeconds(parseLimit(text));
@@ -245,6 +259,10 @@ enum TopicSetting {
 
   private long parseLimit(String text) {
     return SettingValues.parseLong(key, text, StreamConfig.UNLIMITED);
+  }
+
+  private long parseLocalLimit(String text) {
+    return SettingValues.parseLong(key, text, TieringConfig.SAME_AS_RETENTION);
   }
 
   private long parseSegmentBytes(String text) {

@@ -13,6 +13,7 @@ import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.TieringConfig;
 import io.onelog.metadata.TopicTemplate;
 import java.util.ArrayList;
 import java.util.List;
@@ -287,6 +288,14 @@ final class StreamRules {
           Status.INVALID_CONFIG,
           "expected -1 or more, got maxUnreadMs=%d, maxUnreadBytes=%d"
               .formatted(config.maxUnreadMs(), config.maxUnreadBytes()));
+    }
+    TieringConfig tiering = config.getTiering();
+    if (Math.min(tiering.localRetentionMs(), tiering.localRetentionBytes())
+        < TieringConfig.SAME_AS_RETENTION) {
+      return CommandResult.createFailure(
+          Status.INVALID_CONFIG,
+          "expected -2 or more, got localRetentionMs=%d, localRetentionBytes=%d"
+              .formatted(tiering.localRetentionMs(), tiering.localRetentionBytes()));
     }
     if (config.retentionMs() < StreamConfig.UNLIMITED
         || config.retentionBytes() < StreamConfig.UNLIMITED) {

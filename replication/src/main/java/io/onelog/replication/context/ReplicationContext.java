@@ -15,6 +15,7 @@ import io.onelog.metadata.MetadataClient;
 import io.onelog.replication.ReplicationConfig;
 import io.onelog.replication.ReplicationConfig.Limits;
 import io.onelog.replication.ReplicationConfig.Timeouts;
+import io.onelog.replication.remote.RemoteStore;
 import io.onelog.replication.round.SyncScheduler;
 import io.onelog.storage.LogStore;
 import io.onelog.transport.Endpoint;
@@ -26,6 +27,7 @@ import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The collaborators, clock and counters of one loop's replicas. */
 public final class ReplicationContext {
@@ -48,6 +50,7 @@ public final class ReplicationContext {
   private final UnreadDeletionReporter unreadDeletions;
   private final LoopCounter appendedEntries;
   private final StageSampler syncStage;
+  private @Nullable RemoteStore remoteStore;
   private long tickNanos;
   private long linkStateVersion;
   private boolean isStopping;
@@ -123,6 +126,15 @@ public final class ReplicationContext {
 
   public Timeouts getTimeouts() {
     return config.timeouts();
+  }
+
+  /** Returns null if this node has no object store. */
+  public @Nullable RemoteStore getRemoteStore() {
+    return remoteStore;
+  }
+
+  public void setRemoteStore(RemoteStore remoteStore) {
+    this.remoteStore = remoteStore;
   }
 
   public LogStore getStore() {

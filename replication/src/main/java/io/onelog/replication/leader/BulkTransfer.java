@@ -1,5 +1,7 @@
 package io.onelog.replication.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.log.EntryCursor;
 import io.onelog.replication.log.LogRepairer;
@@ -14,7 +16,6 @@ import io.onelog.storage.ShardLog;
 import io.onelog.storage.Snapshot;
 import io.onelog.transport.Lane;
 import java.nio.ByteBuffer;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +29,7 @@ final class BulkTransfer implements ReadCallback {
   private final ShardLog log;
   private final PeerChannel channel;
   private final Append header;
-  private final boolean isSnapshot;
+  private final @Nullable LogOrigin origin;
   private final Runnable failureHandler;
   private final Runnable slotWaiter;
   private boolean ended;
@@ -39,22 +40,22 @@ final class BulkTransfer implements ReadCallback {
   /**
    * Creates a transfer that continues the follower's log after {@code header.previousIndex()}.
    *
-   * @param isSnapshot whether to send the snapshot; the leader's log must then start right after
-   *     {@code header.previousIndex()}
+   * @param origin null to send entries. Otherwise the snapshot is sent, and the follower's log
+   *     starts here, right after {@code header.previousIndex()}.
    */
   BulkTransfer(
       ReplicationContext context,
       ReplicaLog replicaLog,
       PeerChannel channel,
       Append header,
-      boolean isSnapshot,
+      @Nullable LogOrigin origin,
       Runnable failureHandler) {
     this.context = context;
     this.replicaLog = replicaLog;
     this.log = replicaLog.getStoredLog();
     this.channel = channel;
     this.header = header;
-    this.isSnapshot = isSnapshot;
+    this.origin = origin;
     this.failureHandler = failureHandler;
     this.slotWaiter = () -> context.getLoop().execute(this::startRead);
   }
@@ -71,7 +72,7 @@ final class BulkTransfer implements ReadCallback {
     }
     if (isStartDeleted()) {
       context.getLoop().execute(this::reportFailure);
-    } else if (isSnapshot) {
+    } else if (origin != null) {
       log.readSnapshot(this::onSnapshotRead);
     } else {
       lastIndexAtStart = log.getLastIndex();
@@ -152,8 +153,7 @@ final class BulkTransfer implements ReadCallback {
             header.shardId(),
             header.epoch(),
             header.round(),
-            new LogOrigin(
-                log.getFirstIndex(), log.getStartOffset(), List.copyOf(log.getEpochHistory())),
+            requireNonNull(origin),
             sent.index(),
             sent.state().length,
             start,

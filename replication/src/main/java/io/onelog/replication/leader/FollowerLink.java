@@ -6,6 +6,7 @@ import io.onelog.replication.context.ReplicationEvent;
 import io.onelog.replication.log.EpochHistories;
 import io.onelog.replication.protocol.Ack;
 import io.onelog.replication.protocol.Append;
+import io.onelog.replication.protocol.SnapshotChunk.LogOrigin;
 import io.onelog.storage.Entry;
 import io.onelog.storage.ShardLog;
 import io.onelog.storage.WriteCapacity;
@@ -97,7 +98,7 @@ final class FollowerLink {
   /**
    * Returns the first entry that the leader must not delete for this follower's sake. Outside the
    * ISR, a follower retains nothing once its lag keeps growing or the leader's disk is full. It
-   * then continues from the snapshot, which skips only entries below the log start.
+   * then continues from the snapshot, which skips only entries that are deleted or uploaded.
    */
   long getRetainedIndex() {
     boolean isFallingBehind =
@@ -278,7 +279,7 @@ final class FollowerLink {
       if (!maySendEntries()) {
         beginProbing(log.getLastIndex());
       } else if (!log.readCached(nextIndex, cachedEntry)) {
-        beginTransfer(nextIndex < log.getFirstIndex());
+        beginTransfer(needsSnapshot());
       } else if (channel.checkWindow()) {
         writeEntries(frame);
       } else {
@@ -323,7 +324,7 @@ final class FollowerLink {
         log.getEpochAt(nextIndex - 1),
         sentCommitIndex,
         log.getCommitOffset(),
-        leaderState.getLog().getLogStartOffset());
+        leaderState.getLog().getCertainLogStartOffset());
   }
 
   /**
@@ -394,7 +395,7 @@ final class FollowerLink {
       lagTracker.recordProgress(durableIndex, log.getLastIndex());
       requestAppend();
     } else {
-      beginTransfer(nextIndex < log.getFirstIndex());
+      beginTransfer(needsSnapshot());
     }
   }
 
@@ -420,12 +421,19 @@ final class FollowerLink {
         && !leaderState.hasResponsiveMember();
   }
 
+  private boolean needsSnapshot() {
+    return nextIndex < log.getFirstIndex()
+        || (!leaderState.isIntactMember(this)
+            && leaderState.getLog().getRemoteTier().isFarBehindUploads(nextIndex));
+  }
+
   private void beginTransfer(boolean isSnapshot) {
     enterMode(Mode.TRANSFERRING);
     isAwaitingSnapshot = isSnapshot;
-    if (isSnapshot) {
+    LogOrigin origin = isSnapshot ? leaderState.getLog().getRemoteTier().getSnapshotOrigin() : null;
+    if (origin != null) {
       minimumRound = leaderState.beginRound();
-      nextIndex = log.getFirstIndex();
+      nextIndex = origin.firstIndex();
       durableIndex = 0;
     }
     transfer =
@@ -434,7 +442,7 @@ final class FollowerLink {
             leaderState.getLog(),
             channel,
             createHeader(),
-            isSnapshot,
+            origin,
             this::onBulkDisconnected);
     transfer.start();
   }

@@ -46,6 +46,7 @@ public final class LeaderState {
   private final LostOffsetSearch lostOffsetSearch;
   private final BaseOffsetInitializer baseOffsetInitializer;
   private final DamagedLogRecovery damagedLogRecovery;
+  private final LeaderUploads uploads;
   private final WaiterQueue confirmations = new WaiterQueue();
   private final WaiterQueue commitWaiters = new WaiterQueue();
   private final Entry encodedEntry = new Entry();
@@ -93,7 +94,12 @@ public final class LeaderState {
     this.lostOffsetSearch = new LostOffsetSearch(context, this, guard);
     this.baseOffsetInitializer = new BaseOffsetInitializer(context, this);
     this.damagedLogRecovery = new DamagedLogRecovery(context, log, links, inSyncSet);
+    this.uploads = new LeaderUploads(context, this);
     links.forEach(FollowerLink::restartProbing);
+  }
+
+  public LeaderUploads getUploads() {
+    return uploads;
   }
 
   public boolean isReady() {
@@ -217,6 +223,12 @@ public final class LeaderState {
       replicateEncodedEntry();
     }
     appendControlEntry(EntryType.EPOCH_START, NO_BYTES);
+  }
+
+  /** Appends an entry that the state machine does not see. A ready leader is required. */
+  void commitControlEntry(EntryType type, ByteBuffer state, ResultCallback callback) {
+    flushStateMachine();
+    commitWaiters.addWaiter(appendControlEntry(type, state), context.getTickNanos(), callback);
   }
 
   long appendLogStart(long offset) {

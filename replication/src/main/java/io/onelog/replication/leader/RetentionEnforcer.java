@@ -10,6 +10,7 @@ import io.onelog.replication.RetentionGuard;
 import io.onelog.replication.RetentionHold;
 import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.log.ReplicaLog;
+import io.onelog.replication.log.SegmentExpiry;
 import io.onelog.storage.SegmentSummary;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -230,22 +231,15 @@ public final class RetentionEnforcer {
   /** Returns the end of the oldest segments that are too old, or that the size limit can spare. */
   private long findExpiredOffset(long maxAgeMs, long maxBytes) {
     long oldestKeptMillis =
-        context.getLoop().getClock().getRetentionReference().subtractAge(maxAgeMs);
+        SegmentExpiry.computeOldestKeptMillis(context.getLoop().getClock(), maxAgeMs);
     long recentOffset = log.getStateMachine().findOffsetAppendedSince(oldestKeptMillis);
-    long remainingBytes = log.getStoredLog().getSizeBytes();
-    long expiredOffset = 0;
-    for (SegmentSummary segment : log.getStoredLog().getSegments()) {
-      remainingBytes -= segment.sizeBytes();
-      boolean isTooOld =
-          maxAgeMs != StreamConfig.UNLIMITED
-              && segment.maxElapsedMillis() < oldestKeptMillis
-              && segment.endOffset() <= recentOffset;
-      boolean isOverSize = maxBytes != StreamConfig.UNLIMITED && remainingBytes >= maxBytes;
-      if (!isTooOld && !isOverSize) {
-        break;
-      }
-      expiredOffset = segment.endOffset();
-    }
+    long expiredOffset =
+        SegmentExpiry.findExpiredOffset(
+            leaderState.getUploads().listSegmentsOfBothTiers(),
+            segment ->
+                segment.maxElapsedMillis() < oldestKeptMillis
+                    && segment.endOffset() <= recentOffset,
+            maxBytes);
     return Math.min(expiredOffset, log.getCommitOffset());
   }
 

@@ -13,17 +13,22 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Implements the reads of {@link Replica}, which see only committed entries. */
+/**
+ * Implements the reads of {@link Replica}, which see only committed entries. Those that have left
+ * the disk come from the object store.
+ */
 public final class CommittedLogReader {
   private final EventLoop loop;
   private final ReplicaLog replicaLog;
   private final ShardLog log;
+  private final RemoteTier remoteTier;
   private final Entry cachedEntry = new Entry();
 
   public CommittedLogReader(EventLoop loop, ReplicaLog replicaLog) {
     this.loop = loop;
     this.replicaLog = replicaLog;
     this.log = replicaLog.getStoredLog();
+    this.remoteTier = replicaLog.getRemoteTier();
   }
 
   /** See {@link Replica#readCachedRecords}. */
@@ -60,46 +65,104 @@ public final class CommittedLogReader {
       loop.execute(() -> listener.onReadCompleted(offset));
       return;
     }
+    Consumer<ByteBuffer> entriesHandler =
+        entries -> listener.onReadCompleted(visitCommitted(entries, offset, listener));
+    if (isEvicted(offset)) {
+      remoteTier.readByOffset(
+          offset,
+          maxBytes,
+          ioClass,
+          new ReadHandlers(entriesHandler, listener::onReadFailed, listener::onReadFailed));
+      return;
+    }
+    Runnable notFoundHandler =
+        () -> {
+          if (isEvicted(offset)) {
+            readRecords(offset, maxBytes, ioClass, listener);
+          } else {
+            listener.onReadFailed();
+          }
+        };
     new RepairingRead(
             callback -> log.readByOffset(offset, maxBytes, ioClass, callback),
-            entries -> listener.onReadCompleted(visitCommitted(entries, offset, listener)),
-            listener::onReadFailed,
-            listener::onReadFailed)
+            new ReadHandlers(entriesHandler, notFoundHandler, listener::onReadFailed))
         .startRead();
+  }
+
+  /** Returns whether only the object store holds the record at {@code offset}. */
+  private boolean isEvicted(long offset) {
+    return offset < log.getStartOffset() && offset >= replicaLog.getLogStartOffset();
   }
 
   /** See {@link Replica#findOffsetByTimestamp}. */
   public void findOffsetByTimestamp(long timestampMillis, LongConsumer offsetCallback) {
     long startOffset = replicaLog.getLogStartOffset();
+    long localStartOffset = log.getStartOffset();
+    Runnable localSearch =
+        () -> searchDisk(timestampMillis, startOffset, localStartOffset, offsetCallback);
+    if (isEvicted(startOffset)) {
+      remoteTier.findByTimestamp(
+          timestampMillis,
+          startOffset,
+          new ReadHandlers(
+              entries -> offsetCallback.accept(findCommittedOffset(entries, startOffset)),
+              localSearch,
+              () -> offsetCallback.accept(Replica.OFFSET_UNAVAILABLE)));
+    } else {
+      localSearch.run();
+    }
+  }
+
+  /** Starts over if records from {@code localStartOffset} on have left the disk meanwhile. */
+  private void searchDisk(
+      long timestampMillis, long startOffset, long localStartOffset, LongConsumer offsetCallback) {
+    LongConsumer resultHandler =
+        offset -> {
+          if (isEvicted(Math.max(localStartOffset, replicaLog.getLogStartOffset()))) {
+            findOffsetByTimestamp(timestampMillis, offsetCallback);
+          } else {
+            offsetCallback.accept(offset);
+          }
+        };
     new RepairingRead(
             callback ->
                 log.findByTimestamp(timestampMillis, startOffset, IoClass.REDELIVERY, callback),
-            entries -> {
-              Entry entry = new Entry().wrap(entries, entries.position());
-              offsetCallback.accept(
-                  entry.getIndex() > log.getCommitIndex()
-                      ? Replica.OFFSET_NOT_FOUND
-                      : Math.max(entry.getBaseOffset(), startOffset));
-            },
-            () -> offsetCallback.accept(Replica.OFFSET_NOT_FOUND),
-            () -> offsetCallback.accept(Replica.OFFSET_UNAVAILABLE))
+            new ReadHandlers(
+                entries -> resultHandler.accept(findCommittedOffset(entries, startOffset)),
+                () -> resultHandler.accept(Replica.OFFSET_NOT_FOUND),
+                () -> offsetCallback.accept(Replica.OFFSET_UNAVAILABLE)))
         .startRead();
+  }
+
+  private long findCommittedOffset(ByteBuffer entries, long startOffset) {
+    Entry entry = new Entry().wrap(entries, entries.position());
+    return entry.getIndex() > log.getCommitIndex()
+        ? Replica.OFFSET_NOT_FOUND
+        : Math.max(entry.getBaseOffset(), startOffset);
   }
 
   /** See {@link Replica#readState}. */
   public void readState(long index, Consumer<@Nullable ByteBuffer> stateCallback) {
-    Runnable failureHandler = () -> stateCallback.accept(null);
+    Consumer<@Nullable ByteBuffer> entriesCallback =
+        entries ->
+            stateCallback.accept(
+                entries == null
+                    ? null
+                    : new Entry().wrap(entries, entries.position()).sliceState());
     if (index > log.getCommitIndex()) {
-      loop.execute(failureHandler);
-      return;
+      loop.execute(() -> stateCallback.accept(null));
+    } else if (index < log.getFirstIndex() && index <= remoteTier.getIndex().getLastIndex()) {
+      remoteTier.readByIndex(index, 1, ReadHandlers.adapt(entriesCallback));
+    } else {
+      readLocalEntries(
+          read -> log.readByIndex(index, 1, IoClass.HISTORICAL, read), entriesCallback);
     }
-    new RepairingRead(
-            callback -> log.readByIndex(index, 1, IoClass.HISTORICAL, callback),
-            entries ->
-                stateCallback.accept(new Entry().wrap(entries, entries.position()).sliceState()),
-            failureHandler,
-            failureHandler)
-        .startRead();
+  }
+
+  /** Gives {@code callback} the result of the disk read that {@code starter} starts, or null. */
+  public void readLocalEntries(
+      Consumer<ReadCallback> starter, Consumer<@Nullable ByteBuffer> callback) {
+    new RepairingRead(starter, ReadHandlers.adapt(callback)).startRead();
   }
 
   private long visitCommitted(ByteBuffer entries, long offset, EntryVisitor visitor) {
@@ -120,19 +183,11 @@ public final class CommittedLogReader {
   /** A read that is repeated after each successful repair. */
   private final class RepairingRead implements ReadCallback {
     private final Consumer<ReadCallback> starter;
-    private final Consumer<ByteBuffer> entriesHandler;
-    private final Runnable notFoundHandler;
-    private final Runnable damageHandler;
+    private final ReadHandlers handlers;
 
-    RepairingRead(
-        Consumer<ReadCallback> starter,
-        Consumer<ByteBuffer> entriesHandler,
-        Runnable notFoundHandler,
-        Runnable damageHandler) {
+    RepairingRead(Consumer<ReadCallback> starter, ReadHandlers handlers) {
       this.starter = starter;
-      this.entriesHandler = entriesHandler;
-      this.notFoundHandler = notFoundHandler;
-      this.damageHandler = damageHandler;
+      this.handlers = handlers;
     }
 
     void startRead() {
@@ -141,12 +196,12 @@ public final class CommittedLogReader {
 
     @Override
     public void onEntries(ByteBuffer entries) {
-      entriesHandler.accept(entries);
+      handlers.onEntries(entries);
     }
 
     @Override
     public void onNotFound() {
-      notFoundHandler.run();
+      handlers.onNotFound();
     }
 
     @Override
@@ -158,7 +213,7 @@ public final class CommittedLogReader {
       if (outcome == LogRepairer.Outcome.REPAIRED) {
         startRead();
       } else {
-        damageHandler.run();
+        handlers.damageHandler().run();
       }
     }
   }

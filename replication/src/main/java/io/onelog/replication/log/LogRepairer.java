@@ -29,7 +29,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Replaces damaged entries with a peer's copy, one range at a time. Entries with the same index and
- * epoch are identical, so any replica may supply them, whatever its role.
+ * epoch are identical, so any replica may supply them, whatever its role. The object store is asked
+ * last, because peers keep uploaded entries for different times.
  */
 public final class LogRepairer {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogRepairer.class);
@@ -69,6 +70,7 @@ public final class LogRepairer {
 
   private final ReplicationContext context;
   private final ShardLog log;
+  private final RemoteTier remoteTier;
   private final Queue<Integer> remainingPeers = new ArrayDeque<>();
   private final Set<Integer> askedPeerIds = new HashSet<>();
   private final EntrySpanSet unreadableSpans = new EntrySpanSet();
@@ -76,14 +78,16 @@ public final class LogRepairer {
   private List<Waiter> waiters = new ArrayList<>();
   private long firstIndex = NO_INDEX;
   private long lastIndex;
+  private boolean isClosed;
   private @Nullable LossHandler lossHandler;
   private long lastLoggedIndex = NO_INDEX;
   private int requestedPeerId = ShardInfo.NO_NODE;
   private long requestedAtNanos;
   private Outcome outcomeOnFailure = Outcome.UNAVAILABLE;
 
-  LogRepairer(ReplicationContext context, ShardLog log) {
+  LogRepairer(ReplicationContext context, ShardLog log, RemoteTier remoteTier) {
     this.context = context;
+    this.remoteTier = remoteTier;
     this.log = log;
     prober = new UnreadableSpanProber(context, log, this, unreadableSpans);
   }
@@ -218,6 +222,7 @@ public final class LogRepairer {
   }
 
   void close() {
+    isClosed = true;
     prober.close();
     if (requestedPeerId != ShardInfo.NO_NODE) {
       endRepair(Outcome.UNAVAILABLE);
@@ -264,13 +269,30 @@ public final class LogRepairer {
 
   private void requestFromNextPeer() {
     Integer peerId = remainingPeers.poll();
-    if (peerId == null) {
+    if (peerId != null) {
+      requestedPeerId = peerId;
+      requestedAtNanos = context.getTickNanos();
+      context.send(peerId, Lane.BULK, new RepairRequest(log.getShardId(), firstIndex));
+    } else if (firstIndex <= remoteTier.getIndex().getLastIndex()) {
+      requestedPeerId = ShardInfo.NO_NODE;
+      remoteTier.readByIndex(
+          firstIndex, context.getLimits().chunkBytes(), ReadHandlers.adapt(this::onRemoteEntries));
+    } else {
       onPeersExhausted();
+    }
+  }
+
+  private void onRemoteEntries(@Nullable ByteBuffer entries) {
+    if (isClosed) {
+      endRepair(Outcome.UNAVAILABLE);
       return;
     }
-    requestedPeerId = peerId;
-    requestedAtNanos = context.getTickNanos();
-    context.send(peerId, Lane.BULK, new RepairRequest(log.getShardId(), firstIndex));
+    ByteBuffer matching = entries == null ? NO_ENTRIES : selectMatchingEntries(entries);
+    if (matching.hasRemaining()) {
+      writeEntries(matching, (_, _) -> {});
+    } else {
+      onPeersExhausted();
+    }
   }
 
   private void onPeersExhausted() {

@@ -3,6 +3,7 @@ package io.onelog.replication.log;
 import static io.onelog.core.Invariants.checkInvariant;
 
 import io.onelog.core.ShardId;
+import io.onelog.metadata.StreamConfig;
 import io.onelog.replication.ShardStateMachine;
 import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.context.ReplicationEvent;
@@ -17,6 +18,7 @@ public final class ReplicaLog {
   private final ShardLog storedLog;
   private final Runnable progressListener;
   private final ShardStateMachine stateMachine;
+  private final RemoteTier remoteTier;
   private final LogRepairer repairer;
   private final StateMachineDriver driver;
   private final SnapshotWriter snapshotWriter;
@@ -38,9 +40,12 @@ public final class ReplicaLog {
     this.storedLog = storedLog;
     this.stateMachine = stateMachine;
     this.progressListener = progressListener;
-    repairer = new LogRepairer(context, storedLog);
-    driver = new StateMachineDriver(context, storedLog, stateMachine, repairer, progressListener);
-    snapshotWriter = new SnapshotWriter(context, storedLog, driver);
+    remoteTier = new RemoteTier(context, storedLog, stateMachine);
+    repairer = new LogRepairer(context, storedLog, remoteTier);
+    driver =
+        new StateMachineDriver(
+            context, storedLog, stateMachine, remoteTier, repairer, progressListener);
+    snapshotWriter = new SnapshotWriter(context, storedLog, driver, remoteTier);
   }
 
   public ShardId getShardId() {
@@ -58,6 +63,10 @@ public final class ReplicaLog {
 
   public StateMachineDriver getDriver() {
     return driver;
+  }
+
+  public RemoteTier getRemoteTier() {
+    return remoteTier;
   }
 
   public LogRepairer getRepairer() {
@@ -86,8 +95,20 @@ public final class ReplicaLog {
   }
 
   public long getLogStartOffset() {
+    return computeLogStartOffset(remoteTier.getFirstOffset());
+  }
+
+  /**
+   * Returns an offset below which the records are known to be deleted. Until the state is current,
+   * those below the disk's first one may be in objects that the replica has yet to learn of.
+   */
+  public long getCertainLogStartOffset() {
+    return computeLogStartOffset(driver.isCurrent() ? remoteTier.getFirstOffset() : 0);
+  }
+
+  private long computeLogStartOffset(long minOffset) {
     long committedStart = Math.max(logStartOffset, driver.getCommittedLogStartOffset());
-    return Math.clamp(committedStart, storedLog.getStartOffset(), getCommitOffset());
+    return Math.clamp(committedStart, minOffset, getCommitOffset());
   }
 
   /**
@@ -165,6 +186,30 @@ public final class ReplicaLog {
     long lastDeletedIndex = Math.min(lastCoveredIndex, driver.getLastDeletableIndex());
     if (lastDeletedIndex >= storedLog.getFirstIndex()) {
       storedLog.deleteSegmentsBefore(lastDeletedIndex + 1);
+    }
+  }
+
+  /** As {@link #deleteObsoleteSegments}, for the uploaded segments that the disk need not keep. */
+  public void evictUploadedSegments(StreamConfig config, long retainedIndex) {
+    if (!driver.isCurrent()) {
+      return;
+    }
+    long lastEvictableIndex =
+        Math.min(remoteTier.findLastEvictableIndex(config), retainedIndex - 1);
+    if (lastEvictableIndex > remoteTier.getLastStoredIndex()) {
+      snapshotWriter.requestSnapshot();
+    }
+    long lastEvictedIndex =
+        Math.min(Math.min(lastEvictableIndex, getCommitIndex()), remoteTier.getLastStoredIndex());
+    if (lastEvictedIndex >= storedLog.getFirstIndex()) {
+      long startOffset = Math.max(getLogStartOffset(), remoteTier.getIndex().startOffset());
+      storedLog.deleteSegmentsBefore(lastEvictedIndex + 1);
+      checkInvariant(
+          getLogStartOffset() <= startOffset,
+          "evicting up to index=%d has raised logStartOffset=%d, shardId=%s",
+          lastEvictedIndex,
+          startOffset,
+          getShardId());
     }
   }
 

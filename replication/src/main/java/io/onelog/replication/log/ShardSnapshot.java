@@ -1,8 +1,11 @@
 package io.onelog.replication.log;
 
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.DecodeException;
+import io.onelog.core.codec.Since;
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
+import io.onelog.replication.remote.RemoteIndex;
 import io.onelog.storage.ShardLog;
 import io.onelog.storage.Snapshot;
 import java.nio.ByteBuffer;
@@ -16,27 +19,39 @@ import org.jspecify.annotations.Nullable;
  * int32  epoch of the entry at the snapshot's index
  * int64  end offset of that entry
  * int64  log start offset
+ * bytes  in version 2, which a log has once it has uploaded: its remote index
  * bytes  the state machine's snapshot, up to the end
  * </pre>
  */
 public final class ShardSnapshot {
   /** The state before the first entry. Its encoding is empty. */
-  public static final ShardSnapshot INITIAL = new ShardSnapshot(0, 0, 0, 0, null);
+  public static final ShardSnapshot INITIAL =
+      new ShardSnapshot(0, 0, 0, 0, RemoteIndex.EMPTY, null);
 
   private static final byte FORMAT_VERSION = 1;
+
+  @Since(ClusterVersion.V3)
+  private static final byte TIERED_FORMAT_VERSION = 2;
 
   private final long index;
   private final int epoch;
   private final long endOffset;
   private final long logStartOffset;
+  private final RemoteIndex remoteIndex;
   private final @Nullable ByteBuffer state;
 
   private ShardSnapshot(
-      long index, int epoch, long endOffset, long logStartOffset, @Nullable ByteBuffer state) {
+      long index,
+      int epoch,
+      long endOffset,
+      long logStartOffset,
+      RemoteIndex remoteIndex,
+      @Nullable ByteBuffer state) {
     this.index = index;
     this.epoch = epoch;
     this.endOffset = endOffset;
     this.logStartOffset = logStartOffset;
+    this.remoteIndex = remoteIndex;
     this.state = state;
   }
 
@@ -44,7 +59,7 @@ public final class ShardSnapshot {
   static ShardSnapshot createEmpty(ShardLog log) {
     long index = log.getFirstIndex() - 1;
     return new ShardSnapshot(
-        index, log.getEpochAt(index), log.getStartOffset(), log.getStartOffset(), null);
+        index, log.getEpochAt(index), log.getStartOffset(), 0, RemoteIndex.EMPTY, null);
   }
 
   /** Decodes {@code stored}, or throws {@link DecodeException}. */
@@ -54,7 +69,7 @@ public final class ShardSnapshot {
     }
     WireReader reader = new WireReader(stored.state());
     byte version = reader.readByte();
-    if (version != FORMAT_VERSION) {
+    if (version != FORMAT_VERSION && version != TIERED_FORMAT_VERSION) {
       throw new DecodeException("unsupported snapshot version=" + version);
     }
     return new ShardSnapshot(
@@ -62,6 +77,7 @@ public final class ShardSnapshot {
         reader.readInt(),
         reader.readLong(),
         reader.readLong(),
+        version == FORMAT_VERSION ? RemoteIndex.EMPTY : RemoteIndex.decode(reader.getBuffer()),
         reader.readSlice(reader.getBuffer().remaining()));
   }
 
@@ -70,11 +86,33 @@ public final class ShardSnapshot {
       return new Snapshot(0, new byte[0]);
     }
     return new Snapshot(
-        index, beginEncoding(epoch, endOffset, logStartOffset).writeRaw(state).toByteArray());
+        index,
+        beginEncoding(epoch, endOffset, logStartOffset, remoteIndex).writeRaw(state).toByteArray());
   }
 
   /** Returns a writer that holds the header, and to which the state is to be appended. */
-  static WireWriter beginEncoding(int epoch, long endOffset, long logStartOffset) {
+  static WireWriter beginEncoding(
+      int epoch, long endOffset, long logStartOffset, RemoteIndex remoteIndex) {
+    return remoteIndex.equals(RemoteIndex.EMPTY)
+        ? beginEncoding(epoch, endOffset, logStartOffset)
+        : beginTieredEncoding(epoch, endOffset, logStartOffset, remoteIndex);
+  }
+
+  /** The entry that held {@code remoteIndex} proves that its version is active. */
+  @Since(ClusterVersion.V3)
+  private static WireWriter beginTieredEncoding(
+      int epoch, long endOffset, long logStartOffset, RemoteIndex remoteIndex) {
+    return new WireWriter()
+        .setClusterVersion(ClusterVersion.V3)
+        .writeByte(TIERED_FORMAT_VERSION)
+        .writeInt(epoch)
+        .writeLong(endOffset)
+        .writeLong(logStartOffset)
+        .writeRaw(remoteIndex.encode())
+        .setClusterVersion(ClusterVersion.OLDEST);
+  }
+
+  private static WireWriter beginEncoding(int epoch, long endOffset, long logStartOffset) {
     return new WireWriter()
         .writeByte(FORMAT_VERSION)
         .writeInt(epoch)
@@ -96,6 +134,10 @@ public final class ShardSnapshot {
 
   public long getLogStartOffset() {
     return logStartOffset;
+  }
+
+  public RemoteIndex getRemoteIndex() {
+    return remoteIndex;
   }
 
   public @Nullable ByteBuffer getState() {

@@ -3,6 +3,7 @@ package io.onelog.replication.log;
 import io.onelog.replication.SlicedTask;
 import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.context.ReplicationEvent;
+import io.onelog.replication.remote.RemoteIndex;
 import io.onelog.storage.ShardLog;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,11 +19,13 @@ public final class SnapshotWriter {
   /** Small entries make a snapshot due early, because replay costs CPU time per entry. */
   private static final int SNAPSHOT_INTERVAL_ENTRIES = 4096;
 
-  private record EncodedSnapshot(long index, long logStartOffset, List<byte[]> parts) {}
+  private record EncodedSnapshot(
+      long index, long logStartOffset, RemoteIndex remoteIndex, List<byte[]> parts) {}
 
   private final ReplicationContext context;
   private final ShardLog log;
   private final StateMachineDriver driver;
+  private final RemoteTier remoteTier;
   private @Nullable EncodedSnapshot pendingSnapshot;
   private @Nullable SlicedTask encoding;
   private boolean writing;
@@ -30,10 +33,12 @@ public final class SnapshotWriter {
   private int lastSnapshotBytes;
   private long appliedBytesAtSnapshot;
 
-  SnapshotWriter(ReplicationContext context, ShardLog log, StateMachineDriver driver) {
+  SnapshotWriter(
+      ReplicationContext context, ShardLog log, StateMachineDriver driver, RemoteTier remoteTier) {
     this.context = context;
     this.log = log;
     this.driver = driver;
+    this.remoteTier = remoteTier;
   }
 
   /** Makes a snapshot due, however little the log has grown. */
@@ -64,8 +69,11 @@ public final class SnapshotWriter {
     requested = false;
     appliedBytesAtSnapshot = driver.getAppliedBytes();
     long logStartOffset = driver.getAppliedLogStartOffset();
+    RemoteIndex remoteIndex = remoteTier.getIndex();
     SlicedTask started =
-        driver.beginSnapshot((parts, index) -> onEncoded(parts, index, logStartOffset));
+        driver.beginSnapshot(
+            (parts, index) ->
+                onEncoded(new EncodedSnapshot(index, logStartOffset, remoteIndex, parts)));
     encoding = started;
     context
         .getSlices()
@@ -73,10 +81,11 @@ public final class SnapshotWriter {
     return encoding == null ? lastSnapshotBytes : context.getLimits().chunkBytes();
   }
 
-  private void onEncoded(List<byte[]> parts, long index, long logStartOffset) {
+  private void onEncoded(EncodedSnapshot snapshot) {
     encoding = null;
-    pendingSnapshot = new EncodedSnapshot(index, logStartOffset, parts);
-    lastSnapshotBytes = Math.toIntExact(parts.stream().mapToLong(part -> part.length).sum());
+    pendingSnapshot = snapshot;
+    lastSnapshotBytes =
+        Math.toIntExact(snapshot.parts().stream().mapToLong(part -> part.length).sum());
   }
 
   /** Starts to write the pending snapshot if its index is committed and durable. */
@@ -95,6 +104,7 @@ public final class SnapshotWriter {
           writing = false;
           if (isWritten) {
             driver.setSnapshotLogStartOffset(snapshot.logStartOffset());
+            remoteTier.setStoredIndex(snapshot.remoteIndex());
             context.countEvent(ReplicationEvent.SNAPSHOTS_WRITTEN);
           }
         });

@@ -7,6 +7,7 @@ import io.onelog.core.codec.WireWriter;
 import io.onelog.replication.ShardStateMachine;
 import io.onelog.replication.SlicedTask;
 import io.onelog.replication.context.ReplicationContext;
+import io.onelog.replication.remote.RemoteIndex;
 import io.onelog.storage.Entry;
 import io.onelog.storage.EntryType;
 import io.onelog.storage.IoClass;
@@ -41,6 +42,7 @@ public final class StateMachineDriver {
   private final ReplicationContext context;
   private final ShardLog log;
   private final ShardStateMachine stateMachine;
+  private final RemoteTier remoteTier;
   private final LogRepairer repairer;
   private final Runnable progressListener;
   private Phase phase = Phase.UNLOADED;
@@ -68,11 +70,13 @@ public final class StateMachineDriver {
       ReplicationContext context,
       ShardLog log,
       ShardStateMachine stateMachine,
+      RemoteTier remoteTier,
       LogRepairer repairer,
       Runnable progressListener) {
     this.context = context;
     this.log = log;
     this.stateMachine = stateMachine;
+    this.remoteTier = remoteTier;
     this.repairer = repairer;
     this.progressListener = progressListener;
   }
@@ -220,9 +224,10 @@ public final class StateMachineDriver {
     long index = next.getIndex() - 1;
     long endOffset = next.getBaseOffset();
     // The LOG_START entry for the deleted segments may have been lost.
-    logStartOffset = Math.max(logStartOffset, log.getStartOffset());
+    logStartOffset = Math.max(logStartOffset, remoteTier.getFirstOffset());
     WireWriter output =
-        ShardSnapshot.beginEncoding(log.getEpochAt(index), endOffset, logStartOffset);
+        ShardSnapshot.beginEncoding(
+            log.getEpochAt(index), endOffset, logStartOffset, remoteTier.getIndex());
     log.setCommitPoint(index, endOffset);
     stateMachine.onEntriesLost();
     int startedAttempt = attempt;
@@ -251,6 +256,8 @@ public final class StateMachineDriver {
     appliedEpoch = snapshot.getEpoch();
     logStartOffset = snapshot.getLogStartOffset();
     snapshotLogStartOffset = logStartOffset;
+    remoteTier.setAppliedIndex(snapshot.getRemoteIndex());
+    remoteTier.setStoredIndex(snapshot.getRemoteIndex());
     logStartIndex = appliedIndex;
     if (hasAppliedEntry()) {
       log.setCommitPoint(appliedIndex, snapshot.getEndOffset());
@@ -267,7 +274,8 @@ public final class StateMachineDriver {
     long index = appliedIndex;
     List<byte[]> parts = new ArrayList<>();
     WireWriter output =
-        ShardSnapshot.beginEncoding(appliedEpoch, log.getEndOffset(), logStartOffset);
+        ShardSnapshot.beginEncoding(
+            appliedEpoch, log.getEndOffset(), logStartOffset, remoteTier.getIndex());
     int headerBytes = output.getSize();
     SlicedTask encoding = stateMachine.beginSnapshot(output);
     return sliceBytes -> {
@@ -387,6 +395,8 @@ public final class StateMachineDriver {
       if (!isRebuilding() || !hasSkippedChanges || stateMachine.toleratesLostEntries()) {
         stateMachine.apply(entry);
       }
+    } else if (entry.getType() == EntryType.REMOTE_INDEX) {
+      remoteTier.setAppliedIndex(RemoteIndex.decode(entry.sliceState()));
     } else if (entry.getType() == EntryType.LOG_START && !mayDependOnLostPass(entry)) {
       committedLogStartOffset = getCommittedLogStartOffset();
       logStartOffset = Math.max(logStartOffset, entry.sliceState().getLong());

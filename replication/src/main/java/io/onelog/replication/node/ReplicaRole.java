@@ -196,12 +196,14 @@ final class ReplicaRole {
       retentionEnforcer.enforceRetention(config);
     }
     if (!installer.isInstalling()) {
+      long retainedIndex = leaderState == null ? Long.MAX_VALUE : leaderState.getRetainedIndex();
       log.deleteObsoleteSegments(
           deletableOffset.updateOffset(
-              log.getLogStartOffset(),
+              log.getCertainLogStartOffset(),
               stream.isSealed() ? 0 : config.segments().deleteDelayMs(),
               nowNanos),
-          leaderState == null ? Long.MAX_VALUE : leaderState.getRetainedIndex());
+          retainedIndex);
+      log.evictUploadedSegments(config, retainedIndex);
     }
   }
 

@@ -22,6 +22,8 @@ import io.onelog.replication.follower.AckSender;
 import io.onelog.replication.leader.GroupCommit;
 import io.onelog.replication.leader.LeaderState;
 import io.onelog.replication.protocol.EntryCheckResponse;
+import io.onelog.replication.remote.RemoteStore;
+import io.onelog.replication.remote.UploadableLog;
 import io.onelog.storage.LogStore;
 import io.onelog.storage.ShardLog;
 import io.onelog.transport.Messenger;
@@ -107,6 +109,21 @@ public final class ReplicationService implements ReadableReplicas {
   @Override
   public @Nullable Replica getReplica(ShardId shardId) {
     return replicas.getReplica(shardId);
+  }
+
+  /** Lets the replicas read uploaded entries, and delete their local copies. */
+  public void setRemoteStore(RemoteStore store) {
+    context.setRemoteStore(store);
+  }
+
+  /** Returns the shards of which this loop is the ready leader. */
+  public List<UploadableLog> listUploadableLogs() {
+    return replicas.getReplicas().stream()
+        .map(replica -> replica.getRole().getLeadership())
+        .filter(Objects::nonNull)
+        .<UploadableLog>map(LeaderState::getUploads)
+        .filter(UploadableLog::isLeader)
+        .toList();
   }
 
   /** Serves reads by the images of {@code savedView} until this boot has registered. */

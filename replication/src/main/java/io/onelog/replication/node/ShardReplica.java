@@ -20,6 +20,7 @@ import io.onelog.replication.leader.LeaderState;
 import io.onelog.replication.log.CommittedLogReader;
 import io.onelog.replication.log.EpochHistories;
 import io.onelog.replication.log.ReplicaLog;
+import io.onelog.replication.remote.RemoteIndex;
 import io.onelog.storage.IoClass;
 import io.onelog.storage.SegmentSummary;
 import java.nio.ByteBuffer;
@@ -183,6 +184,16 @@ final class ShardReplica implements Replica {
   @Override
   public long getLogStartOffset() {
     return log.getLogStartOffset();
+  }
+
+  @Override
+  public long getLocalStartOffset() {
+    return Math.max(log.getLogStartOffset(), log.getStoredLog().getStartOffset());
+  }
+
+  @Override
+  public RemoteIndex getRemoteIndex() {
+    return log.getRemoteTier().getIndex();
   }
 
   @Override

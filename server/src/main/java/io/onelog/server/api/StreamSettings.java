@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.onelog.metadata.CleanupConfig;
 import io.onelog.metadata.ExpiryStart;
 import io.onelog.metadata.StreamConfig;
+import io.onelog.metadata.TieringConfig;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.server.http.ApiException;
 import io.onelog.server.http.ApiException.Code;
@@ -24,11 +25,15 @@ public record StreamSettings(
     @Nullable Long maxUnreadMs,
     @Nullable Long maxUnreadBytes,
     @Nullable Long messageExpirySeconds,
-    @Nullable ExpiryStart messageExpiryFrom) {
+    @Nullable ExpiryStart messageExpiryFrom,
+    @Nullable Boolean remoteStorage,
+    @Nullable Long localRetentionMs,
+    @Nullable Long localRetentionBytes) {
 
   /** Returns {@code config} with these settings. The controller checks the retention limits. */
   StreamConfig applyTo(StreamConfig config) {
     CleanupConfig cleanup = config.cleanup();
+    TieringConfig tiering = config.getTiering();
     try {
       return config
           .withTemplate(template == null ? config.template() : TopicTemplate.parse(template))
@@ -38,6 +43,11 @@ public record StreamSettings(
           .withDeleteUnread(requireNonNullElse(deleteUnread, config.deleteUnread()))
           .withMaxUnreadMs(requireNonNullElse(maxUnreadMs, config.maxUnreadMs()))
           .withMaxUnreadBytes(requireNonNullElse(maxUnreadBytes, config.maxUnreadBytes()))
+          .withTiering(
+              new TieringConfig(
+                  requireNonNullElse(remoteStorage, tiering.isEnabled()),
+                  requireNonNullElse(localRetentionMs, tiering.localRetentionMs()),
+                  requireNonNullElse(localRetentionBytes, tiering.localRetentionBytes())))
           .withMessageExpiryStart(
               requireNonNullElse(messageExpiryFrom, config.messageExpiryStart()))
           .withMessageExpirySeconds(

@@ -5,6 +5,7 @@ import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.remote.RemoteRange;
+import java.util.Locale;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,11 @@ public record ShardDirectory(ShardId shardId, UUID streamUuid, int logGeneration
         + "-"
         + logGeneration
         + "/";
+  }
+
+  /** Returns a lower bound of the keys of the objects that end at or after {@code endOffset}. */
+  public String getFirstKey(long endOffset) {
+    return getPrefix() + String.format(Locale.ROOT, "%019d", endOffset);
   }
 
   public String getKey(RemoteRange range) {

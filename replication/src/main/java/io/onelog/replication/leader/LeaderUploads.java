@@ -1,0 +1,195 @@
+package io.onelog.replication.leader;
+
+import static io.onelog.core.Invariants.checkInvariant;
+
+import io.onelog.core.ShardId;
+import io.onelog.core.codec.ClusterVersion;
+import io.onelog.replication.ResultCallback;
+import io.onelog.replication.context.ReplicationContext;
+import io.onelog.replication.log.CommittedLogReader;
+import io.onelog.replication.log.ReplicaLog;
+import io.onelog.replication.remote.RemoteIndex;
+import io.onelog.replication.remote.RemoteRange;
+import io.onelog.replication.remote.UploadableLog;
+import io.onelog.storage.EntryType;
+import io.onelog.storage.IoClass;
+import io.onelog.storage.SegmentSummary;
+import io.onelog.storage.ShardLog;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The uploads of one epoch, and retention's view of the log across both tiers. */
+public final class LeaderUploads implements UploadableLog {
+  private final ReplicationContext context;
+  private final LeaderState leaderState;
+  private final ReplicaLog log;
+  private final ShardLog storedLog;
+  private final CommittedLogReader reader;
+  private RemoteIndex expandedIndex = RemoteIndex.EMPTY;
+  private List<RemoteRange> expandedRanges = List.of();
+
+  LeaderUploads(ReplicationContext context, LeaderState leaderState) {
+    this.context = context;
+    this.leaderState = leaderState;
+    this.log = leaderState.getLog();
+    this.storedLog = log.getStoredLog();
+    this.reader = new CommittedLogReader(context.getLoop(), log);
+  }
+
+  @Override
+  public ShardId getShardId() {
+    return log.getShardId();
+  }
+
+  @Override
+  public int getEpoch() {
+    return leaderState.getEpoch();
+  }
+
+  @Override
+  public boolean isLeader() {
+    return leaderState.isReady();
+  }
+
+  @Override
+  public boolean isTiered() {
+    return log.getRemoteTier().isTiered();
+  }
+
+  @Override
+  public boolean canCommit() {
+    return leaderState.isAvailableForRemovals();
+  }
+
+  @Override
+  public RemoteIndex getRemoteIndex() {
+    return log.getRemoteTier().getIndex();
+  }
+
+  @Override
+  public long getLogStartOffset() {
+    return log.getLogStartOffset();
+  }
+
+  @Override
+  public long getCommitIndex() {
+    return log.getCommitIndex();
+  }
+
+  @Override
+  public long estimatePendingBytes() {
+    long uploadOffset = getUploadOffset();
+    if (uploadOffset >= log.getCommitOffset()) {
+      return 0;
+    }
+    double pendingBytes = 1;
+    for (SegmentSummary segment : storedLog.getSegments()) {
+      if (segment.endOffset() > uploadOffset) {
+        long recordCount = Math.max(1, segment.endOffset() - segment.baseOffset());
+        pendingBytes +=
+            segment.sizeBytes()
+                * Math.min(1, (double) (segment.endOffset() - uploadOffset) / recordCount);
+      }
+    }
+    return (long) pendingBytes;
+  }
+
+  @Override
+  public boolean hasEntry(long index, int epoch) {
+    return log.hasEntry(index, epoch);
+  }
+
+  @Override
+  public void readPendingEntries(Consumer<@Nullable ByteBuffer> callback) {
+    long startOffset = log.getLogStartOffset();
+    if (getRemoteIndex().getEndOffset() > startOffset) {
+      readEntries(
+          Math.max(getRemoteIndex().getLastIndex() + 1, storedLog.getFirstIndex()), callback);
+    } else {
+      reader.readLocalEntries(
+          read ->
+              storedLog.readByOffset(
+                  startOffset, context.getLimits().chunkBytes(), IoClass.HISTORICAL, read),
+          callback);
+    }
+  }
+
+  @Override
+  public void readEntries(long index, Consumer<@Nullable ByteBuffer> callback) {
+    reader.readLocalEntries(
+        read ->
+            storedLog.readByIndex(
+                index, context.getLimits().chunkBytes(), IoClass.HISTORICAL, read),
+        callback);
+  }
+
+  @Override
+  public void commitRemoteIndex(RemoteIndex index, ResultCallback callback) {
+    if (!isLeader()) {
+      context.getLoop().execute(() -> callback.onResult(false));
+      return;
+    }
+    context.getVersionGate().requireActive(ClusterVersion.V3, "an object store");
+    checkInvariant(
+        index.getLastIndex() <= log.getCommitIndex()
+            && index.findFirstOffset(storedLog.getStartOffset()) <= log.getLogStartOffset()
+            && Math.max(index.getEndOffset(), index.startOffset())
+                >= getRemoteIndex().getEndOffset(),
+        "%s does not continue %s, logStartOffset=%d, commitIndex=%d, shardId=%s",
+        index,
+        getRemoteIndex(),
+        log.getLogStartOffset(),
+        log.getCommitIndex(),
+        getShardId());
+    leaderState.commitControlEntry(EntryType.REMOTE_INDEX, index.encode(), callback);
+  }
+
+  @Override
+  public void setExpandedRanges(RemoteIndex index, List<RemoteRange> ranges) {
+    expandedIndex = index;
+    expandedRanges = ranges;
+  }
+
+  /**
+   * Returns the ranges that only the store holds, followed by the local segments. A range that
+   * overlaps those is cut, and counts no byte that they might count.
+   */
+  List<SegmentSummary> listSegmentsOfBothTiers() {
+    List<SegmentSummary> localSegments = storedLog.getSegments();
+    long localStartOffset = storedLog.getStartOffset();
+    if (log.getLogStartOffset() >= localStartOffset) {
+      return localSegments;
+    }
+    RemoteIndex index = getRemoteIndex();
+    return Stream.concat(
+            (index.equals(expandedIndex) ? expandedRanges : index.ranges())
+                .stream()
+                    .map(RemoteRange::entries)
+                    .filter(range -> range.baseOffset() < localStartOffset)
+                    .map(range -> cutAtLocalStart(range, localSegments)),
+            localSegments.stream())
+        .toList();
+  }
+
+  private SegmentSummary cutAtLocalStart(SegmentSummary range, List<SegmentSummary> localSegments) {
+    if (range.endOffset() <= storedLog.getStartOffset()) {
+      return range;
+    }
+    long overlapBytes =
+        localSegments.stream()
+            .takeWhile(segment -> segment.firstIndex() <= range.lastIndex())
+            .mapToLong(SegmentSummary::sizeBytes)
+            .sum();
+    return new SegmentSummary(
+        range.firstIndex(),
+        storedLog.getFirstIndex() - 1,
+        range.baseOffset(),
+        storedLog.getStartOffset(),
+        range.maxTimestamp(),
+        range.maxElapsedMillis(),
+        Math.max(0, range.sizeBytes() - overlapBytes));
+  }
+}

@@ -1,0 +1,200 @@
+package io.onelog.replication.log;
+
+import io.onelog.metadata.StreamConfig;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.TieringConfig;
+import io.onelog.replication.ShardStateMachine;
+import io.onelog.replication.context.ReplicationContext;
+import io.onelog.replication.protocol.SnapshotChunk.LogOrigin;
+import io.onelog.replication.remote.RemoteIndex;
+import io.onelog.replication.remote.RemoteLogReader;
+import io.onelog.replication.remote.RemoteStore;
+import io.onelog.storage.Entry;
+import io.onelog.storage.EpochStart;
+import io.onelog.storage.IoClass;
+import io.onelog.storage.ReadCallback;
+import io.onelog.storage.SegmentSummary;
+import io.onelog.storage.ShardLog;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * One replica's view of its uploaded entries, and the choice of the local copies that it can spare.
+ * Entries leave the disk only if the stored snapshot lists their objects, so a restart or a new
+ * replica that has a snapshot knows where all earlier entries are.
+ */
+public final class RemoteTier {
+  /** A follower skips the uploaded entries if it lacks more than this many snapshot intervals. */
+  private static final int MAX_COPIED_SNAPSHOT_INTERVALS = 4;
+
+  private final ReplicationContext context;
+  private final ShardLog log;
+  private final ShardStateMachine stateMachine;
+  private RemoteIndex appliedIndex = RemoteIndex.EMPTY;
+
+  /** That of the stored snapshot, or an earlier one. */
+  private RemoteIndex storedIndex = RemoteIndex.EMPTY;
+
+  RemoteTier(ReplicationContext context, ShardLog log, ShardStateMachine stateMachine) {
+    this.context = context;
+    this.log = log;
+    this.stateMachine = stateMachine;
+  }
+
+  /**
+   * Returns the last applied index. Even if that is uncommitted, its objects have been verified.
+   */
+  public RemoteIndex getIndex() {
+    return appliedIndex;
+  }
+
+  void setAppliedIndex(RemoteIndex index) {
+    appliedIndex = index;
+  }
+
+  void setStoredIndex(RemoteIndex index) {
+    storedIndex = index;
+  }
+
+  /** Returns the first offset that the disk or the store holds. */
+  long getFirstOffset() {
+    return appliedIndex.findFirstOffset(log.getStartOffset());
+  }
+
+  /** Returns whether entries are uploaded. Compaction needs its chunks on disk. */
+  public boolean isTiered() {
+    StreamInfo stream = context.getMetadata().getStoredStream(log.getShardId().streamId());
+    return context.getRemoteStore() != null
+        && stream != null
+        && !stream.isInternal()
+        && stream.config().getTiering().isEnabled()
+        && !stateMachine.keepsCompactedRecords();
+  }
+
+  /**
+   * Returns the last entry of the segments that {@code config} and the free space can spare, or 0.
+   */
+  long findLastEvictableIndex(StreamConfig config) {
+    if (appliedIndex.getLastIndex() < log.getFirstIndex() || !isTiered()) {
+      return 0;
+    }
+    List<SegmentSummary> segments = log.getSegments();
+    long evictableOffset =
+        SegmentExpiry.findExpiredOffset(
+            segments, _ -> false, context.getStore().getWritableBytes());
+    if (isStoreAvailable()) {
+      evictableOffset = Math.max(evictableOffset, findLocallyExpiredOffset(segments, config));
+    }
+    long lastIndex = 0;
+    for (SegmentSummary segment : segments) {
+      if (segment.endOffset() > evictableOffset
+          || segment.lastIndex() > appliedIndex.getLastIndex()) {
+        break;
+      }
+      lastIndex = segment.lastIndex();
+    }
+    return lastIndex;
+  }
+
+  /** A timestamp in the future does not keep the segments that follow it on the disk. */
+  private long findLocallyExpiredOffset(List<SegmentSummary> segments, StreamConfig config) {
+    TieringConfig tiering = config.getTiering();
+    long oldestKeptMillis =
+        SegmentExpiry.computeOldestKeptMillis(
+            context.getLoop().getClock(),
+            TieringConfig.resolveLimit(tiering.localRetentionMs(), config.retentionMs()));
+    long oldEndOffset =
+        segments.stream()
+            .filter(segment -> segment.maxElapsedMillis() != Entry.NO_TIMESTAMP)
+            .filter(segment -> segment.maxElapsedMillis() < oldestKeptMillis)
+            .mapToLong(SegmentSummary::endOffset)
+            .max()
+            .orElse(0);
+    return SegmentExpiry.findExpiredOffset(
+        segments,
+        segment -> segment.endOffset() <= oldEndOffset,
+        TieringConfig.resolveLimit(tiering.localRetentionBytes(), config.retentionBytes()));
+  }
+
+  /** Returns the last entry whose object the stored snapshot lists, or 0. */
+  long getLastStoredIndex() {
+    return storedIndex.getLastIndex();
+  }
+
+  /** Returns where the log of a follower starts once it has installed the stored snapshot. */
+  public LogOrigin getSnapshotOrigin() {
+    List<EpochStart> epochs = List.copyOf(log.getEpochHistory());
+    return canSkipUploadedEntries()
+        ? new LogOrigin(storedIndex.getLastIndex() + 1, storedIndex.getEndOffset(), epochs)
+        : new LogOrigin(log.getFirstIndex(), log.getStartOffset(), epochs);
+  }
+
+  /**
+   * Returns whether a follower that needs entry {@code nextIndex} does better with the snapshot.
+   */
+  public boolean isFarBehindUploads(long nextIndex) {
+    long lastIndex = storedIndex.getLastIndex();
+    if (nextIndex > lastIndex || !canSkipUploadedEntries()) {
+      return false;
+    }
+    long skippedBytes =
+        log.getSegments().stream()
+            .filter(
+                segment -> segment.firstIndex() >= nextIndex && segment.lastIndex() <= lastIndex)
+            .mapToLong(SegmentSummary::sizeBytes)
+            .sum();
+    return nextIndex <= log.getFirstIndex()
+        || skippedBytes
+            > (long) MAX_COPIED_SNAPSHOT_INTERVALS * context.getLimits().snapshotIntervalBytes();
+  }
+
+  private boolean canSkipUploadedEntries() {
+    return storedIndex.getLastIndex() >= log.getFirstIndex() && isTiered() && isStoreAvailable();
+  }
+
+  private boolean isStoreAvailable() {
+    RemoteStore store = context.getRemoteStore();
+    return store != null && store.isAvailable().getAsBoolean();
+  }
+
+  /** As {@link RemoteLogReader#readByOffset}. */
+  void readByOffset(long offset, int maxBytes, IoClass ioClass, ReadCallback callback) {
+    startRead(
+        callback,
+        reader ->
+            reader.readByOffset(
+                log.getShardId(), appliedIndex, offset, maxBytes, ioClass, callback));
+  }
+
+  /** As {@link RemoteLogReader#readByIndex}. */
+  void readByIndex(long index, int maxBytes, ReadCallback callback) {
+    startRead(
+        callback,
+        reader -> reader.readByIndex(log.getShardId(), appliedIndex, index, maxBytes, callback));
+  }
+
+  /**
+   * As {@link RemoteLogReader#findByTimestamp}, in the ranges that the disk does not hold whole.
+   */
+  void findByTimestamp(long timestamp, long minOffset, ReadCallback callback) {
+    RemoteIndex evicted =
+        new RemoteIndex(
+            appliedIndex.startOffset(),
+            appliedIndex.ranges().stream()
+                .filter(range -> range.entries().baseOffset() < log.getStartOffset())
+                .toList());
+    startRead(
+        callback,
+        reader ->
+            reader.findByTimestamp(log.getShardId(), evicted, timestamp, minOffset, callback));
+  }
+
+  private void startRead(ReadCallback callback, Consumer<RemoteLogReader> read) {
+    RemoteStore store = context.getRemoteStore();
+    if (store == null) {
+      context.getLoop().execute(() -> callback.onDamaged(0, 0));
+    } else {
+      read.accept(store.reader());
+    }
+  }
+}

@@ -1,0 +1,11 @@
+package io.onelog.replication.remote;
+
+import java.util.function.BooleanSupplier;
+
+/**
+ * What a loop's replicas know of the object store.
+ *
+ * @param isAvailable whether the store answers and belongs to this cluster. Otherwise replicas keep
+ *     their local copies for as long as their disks allow.
+ */
+public record RemoteStore(RemoteLogReader reader, BooleanSupplier isAvailable) {}

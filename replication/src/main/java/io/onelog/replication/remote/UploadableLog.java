@@ -1,0 +1,66 @@
+package io.onelog.replication.remote;
+
+import io.onelog.core.ShardId;
+import io.onelog.replication.ResultCallback;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A shard as its uploader sees it, for one epoch in which this node leads it. */
+public interface UploadableLog {
+  ShardId getShardId();
+
+  int getEpoch();
+
+  /**
+   * Returns whether this node is still the ready leader of {@link #getEpoch}, as far as it knows.
+   */
+  boolean isLeader();
+
+  /** Returns whether the stream's settings and state permit uploads. */
+  boolean isTiered();
+
+  /** Returns whether {@link #commitRemoteIndex} can be expected to succeed, also on full disks. */
+  boolean canCommit();
+
+  RemoteIndex getRemoteIndex();
+
+  long getLogStartOffset();
+
+  long getCommitIndex();
+
+  /** Returns the offset after the records that are uploaded or deleted. */
+  default long getUploadOffset() {
+    return Math.max(getRemoteIndex().getEndOffset(), getLogStartOffset());
+  }
+
+  /**
+   * Returns about how many bytes follow {@link #getUploadOffset}, or 0 if no committed record does.
+   */
+  long estimatePendingBytes();
+
+  /** Returns whether the log holds, or once held, the entry with this index and epoch. */
+  boolean hasEntry(long index, int epoch);
+
+  /**
+   * Reads from the disk the first entries that are neither uploaded nor deleted. {@code callback}
+   * gets borrowed entries, which may be uncommitted, or null if they cannot be read.
+   */
+  void readPendingEntries(Consumer<@Nullable ByteBuffer> callback);
+
+  /** As {@link #readPendingEntries}, from entry {@code index}. */
+  void readEntries(long index, Consumer<@Nullable ByteBuffer> callback);
+
+  /**
+   * Replaces the remote index. Its objects must have been verified, and the previous call must have
+   * ended. The callback fails only with the leadership, and never runs during the call.
+   */
+  void commitRemoteIndex(RemoteIndex index, ResultCallback callback);
+
+  /**
+   * Lets retention see into the oldest manifests of {@code index}: {@code ranges} covers its
+   * retained entries, and starts with a range of level 0.
+   */
+  void setExpandedRanges(RemoteIndex index, List<RemoteRange> ranges);
+}

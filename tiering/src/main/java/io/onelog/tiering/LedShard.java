@@ -1,0 +1,86 @@
+package io.onelog.tiering;
+
+import io.onelog.replication.remote.RemoteIndex;
+import io.onelog.replication.remote.UploadableLog;
+import io.onelog.tiering.access.StoreClient;
+import io.onelog.tiering.collection.ShardCollector;
+import io.onelog.tiering.layout.RangeFinder;
+import io.onelog.tiering.layout.ShardDirectory;
+
+/** What {@link ShardTiering} knows of one leadership. At most one of its tasks runs at a time. */
+final class LedShard {
+  private static final long NOT_PENDING = Long.MAX_VALUE;
+
+  final UploadableLog log;
+  final ShardDirectory directory;
+  final ShardCollector collector;
+  boolean isBusy;
+  long retryAtNanos;
+  long collectAtNanos;
+  private final RangeFinder finder;
+  private long pendingBytes;
+  private long pendingSinceNanos = NOT_PENDING;
+  private long nextSequence;
+  private boolean isExpanding;
+  private RemoteIndex expandedIndex = RemoteIndex.EMPTY;
+  private long expandedEndOffset;
+
+  /** A random {@code firstSequence} keeps a copy of the cluster from writing the same keys. */
+  LedShard(
+      UploadableLog log,
+      ShardDirectory directory,
+      StoreClient client,
+      RangeFinder finder,
+      long firstSequence) {
+    this.log = log;
+    this.directory = directory;
+    this.finder = finder;
+    this.collector = new ShardCollector(client, finder, log, directory);
+    this.nextSequence = firstSequence;
+  }
+
+  long takeSequence() {
+    return nextSequence++;
+  }
+
+  long getPendingBytes() {
+    return pendingBytes;
+  }
+
+  /** Returns for how long records have been waiting without any upload, or 0. */
+  long getWaitNanos(long nowNanos) {
+    return pendingSinceNanos == NOT_PENDING ? 0 : nowNanos - pendingSinceNanos;
+  }
+
+  void measurePendingRecords(long nowNanos) {
+    pendingBytes = log.isTiered() ? log.estimatePendingBytes() : 0;
+    pendingSinceNanos = pendingBytes == 0 ? NOT_PENDING : Math.min(pendingSinceNanos, nowNanos);
+  }
+
+  /** Notes that everything which was committed at {@code startNanos} has been uploaded. */
+  void onCaughtUp(long startNanos) {
+    pendingSinceNanos = startNanos;
+  }
+
+  /** Gives retention the ranges of the oldest manifest, so that it can pass them one by one. */
+  void expandOldestManifest() {
+    RemoteIndex index = log.getRemoteIndex();
+    long startOffset = log.getLogStartOffset();
+    if (isExpanding || (index.equals(expandedIndex) && startOffset < expandedEndOffset)) {
+      return;
+    }
+    isExpanding = true;
+    finder.findRanges(
+        directory,
+        index.ranges(),
+        range -> range.endOffset() > startOffset,
+        ranges -> {
+          isExpanding = false;
+          expandedIndex = index;
+          expandedEndOffset =
+              ranges.isEmpty() ? Long.MAX_VALUE : ranges.getFirst().entries().endOffset();
+          log.setExpandedRanges(index, ranges);
+        },
+        _ -> isExpanding = false);
+  }
+}

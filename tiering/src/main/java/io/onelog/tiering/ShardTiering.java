@@ -1,0 +1,279 @@
+package io.onelog.tiering;
+
+import io.micrometer.core.instrument.Counter;
+import io.onelog.core.Environment;
+import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.MetadataView;
+import io.onelog.metadata.SegmentConfig;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.replication.remote.RemoteRange;
+import io.onelog.replication.remote.UploadableLog;
+import io.onelog.tiering.access.StoreClient;
+import io.onelog.tiering.layout.RangeEncoder;
+import io.onelog.tiering.layout.RangeFinder;
+import io.onelog.tiering.layout.ShardDirectory;
+import io.onelog.tiering.upload.RangeUpload;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Schedules the uploads and collections of the shards that one loop leads. No write waits for it.
+ * Shards take turns, within a limit on the tasks and on the bytes that they hold in memory.
+ */
+public final class ShardTiering {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ShardTiering.class);
+  private static final Duration MAX_TICK_INTERVAL = Duration.ofSeconds(1);
+  private static final int MAX_TASK_COUNT = 8;
+
+  /** The consecutive failures of one kind of task that make a problem. */
+  private static final int LASTING_FAILURE_COUNT = 3;
+
+  private final EventLoop loop;
+  private final TieringServiceConfig config;
+  private final StoreClient client;
+  private final RangeFinder finder;
+  private final MetadataView view;
+  private final Supplier<List<UploadableLog>> logs;
+  private final Supplier<RangeEncoder> encoders;
+  private final Counter uploadedRanges;
+  private final Counter uploadedBytes;
+  private final Counter failures;
+  private final FailureStreak uploadFailures = new FailureStreak("an upload");
+  private final FailureStreak collectionFailures = new FailureStreak("a collection");
+
+  /** The shard that has waited longest for a task comes first. */
+  private final SequencedMap<UploadableLog, LedShard> shards = new LinkedHashMap<>();
+
+  private int taskCount;
+  private long uploadingBytes;
+  private long pausedUntilNanos;
+  private volatile TieringReport report = new TieringReport(null, 0, 0, List.of());
+
+  /** Starts the timer. {@code logs} supplies the current leaderships. */
+  public ShardTiering(
+      Environment environment,
+      TieringServiceConfig config,
+      StoreClient client,
+      RangeFinder finder,
+      MetadataView view,
+      Supplier<List<UploadableLog>> logs,
+      Supplier<RangeEncoder> encoders) {
+    this.loop = environment.loop();
+    this.config = config;
+    this.client = client;
+    this.finder = finder;
+    this.view = view;
+    this.logs = logs;
+    this.encoders = encoders;
+    uploadedRanges = environment.metrics().counter("onelog.tiering.uploaded.ranges");
+    uploadedBytes = environment.metrics().counter("onelog.tiering.uploaded.bytes");
+    failures = environment.metrics().counter("onelog.tiering.failures");
+    loop.schedulePeriodic(
+        Collections.min(List.of(MAX_TICK_INTERVAL, config.uploadInterval())), this::onTick);
+  }
+
+  /** Returns the state as of the last tick. Thread-safe. */
+  public TieringReport getReport() {
+    return report;
+  }
+
+  private void onTick() {
+    long nowNanos = loop.getMonotonicNanos();
+    shards.keySet().removeIf(log -> !log.isLeader());
+    logs.get().forEach(log -> addShard(log, nowNanos));
+    long pendingBytes = 0;
+    long maxWaitNanos = 0;
+    List<String> missingKeys = new ArrayList<>();
+    for (LedShard shard : shards.values()) {
+      shard.measurePendingRecords(nowNanos);
+      shard.expandOldestManifest();
+      pendingBytes += shard.getPendingBytes();
+      maxWaitNanos = Math.max(maxWaitNanos, shard.getWaitNanos(nowNanos));
+      missingKeys.addAll(shard.collector.listMissingKeys());
+    }
+    if (pendingBytes == 0) {
+      uploadFailures.clearFailures();
+    }
+    if (shards.isEmpty()) {
+      collectionFailures.clearFailures();
+    }
+    report =
+        new TieringReport(
+            uploadFailures.isLasting()
+                ? uploadFailures.getProblem()
+                : collectionFailures.getProblem(),
+            pendingBytes,
+            Math.max(0, Duration.ofNanos(maxWaitNanos).minus(config.uploadInterval()).toMillis()),
+            missingKeys);
+    startTasks();
+  }
+
+  private void addShard(UploadableLog log, long nowNanos) {
+    if (shards.containsKey(log) || log.getShardId().streamId() == StreamInfo.SESSION_STREAM_ID) {
+      return;
+    }
+    ShardDirectory directory = ShardDirectory.find(view.getMetadata(), log.getShardId());
+    if (directory != null) {
+      LedShard shard =
+          new LedShard(log, directory, client, finder, loop.getRandom().nextInt(Integer.MAX_VALUE));
+      shard.collectAtNanos =
+          nowNanos + loop.getRandom().nextLong(config.collectionInterval().toNanos());
+      shards.put(log, shard);
+    }
+  }
+
+  private void startTasks() {
+    long nowNanos = loop.getMonotonicNanos();
+    if (!client.getMonitor().mayUpload() || nowNanos < pausedUntilNanos) {
+      return;
+    }
+    int maxTaskCount = uploadFailures.isLasting() ? 1 : MAX_TASK_COUNT;
+    for (LedShard shard : List.copyOf(shards.values())) {
+      if (taskCount >= maxTaskCount || uploadingBytes >= config.rangeBytes()) {
+        return;
+      }
+      if (shard.isBusy || nowNanos < shard.retryAtNanos || !shard.log.canCommit()) {
+        continue;
+      }
+      if (nowNanos >= shard.collectAtNanos && client.getMonitor().mayDelete()) {
+        startCollection(shard);
+      } else if (isUploadDue(shard, nowNanos)) {
+        shard.measurePendingRecords(nowNanos);
+        if (shard.getPendingBytes() > 0) {
+          startUpload(shard, nowNanos);
+        }
+      }
+    }
+  }
+
+  private boolean isUploadDue(LedShard shard, long nowNanos) {
+    return shard.getPendingBytes() > 0
+        && (shard.getWaitNanos(nowNanos) >= config.uploadInterval().toNanos()
+            || shard.getPendingBytes() >= getTargetBytes(shard));
+  }
+
+  private long getTargetBytes(LedShard shard) {
+    StreamInfo stream = view.getMetadata().getStoredStream(shard.log.getShardId().streamId());
+    long segmentBytes =
+        stream == null ? SegmentConfig.NODE_SIZE_BYTES : stream.config().segments().sizeBytes();
+    return segmentBytes > 0 ? Math.min(segmentBytes, config.rangeBytes()) : config.rangeBytes();
+  }
+
+  private void startUpload(LedShard shard, long startNanos) {
+    long targetBytes = getTargetBytes(shard);
+    long reservedBytes = Math.min(targetBytes, shard.getPendingBytes());
+    long commitIndex = shard.log.getCommitIndex();
+    beginTask(shard, reservedBytes);
+    RangeUpload.Listener listener =
+        new RangeUpload.Listener() {
+          @Override
+          public void onCommitted(RemoteRange range) {
+            uploadedRanges.increment();
+            uploadedBytes.increment(range.entries().sizeBytes());
+            uploadFailures.clearFailures();
+            if (range.entries().lastIndex() >= commitIndex) {
+              shard.onCaughtUp(startNanos);
+            }
+            shard.measurePendingRecords(loop.getMonotonicNanos());
+            endTask(shard, reservedBytes);
+          }
+
+          @Override
+          public void onAbandoned() {
+            shard.retryAtNanos = loop.getMonotonicNanos() + config.checkInterval().toNanos();
+            endTask(shard, reservedBytes);
+          }
+
+          @Override
+          public void onStoreFailed(IOException cause) {
+            uploadFailures.addFailure(cause);
+            pausedUntilNanos = loop.getMonotonicNanos() + config.checkInterval().toNanos();
+            endTask(shard, reservedBytes);
+          }
+        };
+    new RangeUpload(
+            client,
+            shard.log,
+            shard.directory,
+            encoders.get(),
+            shard::takeSequence,
+            targetBytes,
+            config.manifestRangeCount(),
+            listener)
+        .start();
+  }
+
+  private void startCollection(LedShard shard) {
+    beginTask(shard, 0);
+    Runnable onEnded =
+        () -> {
+          shard.collectAtNanos = loop.getMonotonicNanos() + config.collectionInterval().toNanos();
+          endTask(shard, 0);
+        };
+    shard.collector.collectObjects(
+        () -> {
+          collectionFailures.clearFailures();
+          onEnded.run();
+        },
+        cause -> {
+          collectionFailures.addFailure(cause);
+          onEnded.run();
+        });
+  }
+
+  private void beginTask(LedShard shard, long reservedBytes) {
+    shard.isBusy = true;
+    shards.putLast(shard.log, shard);
+    taskCount++;
+    uploadingBytes += reservedBytes;
+  }
+
+  private void endTask(LedShard shard, long reservedBytes) {
+    shard.isBusy = false;
+    taskCount--;
+    uploadingBytes -= reservedBytes;
+    startTasks();
+  }
+
+  /** The failures of one kind of task since its last success. */
+  private final class FailureStreak {
+    private final String subject;
+    private int failureCount;
+    private String lastCause = "";
+
+    FailureStreak(String subject) {
+      this.subject = subject;
+    }
+
+    void addFailure(IOException cause) {
+      failures.increment();
+      lastCause = cause.toString();
+      if (failureCount == 0) {
+        LOGGER.warn(
+            "The object store has failed {}, which will be repeated: {}", subject, lastCause);
+      }
+      failureCount = Math.min(LASTING_FAILURE_COUNT, failureCount + 1);
+    }
+
+    void clearFailures() {
+      failureCount = 0;
+    }
+
+    boolean isLasting() {
+      return failureCount == LASTING_FAILURE_COUNT;
+    }
+
+    @Nullable String getProblem() {
+      return isLasting() ? subject + " keeps failing: " + lastCause : null;
+    }
+  }
+}

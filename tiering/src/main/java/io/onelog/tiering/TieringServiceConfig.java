@@ -1,0 +1,38 @@
+package io.onelog.tiering;
+
+import java.time.Duration;
+
+/**
+ * The sizes and intervals of tiering. No duration but the last affects what is deleted.
+ *
+ * @param rangeBytes the uncompressed size of an object, unless a stream's segments are smaller. A
+ *     loop holds less than twice as much in memory.
+ * @param manifestRangeCount the ranges of one level that a manifest replaces in the remote index
+ * @param maxConnections the requests that a node sends to the store at once
+ * @param uploadInterval how long a committed record waits for its range to fill
+ * @param checkInterval the time between two checks of the store, and the pause after a failed
+ *     upload
+ * @param collectionInterval the time between two searches for a shard's obsolete objects
+ * @param requestTimeout how long a request to the store may take, with its retries
+ * @param deletedStreamRetention how long the objects of a deleted stream remain
+ */
+public record TieringServiceConfig(
+    int rangeBytes,
+    int manifestRangeCount,
+    int maxConnections,
+    Duration uploadInterval,
+    Duration checkInterval,
+    Duration collectionInterval,
+    Duration requestTimeout,
+    Duration deletedStreamRetention) {
+  public static final TieringServiceConfig DEFAULT =
+      new TieringServiceConfig(
+          32 << 20,
+          16,
+          64,
+          Duration.ofMinutes(1),
+          Duration.ofSeconds(5),
+          Duration.ofMinutes(10),
+          Duration.ofMinutes(1),
+          Duration.ofDays(1));
+}

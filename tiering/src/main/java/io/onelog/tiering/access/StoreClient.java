@@ -1,0 +1,134 @@
+package io.onelog.tiering.access;
+
+import io.micrometer.core.instrument.Counter;
+import io.onelog.core.Environment;
+import io.onelog.core.disk.IoExecutor;
+import io.onelog.core.loop.EventLoop;
+import io.onelog.core.object.ObjectStore;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** The writes and deletions of one loop, with the checks that each needs. */
+public final class StoreClient {
+  private final EventLoop loop;
+  private final ObjectStore store;
+  private final StoreMonitor monitor;
+  private final IoExecutor worker;
+  private final Counter writtenBytes;
+  private final Counter deletedObjects;
+
+  /** {@code worker} computes checksums. */
+  public StoreClient(
+      Environment environment, ObjectStore store, StoreMonitor monitor, IoExecutor worker) {
+    this.loop = environment.loop();
+    this.store = store;
+    this.monitor = monitor;
+    this.worker = worker;
+    writtenBytes = environment.metrics().counter("onelog.tiering.written.bytes");
+    deletedObjects = environment.metrics().counter("onelog.tiering.deleted.objects");
+  }
+
+  public StoreMonitor getMonitor() {
+    return monitor;
+  }
+
+  /** Runs {@code task} away from the loop. */
+  public <T> void compute(
+      IoExecutor.Task<T> task, Consumer<T> onSuccess, Consumer<IOException> onFailure) {
+    worker.submit(task, loop::execute, onSuccess, onFailure);
+  }
+
+  /** Writes an object, and succeeds once the cluster's own store has returned the same bytes. */
+  public void putVerifiedObject(
+      String key, List<byte[]> parts, Runnable onVerified, Consumer<IOException> onFailure) {
+    compute(
+        () -> Fingerprint.compute(parts),
+        expected ->
+            store.putObject(
+                key,
+                parts,
+                loop::execute,
+                () -> verifyObject(key, expected, onVerified, onFailure),
+                onFailure),
+        onFailure);
+  }
+
+  private void verifyObject(
+      String key, Fingerprint expected, Runnable onVerified, Consumer<IOException> onFailure) {
+    Consumer<Fingerprint> comparison =
+        actual -> {
+          if (actual.equals(expected)) {
+            writtenBytes.increment(expected.sizeBytes());
+            monitor.confirmOwnership(loop::execute, onVerified, onFailure);
+          } else {
+            onFailure.accept(
+                new IOException(
+                    "key=%s reads back as %s, expected %s".formatted(key, actual, expected)));
+          }
+        };
+    store.getObject(
+        key,
+        0,
+        ObjectStore.TO_END,
+        loop::execute,
+        bytes -> compute(() -> Fingerprint.compute(List.of(bytes)), comparison, onFailure),
+        onFailure);
+  }
+
+  /** Lists up to {@link ObjectStore#MAX_KEY_COUNT} keys. */
+  public void listKeys(
+      String prefix,
+      String afterKey,
+      Consumer<List<String>> onSuccess,
+      Consumer<IOException> onFailure) {
+    store.listKeys(
+        prefix, afterKey, ObjectStore.MAX_KEY_COUNT, loop::execute, onSuccess, onFailure);
+  }
+
+  /** Gives {@code onSuccess} the first key that {@link #listKeys} would list, or null. */
+  public void listFirstKey(
+      String prefix,
+      String afterKey,
+      Consumer<@Nullable String> onSuccess,
+      Consumer<IOException> onFailure) {
+    store.listKeys(
+        prefix,
+        afterKey,
+        1,
+        loop::execute,
+        keys -> onSuccess.accept(keys.isEmpty() ? null : keys.getFirst()),
+        onFailure);
+  }
+
+  /** Deletes {@code keys} if this node still may. Without keys, it succeeds during the call. */
+  public void deleteObjects(
+      List<String> keys, Runnable onSuccess, Consumer<IOException> onFailure) {
+    if (keys.isEmpty()) {
+      onSuccess.run();
+    } else if (!monitor.mayDelete()) {
+      onFailure.accept(new IOException("the last check of the store forbids deletions"));
+    } else {
+      Runnable onDeleted =
+          () -> {
+            deletedObjects.increment(keys.size());
+            onSuccess.run();
+          };
+      monitor.confirmOwnership(
+          loop::execute,
+          () -> store.deleteObjects(keys, loop::execute, onDeleted, onFailure),
+          onFailure);
+    }
+  }
+
+  private record Fingerprint(long sizeBytes, long checksum) {
+    static Fingerprint compute(List<byte[]> parts) {
+      CRC32C checksum = new CRC32C();
+      parts.forEach(checksum::update);
+      return new Fingerprint(
+          parts.stream().mapToLong(part -> part.length).sum(), checksum.getValue());
+    }
+  }
+}

@@ -1,0 +1,261 @@
+package io.onelog.tiering.access;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.onelog.core.Environment;
+import io.onelog.core.codec.ClusterVersion;
+import io.onelog.core.codec.VersionGate;
+import io.onelog.core.loop.EventLoop;
+import io.onelog.core.object.ObjectStore;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.MetadataView;
+import io.onelog.metadata.NodeInfo;
+import io.onelog.metadata.NodeRole;
+import io.onelog.tiering.layout.StoreKeys;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Periodically checks that the store answers, that this cluster owns it, that all storage nodes see
+ * the same one, and that no copy of this node uses it. It runs on the main loop, and its public
+ * methods are thread-safe.
+ *
+ * <p>A cluster that was started from copies of the disks has the owner's id. Two processes of one
+ * node keep overwriting each other's marker, so neither deletes, and the later one never uploads.
+ */
+public final class StoreMonitor {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StoreMonitor.class);
+
+  /** The consecutive checks after which a marker counts as unchanged, or a problem as lasting. */
+  private static final int STABLE_CHECK_COUNT = 3;
+
+  private final EventLoop loop;
+  private final VersionGate versionGate;
+  private final ObjectStore store;
+  private final MetadataView view;
+  private final int nodeId;
+  private final long processToken;
+  private final Set<Integer> verifiedNodeIds = new HashSet<>();
+  private boolean isChecking;
+  private boolean isOwned;
+  private boolean wasExclusive;
+  private int unchangedCheckCount;
+  private int failedCheckCount;
+  private volatile @Nullable String ownerKey;
+  private volatile boolean mayUpload;
+  private volatile boolean mayDelete;
+  private volatile @Nullable String problem;
+
+  public StoreMonitor(Environment environment, ObjectStore store, MetadataView view, int nodeId) {
+    this.loop = environment.loop();
+    this.versionGate = environment.getVersionGate();
+    this.store = store;
+    this.view = view;
+    this.nodeId = nodeId;
+    this.processToken = loop.getRandom().nextLong();
+  }
+
+  /** Without this call, the node only reads. */
+  public void start(Duration checkInterval) {
+    loop.schedulePeriodic(checkInterval, this::startCheck);
+    view.addListener(_ -> updatePermissions());
+  }
+
+  public boolean mayUpload() {
+    return mayUpload;
+  }
+
+  public boolean mayDelete() {
+    return mayDelete;
+  }
+
+  /** Returns why the last few checks have failed, or null. */
+  public @Nullable String getProblem() {
+    return problem;
+  }
+
+  /**
+   * Succeeds if the store still names this cluster as its owner. After a write, that also proves
+   * that it has not gone to the empty mount point of a directory.
+   */
+  public void confirmOwnership(
+      Executor executor, Runnable onConfirmed, Consumer<IOException> onFailure) {
+    String expectedKey = ownerKey;
+    store.listKeys(
+        StoreKeys.OWNERS_PREFIX,
+        "",
+        ObjectStore.MAX_KEY_COUNT,
+        executor,
+        keys -> {
+          if (!keys.isEmpty() && keys.getLast().equals(expectedKey)) {
+            onConfirmed.run();
+          } else {
+            onFailure.accept(new IOException("the last owner of the store is not " + expectedKey));
+          }
+        },
+        onFailure);
+  }
+
+  private void startCheck() {
+    if (!isChecking
+        && versionGate.isActive(ClusterVersion.V3)
+        && view.getMetadata().getIncarnation(nodeId) != 0) {
+      isChecking = true;
+      listOwners();
+    }
+  }
+
+  private void listOwners() {
+    store.listKeys(
+        StoreKeys.OWNERS_PREFIX,
+        "",
+        ObjectStore.MAX_KEY_COUNT,
+        loop::execute,
+        this::onOwnersListed,
+        this::failCheck);
+  }
+
+  private void onOwnersListed(List<String> keys) {
+    String clusterId = view.getMetadata().getClusterId();
+    if (keys.isEmpty() && ownerKey != null) {
+      failCheck("the store has lost " + ownerKey + "; it was emptied, or is no longer mounted");
+    } else if (keys.isEmpty()) {
+      store.putObjectIfAbsent(
+          StoreKeys.formatOwnerKey(1),
+          clusterId.getBytes(UTF_8),
+          loop::execute,
+          () -> readOwner(StoreKeys.formatOwnerKey(1)),
+          this::failCheck);
+    } else if (keys.getLast().equals(ownerKey)) {
+      checkOwnMarker();
+    } else {
+      readOwner(keys.getLast());
+    }
+  }
+
+  private void readOwner(String key) {
+    readText(
+        key,
+        ownerId -> {
+          if (ownerId.equals(view.getMetadata().getClusterId())) {
+            ownerKey = key;
+            checkOwnMarker();
+          } else {
+            failCheck(
+                "the store belongs to cluster '" + ownerId + "'; give each cluster its own prefix");
+          }
+        });
+  }
+
+  private void checkOwnMarker() {
+    ClusterMetadata metadata = view.getMetadata();
+    String key = StoreKeys.formatNodeKey(metadata.getClusterId(), nodeId);
+    String expected = metadata.getIncarnation(nodeId) + " " + processToken;
+    readText(
+        key,
+        marker -> {
+          if (marker.equals(expected)) {
+            unchangedCheckCount = Math.min(STABLE_CHECK_COUNT, unchangedCheckCount + 1);
+            wasExclusive |= unchangedCheckCount == STABLE_CHECK_COUNT;
+            verifyNodes(listUnverifiedNodeIds().iterator());
+          } else {
+            unchangedCheckCount = 0;
+            updatePermissions();
+            store.putObject(
+                key,
+                List.of(expected.getBytes(UTF_8)),
+                loop::execute,
+                () ->
+                    endCheck(
+                        true,
+                        key
+                            + " keeps changing; a copy of this cluster needs object_store.read_only"),
+                this::failCheck);
+          }
+        });
+  }
+
+  private void verifyNodes(Iterator<Integer> nodeIds) {
+    if (!nodeIds.hasNext()) {
+      List<Integer> unverifiedIds = listUnverifiedNodeIds();
+      endCheck(
+          true,
+          unverifiedIds.isEmpty()
+              ? null
+              : "nodes "
+                  + unverifiedIds
+                  + " have not written to this store; all storage nodes must share one");
+      return;
+    }
+    int peerId = nodeIds.next();
+    readText(
+        StoreKeys.formatNodeKey(view.getMetadata().getClusterId(), peerId),
+        marker -> {
+          if (marker.startsWith(view.getMetadata().getIncarnation(peerId) + " ")) {
+            verifiedNodeIds.add(peerId);
+          }
+          verifyNodes(nodeIds);
+        });
+  }
+
+  private List<Integer> listUnverifiedNodeIds() {
+    return view.getMetadata().getLiveNodes(NodeRole.STORAGE).stream()
+        .map(NodeInfo::id)
+        .filter(id -> id != nodeId && !verifiedNodeIds.contains(id))
+        .toList();
+  }
+
+  /** An absent object reads as empty. */
+  private void readText(String key, Consumer<String> callback) {
+    store.getObject(
+        key,
+        0,
+        ObjectStore.TO_END,
+        loop::execute,
+        bytes -> callback.accept(new String(bytes, UTF_8)),
+        failure -> {
+          if (failure instanceof NoSuchFileException) {
+            callback.accept("");
+          } else {
+            failCheck(failure);
+          }
+        });
+  }
+
+  private void failCheck(IOException failure) {
+    failCheck(failure.toString());
+  }
+
+  private void failCheck(String reason) {
+    endCheck(false, reason);
+  }
+
+  private void endCheck(boolean isStoreOwned, @Nullable String reason) {
+    isChecking = false;
+    isOwned = isStoreOwned;
+    failedCheckCount = reason == null ? 0 : Math.min(STABLE_CHECK_COUNT, failedCheckCount + 1);
+    String lastingProblem = failedCheckCount == STABLE_CHECK_COUNT ? reason : null;
+    if (lastingProblem != null && problem == null) {
+      LOGGER.warn("The object store is unusable, so records stay on the disks: {}", lastingProblem);
+    } else if (lastingProblem == null && problem != null) {
+      LOGGER.info("The object store is usable again");
+    }
+    problem = lastingProblem;
+    updatePermissions();
+  }
+
+  private void updatePermissions() {
+    mayUpload = isOwned && wasExclusive && listUnverifiedNodeIds().isEmpty();
+    mayDelete = mayUpload && unchangedCheckCount == STABLE_CHECK_COUNT;
+  }
+}

@@ -1,0 +1,208 @@
+package io.onelog.tiering.collection;
+
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.core.object.ObjectStore;
+import io.onelog.replication.remote.RemoteIndex;
+import io.onelog.replication.remote.RemoteRange;
+import io.onelog.replication.remote.UploadableLog;
+import io.onelog.tiering.access.StoreClient;
+import io.onelog.tiering.layout.ObjectName;
+import io.onelog.tiering.layout.RangeFinder;
+import io.onelog.tiering.layout.ShardDirectory;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Deletes a shard's expired objects and orphans, and finds missing objects, for one epoch. A
+ * collection must not overlap an upload of that epoch.
+ *
+ * <p>A leader lists only objects of its own epoch, so an object of this or an earlier epoch that
+ * the committed index lacks is never listed later. A deposed leader therefore deletes nothing of
+ * value. An object with entries that this log never had stays until it expires, because it may hold
+ * what an accepted loss has given up.
+ */
+public final class ShardCollector {
+  private final StoreClient client;
+  private final RangeFinder finder;
+  private final UploadableLog log;
+  private final ShardDirectory directory;
+  private final NavigableSet<String> missingKeys = new TreeSet<>();
+
+  /** Each collection compares the index with one page of keys, which follows this key. */
+  private String comparedKey = "";
+
+  public ShardCollector(
+      StoreClient client, RangeFinder finder, UploadableLog log, ShardDirectory directory) {
+    this.client = client;
+    this.finder = finder;
+    this.log = log;
+    this.directory = directory;
+  }
+
+  /** Returns the keys of some objects that the index lists and the store lacks. */
+  public List<String> listMissingKeys() {
+    missingKeys.removeIf(
+        key -> requireNonNull(ObjectName.parseKey(key)).endOffset() <= log.getLogStartOffset());
+    return List.copyOf(missingKeys);
+  }
+
+  /** Runs one collection. {@code onDone} also runs if the leadership has ended. */
+  public void collectObjects(Runnable onDone, Consumer<IOException> onFailure) {
+    RemoteIndex index = log.getRemoteIndex();
+    if (index.ranges().isEmpty() || log.getLogStartOffset() <= index.startOffset()) {
+      deleteExpiredObjects(index, onDone, onFailure);
+      return;
+    }
+    RemoteIndex trimmed = index.withStartOffset(log.getLogStartOffset());
+    log.commitRemoteIndex(
+        trimmed,
+        isCommitted -> {
+          if (isCommitted) {
+            deleteExpiredObjects(trimmed, onDone, onFailure);
+          } else {
+            onDone.run();
+          }
+        });
+  }
+
+  private void deleteExpiredObjects(
+      RemoteIndex index, Runnable onDone, Consumer<IOException> onFailure) {
+    listPage(
+        "",
+        page -> {
+          List<String> expiredKeys =
+              selectKeys(page, name -> name.endOffset() <= index.startOffset());
+          Runnable nextStep;
+          if (page.size() < ObjectStore.MAX_KEY_COUNT) {
+            comparedKey = "";
+            nextStep = () -> comparePage(index, page, onDone, onFailure);
+          } else if (!expiredKeys.isEmpty()) {
+            nextStep = () -> deleteExpiredObjects(index, onDone, onFailure);
+          } else {
+            nextStep =
+                () ->
+                    listPage(
+                        comparedKey,
+                        later -> comparePage(index, later, onDone, onFailure),
+                        onFailure);
+          }
+          client.deleteObjects(expiredKeys, nextStep, onFailure);
+        },
+        onFailure);
+  }
+
+  private void listPage(
+      String afterKey, Consumer<List<String>> onSuccess, Consumer<IOException> onFailure) {
+    client.listKeys(directory.getPrefix(), afterKey, onSuccess, onFailure);
+  }
+
+  private void comparePage(
+      RemoteIndex index, List<String> page, Runnable onDone, Consumer<IOException> onFailure) {
+    boolean isLastPage = page.size() < ObjectStore.MAX_KEY_COUNT;
+    IndexWalk walk =
+        new IndexWalk(
+            index, comparedKey, isLastPage ? directory.getPrefix() + "~" : page.getLast());
+    walk.continueWalk(
+        () -> {
+          if (!log.isLeader()) {
+            onDone.run();
+            return;
+          }
+          Set<String> storedKeys = new HashSet<>(page);
+          missingKeys.subSet(walk.afterKey, false, walk.lastKey, true).clear();
+          walk.listedKeys.stream()
+              .filter(key -> !storedKeys.contains(key))
+              .limit(Math.max(0, ObjectStore.MAX_KEY_COUNT - missingKeys.size()))
+              .forEach(missingKeys::add);
+          comparedKey = isLastPage ? "" : walk.lastKey;
+          List<String> orphanKeys =
+              selectKeys(
+                  page,
+                  name ->
+                      name.endOffset() > index.startOffset()
+                          && log.hasEntry(name.lastIndex(), name.lastEpoch())
+                          && !walk.listedKeys.contains(directory.getPrefix() + name.format()));
+          client.deleteObjects(walk.hasSkippedManifest ? List.of() : orphanKeys, onDone, onFailure);
+        },
+        onFailure);
+  }
+
+  private List<String> selectKeys(List<String> page, Predicate<ObjectName> filter) {
+    return page.stream()
+        .filter(
+            key -> {
+              ObjectName name = ObjectName.parseKey(key);
+              return name != null && name.writerEpoch() <= log.getEpoch() && filter.test(name);
+            })
+        .toList();
+  }
+
+  /** Collects the keys after {@code afterKey} up to {@code lastKey} that an index lists. */
+  private final class IndexWalk {
+    final String afterKey;
+    final String lastKey;
+    final NavigableSet<String> listedKeys = new TreeSet<>();
+    boolean hasSkippedManifest;
+    private final long startOffset;
+    private final Deque<RemoteRange> remainingRanges;
+
+    IndexWalk(RemoteIndex index, String afterKey, String lastKey) {
+      this.afterKey = afterKey;
+      this.lastKey = lastKey;
+      this.startOffset = index.startOffset();
+      this.remainingRanges = new ArrayDeque<>(index.ranges());
+    }
+
+    void continueWalk(Runnable onDone, Consumer<IOException> onFailure) {
+      while (!remainingRanges.isEmpty()) {
+        RemoteRange range = remainingRanges.pop();
+        String key = directory.getKey(range);
+        if (range.entries().endOffset() <= startOffset) {
+          continue;
+        }
+        if (key.compareTo(afterKey) > 0 && key.compareTo(lastKey) <= 0) {
+          listedKeys.add(key);
+        }
+        if (range.isManifest() && mayListKeyOfPage(range)) {
+          readManifest(range, onDone, onFailure);
+          return;
+        }
+      }
+      onDone.run();
+    }
+
+    private boolean mayListKeyOfPage(RemoteRange manifest) {
+      return directory.getFirstKey(manifest.entries().endOffset() + 1).compareTo(afterKey) > 0
+          && directory.getFirstKey(manifest.entries().baseOffset() + 1).compareTo(lastKey) <= 0;
+    }
+
+    private void readManifest(
+        RemoteRange manifest, Runnable onDone, Consumer<IOException> onFailure) {
+      finder.readManifest(
+          directory,
+          manifest,
+          ranges -> {
+            ranges.forEach(remainingRanges::push);
+            continueWalk(onDone, onFailure);
+          },
+          failure -> {
+            if (failure instanceof NoSuchFileException) {
+              hasSkippedManifest = true;
+              continueWalk(onDone, onFailure);
+            } else {
+              onFailure.accept(failure);
+            }
+          });
+    }
+  }
+}

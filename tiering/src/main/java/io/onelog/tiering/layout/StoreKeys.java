@@ -1,0 +1,27 @@
+package io.onelog.tiering.layout;
+
+import java.util.Locale;
+
+/**
+ * The keys besides those of a {@link ShardDirectory}.
+ *
+ * <pre>
+ * owners/GENERATION             a cluster id. Only the cluster of the last one writes and deletes.
+ * nodes/CLUSTER_ID/NODE_ID      the node's incarnation and a random token of its process
+ * deletions/ID-UUID/TIME        the elapsed time at which a stream was first seen deleted
+ * </pre>
+ */
+public final class StoreKeys {
+  public static final String OWNERS_PREFIX = "owners/";
+  public static final String DELETIONS_PREFIX = "deletions/";
+
+  private StoreKeys() {}
+
+  public static String formatOwnerKey(int generation) {
+    return String.format(Locale.ROOT, "%s%010d", OWNERS_PREFIX, generation);
+  }
+
+  public static String formatNodeKey(String clusterId, int nodeId) {
+    return "nodes/" + clusterId + "/" + nodeId;
+  }
+}
