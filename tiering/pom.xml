@@ -15,6 +15,16 @@
   <dependencies>
     <dependency>
       <groupId>io.onelog</groupId>
+      <artifactId>onelog-stream</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+      <version>1.5.7-17</version>
+    </dependency>
+    <dependency>
+      <groupId>io.onelog</groupId>
       <artifactId>onelog-replication</artifactId>
       <version>${project.version}</version>
     </dependency>

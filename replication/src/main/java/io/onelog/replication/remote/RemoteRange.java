@@ -22,7 +22,8 @@ public record RemoteRange(
     int writerEpoch,
     long writerSequence,
     long objectBytes,
-    int footerBytes) {
+    int footerBytes,
+    RecordBounds bounds) {
   public boolean isManifest() {
     return level > 0;
   }

@@ -1,5 +1,6 @@
 package io.onelog.tiering.layout;
 
+import io.onelog.replication.remote.RecordBounds;
 import io.onelog.storage.SegmentSummary;
 import java.util.List;
 
@@ -8,7 +9,7 @@ public interface RangeEncoder {
   /**
    * The object is the concatenation of {@code parts}, and ends with {@code footerBytes} of index.
    */
-  record EncodedRange(List<byte[]> parts, int footerBytes) {}
+  record EncodedRange(List<byte[]> parts, int footerBytes, RecordBounds bounds) {}
 
   /** Adds whole, valid entries of any type, which continue the earlier ones. */
   void addEntries(byte[] entries);

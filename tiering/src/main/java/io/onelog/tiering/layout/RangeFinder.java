@@ -4,7 +4,6 @@ import io.onelog.core.codec.DecodeException;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.core.object.ObjectStore;
 import io.onelog.replication.remote.RemoteRange;
-import io.onelog.storage.SegmentSummary;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,18 +26,17 @@ public final class RangeFinder {
   }
 
   /**
-   * Gives {@code onFound} the first range of level 0 whose entries match {@code filter}, followed
-   * by the later ranges of {@code ranges} at any level, or an empty list. {@code filter} must match
-   * a manifest if it matches a range in it. A callback may run during the call.
+   * Gives {@code onFound} the first range of level 0 that matches {@code filter}, followed by the
+   * later ranges of {@code ranges} at any level, or an empty list. {@code filter} must match a
+   * manifest if it matches a range in it. A callback may run during the call.
    */
   public void findRanges(
       ShardDirectory directory,
       List<RemoteRange> ranges,
-      Predicate<SegmentSummary> filter,
+      Predicate<RemoteRange> filter,
       Consumer<List<RemoteRange>> onFound,
       Consumer<IOException> onFailure) {
-    List<RemoteRange> remaining =
-        ranges.stream().dropWhile(range -> !filter.test(range.entries())).toList();
+    List<RemoteRange> remaining = ranges.stream().dropWhile(range -> !filter.test(range)).toList();
     if (remaining.isEmpty() || !remaining.getFirst().isManifest()) {
       onFound.accept(remaining);
       return;
