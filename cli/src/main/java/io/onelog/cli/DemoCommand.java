@@ -47,7 +47,7 @@ final class DemoCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     Path directory = Files.createTempDirectory("onelog-demo");
     LocalLayout layout =
-        new LocalLayout(directory, NODE_COUNT, 0, 0, SHARD_COUNT, portOffset, false);
+        new LocalLayout(directory, NODE_COUNT, 0, 0, SHARD_COUNT, portOffset, false, null);
     System.out.printf("Starting %d nodes in %s%n", NODE_COUNT, directory);
     Report report;
     try (LocalCluster cluster = LocalCluster.start(layout)) {

@@ -54,6 +54,10 @@ final class LocalCluster implements AutoCloseable {
   /** Starts the nodes, waits until every shard is writable, and writes {@code cluster.json}. */
   static LocalCluster start(LocalLayout layout) throws IOException, InterruptedException {
     Files.createDirectories(layout.directory());
+    Path objectDirectory = layout.getObjectDirectory();
+    if (objectDirectory != null) {
+      Files.createDirectories(objectDirectory);
+    }
     FileChannel lockFile =
         FileChannel.open(
             layout.directory().resolve("local.lock"),

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -49,11 +50,25 @@ final class LocalCommand implements Callable<Integer> {
           "Uses TLS and authentication on every port, with a CA and an admin password generated in DIR.")
   private boolean isSecure;
 
+  @Option(
+      names = "--object-store",
+      paramLabel = "URL",
+      showDefaultValue = picocli.CommandLine.Help.Visibility.NEVER,
+      description = "Keeps history in s3://bucket/prefix or file:///directory.")
+  private @Nullable String objectStoreUrl;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     LocalLayout layout =
         new LocalLayout(
-            dataDirectory, nodeCount, gatewayCount, siteCount, shardCount, portOffset, isSecure);
+            dataDirectory,
+            nodeCount,
+            gatewayCount,
+            siteCount,
+            shardCount,
+            portOffset,
+            isSecure,
+            objectStoreUrl);
     try (LocalCluster cluster = LocalCluster.start(layout)) {
       for (LocalLayout.Node node : cluster.listNodes()) {
         System.out.printf(

@@ -8,6 +8,7 @@ import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.server.config.ConfigException;
 import io.onelog.server.config.NodeConfigReader;
+import io.onelog.tiering.store.StoreLocation;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
@@ -30,7 +31,8 @@ record LocalLayout(
     int siteCount,
     int shardCount,
     int portOffset,
-    boolean isSecure) {
+    boolean isSecure,
+    @Nullable String objectStoreUrl) {
   private static final int VOTER_COUNT = 3;
   private static final int MAX_SITES = 26;
   private static final int MAX_PORT = 65_535;
@@ -59,6 +61,7 @@ record LocalLayout(
 
   LocalLayout {
     directory = directory.toAbsolutePath().normalize();
+    checkObjectStoreUrl(objectStoreUrl);
     try {
       checkRange("--nodes", nodeCount, ShardInfo.MIN_ISR_SIZE, MAX_TOTAL_NODES);
       checkRange("--gateways", gatewayCount, 0, MAX_TOTAL_NODES - nodeCount);
@@ -74,6 +77,23 @@ record LocalLayout(
               - gatewayCount);
     } catch (IllegalArgumentException e) {
       throw new ConfigException(String.valueOf(e.getMessage()), e);
+    }
+  }
+
+  /** Returns the directory that serves as the object store, or null. */
+  @Nullable Path getObjectDirectory() {
+    return objectStoreUrl == null
+        ? null
+        : new StoreLocation(StoreLocation.parseUrl(objectStoreUrl), null, null).getDirectory();
+  }
+
+  private static void checkObjectStoreUrl(@Nullable String url) {
+    try {
+      if (url != null) {
+        StoreLocation.parseUrl(url);
+      }
+    } catch (IllegalArgumentException e) {
+      throw new ConfigException("--object-store: " + e.getMessage() + ", got '" + url + "'", e);
     }
   }
 
@@ -146,6 +166,7 @@ record LocalLayout(
                                             site.getKey()
                                                 + "="
                                                 + HostPort.parse(site.getValue()).port()))))
+        + (objectStoreUrl == null ? "" : "\n[object_store]\nurl = \"" + objectStoreUrl + "\"\n")
         + (isSecure ? LocalSecurity.formatConfig(node.id()) : "");
   }
 

@@ -8,6 +8,7 @@ import io.onelog.core.codec.VersionGate;
 import io.onelog.core.disk.FileSystem;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.core.net.Network;
+import io.onelog.core.object.ObjectStore;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.MetadataView;
@@ -61,6 +62,7 @@ public final class Node {
    * Recovers the data directory, which blocks, then binds the listeners and starts the roles.
    *
    * @param fileSystem null on a gateway-only node
+   * @param objectStore null if none is configured
    * @param consensusLogFactory called only if the node is a controller voter
    */
   public Node(
@@ -69,6 +71,7 @@ public final class Node {
       Network network,
       LoopFactory loopFactory,
       @Nullable FileSystem fileSystem,
+      @Nullable ObjectStore objectStore,
       Function<Messenger, ConsensusLog> consensusLogFactory)
       throws IOException {
     this.config = config;
@@ -110,7 +113,13 @@ public final class Node {
     storage =
         config.hasRole(NodeRole.STORAGE)
             ? new StorageRole(
-                config, environment, loopFactory, requireNonNull(fileSystem), messenger, metadata)
+                config,
+                environment,
+                loopFactory,
+                requireNonNull(fileSystem),
+                objectStore,
+                messenger,
+                metadata)
             : null;
     readableView = createReadableView(environment.loop());
     deviceRelease =

@@ -5,7 +5,9 @@ import io.onelog.core.ShardId;
 import io.onelog.core.disk.FileSystem;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.core.loop.LoopCalls;
+import io.onelog.core.object.ObjectStore;
 import io.onelog.kafka.KafkaService;
+import io.onelog.kafka.compression.KafkaDecompressor;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.MutableMetadataView;
 import io.onelog.metadata.identity.DiskIdentity;
@@ -21,6 +23,7 @@ import io.onelog.server.config.NodeConfig;
 import io.onelog.session.server.source.UnreadRecordGuard;
 import io.onelog.storage.log.SharedStore;
 import io.onelog.storage.log.WalMark;
+import io.onelog.tiering.TieringService;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.NetworkMessenger;
 import java.io.IOException;
@@ -32,6 +35,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The log store, the shard loops and the Kafka front end of one node. Confined to the main loop.
@@ -58,6 +62,7 @@ final class StorageRole {
       Environment environment,
       LoopFactory loopFactory,
       FileSystem fileSystem,
+      @Nullable ObjectStore objectStore,
       NetworkMessenger messenger,
       MetadataService metadata)
       throws IOException {
@@ -85,6 +90,17 @@ final class StorageRole {
             messenger,
             metadata.getClient(),
             metadata.getClient()::submit);
+    TieringService tiering =
+        objectStore == null
+            ? null
+            : new TieringService(
+                environment,
+                modules.tiering(),
+                objectStore,
+                metadata.getClient(),
+                config.nodeId(),
+                fileSystem::createExecutor,
+                config.objectStore().isReadOnly());
     List<Endpoint> endpoints = messenger.listShardEndpoints(config.nodeId());
     for (int index = 0; index < endpoints.size(); index++) {
       Endpoint endpoint = endpoints.get(index);
@@ -104,6 +120,9 @@ final class StorageRole {
           .replication()
           .followSavedImages(MutableMetadataView.follow(metadata.getSavedView(), loop));
       readableView.addLoopView(shardLoop.replication().getReadableView());
+      if (tiering != null) {
+        tiering.addLoop(loopEnvironment, shardLoop.replication(), KafkaDecompressor::new);
+      }
       shardLoops.add(shardLoop);
     }
     access =
@@ -119,7 +138,7 @@ final class StorageRole {
             new LogProbe(mainLoop, store));
     retentionMonitor =
         new RetentionMonitor(
-            environment, metadata.getClient(), access, modules.storage().minFreeBytes());
+            environment, metadata.getClient(), access, modules.storage().minFreeBytes(), tiering);
     kafka =
         new KafkaService(
             environment,

@@ -73,7 +73,7 @@ final class LedShard {
     finder.findRanges(
         directory,
         index.ranges(),
-        range -> range.endOffset() > startOffset,
+        range -> range.entries().endOffset() > startOffset,
         ranges -> {
           isExpanding = false;
           expandedIndex = index;

@@ -1,12 +1,15 @@
 package io.onelog.tiering;
 
+import io.onelog.tiering.format.ObjectWriter;
+import io.onelog.tiering.read.RemoteReadConfig;
 import java.time.Duration;
 
 /**
- * The sizes and intervals of tiering. No duration but the last affects what is deleted.
+ * The sizes and intervals of tiering. Only {@code deletedStreamRetention} affects what is deleted.
  *
  * @param rangeBytes the uncompressed size of an object, unless a stream's segments are smaller. A
  *     loop holds less than twice as much in memory.
+ * @param blockBytes the uncompressed size of the parts of an object that are read independently
  * @param manifestRangeCount the ranges of one level that a manifest replaces in the remote index
  * @param maxConnections the requests that a node sends to the store at once
  * @param uploadInterval how long a committed record waits for its range to fill
@@ -18,21 +21,25 @@ import java.time.Duration;
  */
 public record TieringServiceConfig(
     int rangeBytes,
+    int blockBytes,
     int manifestRangeCount,
     int maxConnections,
     Duration uploadInterval,
     Duration checkInterval,
     Duration collectionInterval,
     Duration requestTimeout,
-    Duration deletedStreamRetention) {
+    Duration deletedStreamRetention,
+    RemoteReadConfig reads) {
   public static final TieringServiceConfig DEFAULT =
       new TieringServiceConfig(
           32 << 20,
+          ObjectWriter.DEFAULT_BLOCK_BYTES,
           16,
           64,
           Duration.ofMinutes(1),
           Duration.ofSeconds(5),
           Duration.ofMinutes(10),
           Duration.ofMinutes(1),
-          Duration.ofDays(1));
+          Duration.ofDays(1),
+          RemoteReadConfig.DEFAULT);
 }

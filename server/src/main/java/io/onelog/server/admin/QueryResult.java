@@ -1,6 +1,8 @@
 package io.onelog.server.admin;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.ClusterVersion;
+import io.onelog.core.codec.Since;
 import io.onelog.core.codec.TypeId;
 import io.onelog.metadata.DiskStatus;
 import io.onelog.metadata.GroupProtection;
@@ -49,7 +51,12 @@ public sealed interface QueryResult {
       Map<Integer, String> incompatibleNodes)
       implements QueryResult {}
 
-  /** One replica of a node. */
+  /**
+   * One replica of a node.
+   *
+   * @param remoteEndOffset the offset after the last uploaded record, or 0
+   * @param remoteOnlyCount the records from {@code startOffset} on that only the object store holds
+   */
   record ReplicaReport(
       ShardId shardId,
       boolean isLeader,
@@ -61,7 +68,9 @@ public sealed interface QueryResult {
       long firstIndex,
       long lastIndex,
       long sizeBytes,
-      List<EntrySpan> unreadableSpans) {}
+      List<EntrySpan> unreadableSpans,
+      @Since(ClusterVersion.V3) long remoteEndOffset,
+      @Since(ClusterVersion.V3) long remoteOnlyCount) {}
 
   /** Consumer groups by ascending id. */
   @TypeId(5)

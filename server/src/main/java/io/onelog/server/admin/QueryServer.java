@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.RecordCodec;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.ClusterMetadata;
@@ -90,7 +91,7 @@ public final class QueryServer {
 
   /** Clients decide the size of groups and sessions, and an oversized message stops the node. */
   private static QueryResult limitSize(QueryResult answer) {
-    int sizeBytes = CODEC.encode(answer).length;
+    int sizeBytes = CODEC.measureBytes(answer, ClusterVersion.NEWEST);
     return sizeBytes <= MAX_ANSWER_BYTES
         ? answer
         : new QueryResult.Unknown(

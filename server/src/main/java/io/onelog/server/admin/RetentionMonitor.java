@@ -3,16 +3,20 @@ package io.onelog.server.admin;
 import io.micrometer.core.instrument.Gauge;
 import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.ClusterVersion;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.UnreadRecords;
 import io.onelog.replication.RetentionHold;
+import io.onelog.tiering.TieringService;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Samples the readers that are behind on this node, for metrics and reports. Confined to the main
@@ -30,6 +34,8 @@ public final class RetentionMonitor {
   private final MetadataClient metadata;
   private final StorageAccess storage;
   private final long minFreeBytes;
+  private final @Nullable TieringService tiering;
+  private final VersionGate versionGate;
   private final GroupLagMonitor groups;
   private final RemovedGroupCounter removedGroups;
   private final SeriesGauge heldRecords;
@@ -39,9 +45,15 @@ public final class RetentionMonitor {
   private boolean isSampling;
   private volatile double writtenBytesPerSecond;
 
-  /** Creates the monitor and starts its timer. */
+  /** Creates the monitor and starts its timer. {@code tiering} is null without an object store. */
   public RetentionMonitor(
-      Environment environment, MetadataClient metadata, StorageAccess storage, long minFreeBytes) {
+      Environment environment,
+      MetadataClient metadata,
+      StorageAccess storage,
+      long minFreeBytes,
+      @Nullable TieringService tiering) {
+    this.tiering = tiering;
+    this.versionGate = environment.getVersionGate();
     this.metadata = metadata;
     this.storage = storage;
     this.minFreeBytes = minFreeBytes;
@@ -59,7 +71,8 @@ public final class RetentionMonitor {
         selectLargest(sample.holds(), RetentionHold::heldBytes),
         selectLargest(groups.listIdleGroups(), UnreadRecords::recordCount),
         (long) Math.ceil(writtenBytesPerSecond),
-        minFreeBytes);
+        minFreeBytes,
+        tiering != null && versionGate.isActive(ClusterVersion.V3) ? tiering.getReport() : null);
   }
 
   private static <T> List<T> selectLargest(List<T> items, ToLongFunction<T> size) {

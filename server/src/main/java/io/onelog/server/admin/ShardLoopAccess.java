@@ -49,6 +49,8 @@ public record ShardLoopAccess(EventLoop loop, ReplicationService replicas, Batch
         segments.isEmpty() ? replica.getLastIndex() + 1 : segments.getFirst().firstIndex(),
         replica.getLastIndex(),
         segments.stream().mapToLong(SegmentSummary::sizeBytes).sum(),
-        replica.listUnreadableSpans());
+        replica.listUnreadableSpans(),
+        replica.getRemoteIndex().getEndOffset(),
+        replica.getLocalStartOffset() - replica.getLogStartOffset());
   }
 }

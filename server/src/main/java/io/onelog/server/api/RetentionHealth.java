@@ -84,6 +84,7 @@ final class RetentionHealth {
         "group_removed",
         "groups that expired or were deleted with unread records in the last day",
         snapshot.getMetadata().getReaders().listUnreadRecords(Cause.GROUP_REMOVED));
+    findings.addAll(TieringHealth.listProblems(snapshot, formatForecast()));
     return findings;
   }
 

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param isr the in-sync replicas that are intact and have answered
  * @param endOffset the offset after the last committed record
  * @param lagging the replicas that are not in {@code isr}
+ * @param localStartOffset the offset below which records are only in the object store
+ * @param remoteEndOffset the offset after the last uploaded record, or 0
  */
 public record ShardView(
     String stream,
@@ -31,7 +33,9 @@ public record ShardView(
     @Nullable Long endOffset,
     @Nullable Long sizeBytes,
     List<LaggingReplica> lagging,
-    @Nullable Hold retentionHold) {
+    @Nullable Hold retentionHold,
+    @Nullable Long localStartOffset,
+    @Nullable Long remoteEndOffset) {
   /** In ascending order of severity. */
   public enum State {
     OK,
@@ -102,7 +106,9 @@ public record ShardView(
             .filter(nodeId -> !isr.contains(nodeId))
             .map(nodeId -> measureLag(nodeId, leader, snapshot.findReplica(shardId, nodeId)))
             .toList(),
-        hold);
+        hold,
+        leader == null ? null : leader.startOffset() + leader.remoteOnlyCount(),
+        leader == null ? null : leader.remoteEndOffset());
   }
 
   /** What retention has deleted from the leader is never copied, and so does not count. */

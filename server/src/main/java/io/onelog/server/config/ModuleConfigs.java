@@ -13,6 +13,7 @@ import io.onelog.storage.StorageConfig;
 import io.onelog.storage.disk.LocalFileSystem;
 import io.onelog.stream.client.PublishConfig;
 import io.onelog.stream.server.StreamServiceConfig;
+import io.onelog.tiering.TieringServiceConfig;
 import io.onelog.transport.Messenger;
 import io.onelog.transport.TransportConfig;
 import java.time.Duration;
@@ -28,6 +29,7 @@ public record ModuleConfigs(
     StorageConfig storage,
     ReplicationConfig replication,
     StreamServiceConfig stream,
+    TieringServiceConfig tiering,
     PublishConfig publish,
     SessionConfig session,
     MqttConfig mqtt,
@@ -151,6 +153,7 @@ public record ModuleConfigs(
         StorageConfig.DEFAULT,
         ReplicationConfig.DEFAULT,
         StreamServiceConfig.DEFAULT,
+        TieringServiceConfig.DEFAULT,
         PublishConfig.DEFAULT,
         SessionConfig.DEFAULT,
         mqtt,

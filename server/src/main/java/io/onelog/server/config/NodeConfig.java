@@ -37,6 +37,7 @@ public record NodeConfig(
     int kafkaThreadCount,
     SecurityConfig security,
     TlsConfig tls,
+    ObjectStoreConfig objectStore,
     ListenerLimits limits,
     ResourceBudget budget,
     ModuleConfigs modules) {

@@ -117,6 +117,7 @@ public final class NodeConfigReader {
             readKafkaThreadCount(budget),
             SecurityConfigReader.readConfig(settings, baseDirectory),
             TlsConfig.read(settings, baseDirectory),
+            ObjectStoreConfig.read(settings),
             ListenerLimits.read(settings, budget.computeMaxDefaults(gatewayThreadCount)),
             budget,
             readModuleConfigs(budget, gatewayThreadCount));

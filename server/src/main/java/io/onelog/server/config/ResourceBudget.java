@@ -171,6 +171,9 @@ public record ResourceBudget(NodeResources resources, boolean hasStorageRole, lo
 
       maxDefaults.put(
           "tuning.kafka.groups.max_unsaved_bytes", getShareBytes(HeapShare.GROUP_MEMBERS));
+      // Only a node with an object store has these. They apply to each shard loop.
+      maxDefaults.put("tuning.tiering.range_bytes", cacheBytes / 2);
+      maxDefaults.put("tuning.tiering.reads.cache_bytes", cacheBytes / 2);
       maxDefaults.put("tuning.session.limits.message_cache_bytes", deliveryBytes / 2);
       maxDefaults.put("tuning.session.limits.node_window_bytes", deliveryBytes / 4);
       maxDefaults.put("tuning.session.routing.max_reply_bytes", deliveryBytes / READS_IN_FLIGHT);

@@ -11,6 +11,7 @@ import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.VersionGate;
 import io.onelog.core.disk.FileSystem;
 import io.onelog.core.net.Network;
+import io.onelog.core.object.ObjectStore;
 import io.onelog.core.time.BootClock;
 import io.onelog.core.time.ClusterClock;
 import io.onelog.metadata.MetadataView;
@@ -35,6 +36,8 @@ import io.onelog.server.http.MainLoop;
 import io.onelog.server.http.PendingResetAuthenticator;
 import io.onelog.server.http.UserHttpAuthenticator;
 import io.onelog.storage.disk.LocalFileSystem;
+import io.onelog.tiering.TieringServiceConfig;
+import io.onelog.tiering.store.StoreLocation;
 import io.onelog.transport.TransportConfig;
 import io.onelog.transport.migration.UnversionedHello;
 import io.onelog.transport.migration.UnversionedPeerProbe;
@@ -53,6 +56,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -116,6 +120,7 @@ public final class Server implements AutoCloseable {
                     network,
                     new NativeLoopFactory(mainGroup, networks, transport.minPollInterval()),
                     fileSystem,
+                    openObjectStore(config),
                     messenger ->
                         RatisConsensusLog.create(
                             environment,
@@ -146,6 +151,14 @@ public final class Server implements AutoCloseable {
         config.nodeId(),
         config.roles(),
         versionGate.getBuild());
+  }
+
+  private static @Nullable ObjectStore openObjectStore(NodeConfig config) {
+    StoreLocation location = config.objectStore().location();
+    TieringServiceConfig tiering = config.modules().tiering();
+    return location == null
+        ? null
+        : location.openStore(tiering.maxConnections(), tiering.requestTimeout());
   }
 
   /** Opening the data directory converts it, after which the older build could not return. */

@@ -45,7 +45,9 @@ class CatchUpEstimatorTest {
             40L,
             4000L,
             List.of(new ShardView.LaggingReplica(2, lagBytes, lagBytes)),
-            null);
+            null,
+            0L,
+            0L);
     return estimator.estimateProgress(List.of(shard), Duration.ofSeconds(seconds).toNanos());
   }
 }

@@ -67,7 +67,7 @@ final class NodeReports {
         RecordCodec.of(ClockReport.class).decode(new byte[64]),
         List.of(),
         incompleteShardIds,
-        new RetentionReport(holds, List.of(), 1, MIN_FREE_BYTES),
+        new RetentionReport(holds, List.of(), 1, MIN_FREE_BYTES, null),
         load,
         Map.of());
   }

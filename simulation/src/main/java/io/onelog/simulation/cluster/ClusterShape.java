@@ -117,6 +117,19 @@ public record ClusterShape(
     return KAFKA_PORT + 1 + rackIndex;
   }
 
+  /** Returns a copy whose nodes have an object store. */
+  public ClusterShape withObjectStore() {
+    SortedMap<String, String> changed = new TreeMap<>(tuning);
+    changed.putAll(Tuning.createSmallTieringTuning());
+    changed.putAll(tuning);
+    return new ClusterShape(nodeRoles, shardCount, sessionShardCount, rackCount, changed);
+  }
+
+  /** The nodes have a store if one of its settings is tuned. */
+  public boolean hasObjectStore() {
+    return tuning.keySet().stream().anyMatch(key -> key.startsWith("tiering."));
+  }
+
   public static String getHostName(int nodeId) {
     return "node" + nodeId;
   }

@@ -18,6 +18,7 @@ import io.onelog.simulation.history.Coverage;
 import io.onelog.simulation.history.History;
 import io.onelog.simulation.history.Records;
 import io.onelog.testkit.SimulatedHost;
+import io.onelog.testkit.SimulatedObjectStore;
 import io.onelog.testkit.Simulator;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -40,6 +41,7 @@ public final class SimulatedCluster {
   private final SimulatedConsensus consensus = new SimulatedConsensus();
   private final ClusterShape shape;
   private final History history;
+  private final @Nullable SimulatedObjectStore objectStore;
   private final List<SimulatedNode> nodes = new ArrayList<>();
 
   private int nextNodeId;
@@ -52,6 +54,7 @@ public final class SimulatedCluster {
     this.history = history;
     this.simulator = simulator;
     this.coverage = coverage;
+    this.objectStore = shape.hasObjectStore() ? new SimulatedObjectStore(simulator) : null;
     shape.nodeRoles().forEach(roles -> addNode(roles, shape.getNodeIds(NodeRole.CONTROLLER)));
   }
 
@@ -67,6 +70,7 @@ public final class SimulatedCluster {
             shape.createNodeConfig(nodeId, roles, seedIds),
             host,
             consensus,
+            objectStore,
             coverage,
             this::completeStart));
     return nodes.getLast();
@@ -83,7 +87,7 @@ public final class SimulatedCluster {
         original.getSeedIds().stream().filter(id -> id != original.getId()).toList();
     NodeConfig config =
         shape.createNodeConfig(original.getId(), host.getName(), original.getRoles(), seedIds);
-    return new SimulatedNode(config, host, consensus, coverage, _ -> {});
+    return new SimulatedNode(config, host, consensus, objectStore, coverage, _ -> {});
   }
 
   public SimulatedConsensus getConsensus() {
@@ -128,6 +132,11 @@ public final class SimulatedCluster {
 
   public Simulator getSimulator() {
     return simulator;
+  }
+
+  /** Returns null if the cluster has no store. */
+  public @Nullable SimulatedObjectStore getObjectStore() {
+    return objectStore;
   }
 
   public ClusterShape getShape() {

@@ -9,6 +9,7 @@ import io.onelog.core.ShardId;
 import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.VersionGate;
 import io.onelog.core.disk.DiskFullException;
+import io.onelog.core.object.ObjectStore;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
@@ -46,6 +47,7 @@ public final class SimulatedNode {
   private final NodeConfig config;
   private final SimulatedHost host;
   private final SimulatedConsensus consensus;
+  private final @Nullable ObjectStore objectStore;
   private final Coverage coverage;
   private final Consumer<SimulatedNode> startListener;
   private SimulatedProcess process;
@@ -64,11 +66,13 @@ public final class SimulatedNode {
       NodeConfig config,
       SimulatedHost host,
       SimulatedConsensus consensus,
+      @Nullable ObjectStore objectStore,
       Coverage coverage,
       Consumer<SimulatedNode> startListener) {
     this.config = config;
     this.host = host;
     this.consensus = consensus;
+    this.objectStore = objectStore;
     this.coverage = coverage;
     this.startListener = startListener;
     this.process = host.startProcess();
@@ -267,6 +271,7 @@ public final class SimulatedNode {
               process.getNetwork(),
               new SimulatedLoopFactory(process),
               hasDisk ? process.getFileSystem() : null,
+              objectStore,
               messenger -> consensus.createLog(process, messenger));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);

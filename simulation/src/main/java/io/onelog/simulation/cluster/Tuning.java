@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 
 /**
  * Sizes so small that a few hundred messages reach every limit. Some seeds also get short timeouts,
@@ -89,6 +90,19 @@ final class Tuning {
           new Choice("kafka.groups.initial_rebalance_delay", "100ms"),
           new Choice("kafka.groups.consumer_session_timeout", "6s"));
 
+  private static final List<Choice> TIERING_CHOICES =
+      List.of(
+          new Choice("tiering.range_bytes", "8KiB", "2KiB", "64KiB"),
+          new Choice("tiering.block_bytes", "1KiB", "4KiB"),
+          new Choice("tiering.manifest_range_count", "3", "2", "16"),
+          new Choice("tiering.upload_interval", "500ms", "100ms", "3s"),
+          new Choice("tiering.check_interval", "300ms", "1s"),
+          new Choice("tiering.collection_interval", "2s", "500ms"),
+          new Choice("tiering.deleted_stream_retention", "8s"),
+          new Choice("tiering.reads.cache_bytes", "64KiB", "8KiB"),
+          new Choice("tiering.reads.request_bytes", "4KiB", "512"),
+          new Choice("tiering.reads.read_ahead_bytes", "8KiB", "0"));
+
   private static final Map<String, String> SHORT_TIMEOUTS =
       Map.of(
           "metadata.heartbeat_interval",
@@ -120,6 +134,11 @@ final class Tuning {
     return tuning;
   }
 
+  static Map<String, String> createSmallTieringTuning() {
+    return TIERING_CHOICES.stream()
+        .collect(Collectors.toMap(Choice::key, choice -> choice.values().getFirst()));
+  }
+
   static SortedMap<String, String> drawTuning(RandomGenerator random) {
     SortedMap<String, String> tuning = new TreeMap<>();
     CHOICES.forEach(choice -> tuning.put(choice.key(), Draws.drawElement(random, choice.values())));
@@ -131,6 +150,10 @@ final class Tuning {
     }
     if (Draws.drawChance(random, 20)) {
       tuning.put(RETENTION_MS, Draws.drawElement(random, List.of("100", "5000", "15000")));
+    }
+    if (Draws.drawChance(random, 40)) {
+      TIERING_CHOICES.forEach(
+          choice -> tuning.put(choice.key(), Draws.drawElement(random, choice.values())));
     }
     return tuning;
   }

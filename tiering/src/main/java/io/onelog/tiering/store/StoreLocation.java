@@ -30,6 +30,14 @@ public record StoreLocation(URI url, @Nullable URI endpoint, @Nullable String re
     return URI.create(text);
   }
 
+  /** Throws {@link IllegalArgumentException} unless {@code text} can be the name of a region. */
+  public static String parseRegion(String text) {
+    if (!text.matches("[a-zA-Z0-9-]+")) {
+      throw new IllegalArgumentException("expected a region, such as eu-central-1");
+    }
+    return text;
+  }
+
   /** Returns the directory, or null for a bucket. */
   public @Nullable Path getDirectory() {
     return url.getScheme().equals("file") ? Path.of(url).normalize() : null;

@@ -2,6 +2,7 @@ package io.onelog.tiering.upload;
 
 import static io.onelog.core.Invariants.checkInvariant;
 
+import io.onelog.replication.remote.RecordBounds;
 import io.onelog.replication.remote.RemoteIndex;
 import io.onelog.replication.remote.RemoteRange;
 import io.onelog.replication.remote.UploadableLog;
@@ -106,7 +107,8 @@ public final class RangeUpload {
             log.getEpoch(),
             sequences.getAsLong(),
             object.parts().stream().mapToLong(part -> part.length).sum(),
-            object.footerBytes());
+            object.footerBytes(),
+            object.bounds());
     client.putVerifiedObject(
         directory.getKey(range), object.parts(), () -> appendRange(range), listener::onStoreFailed);
   }
@@ -158,7 +160,8 @@ public final class RangeUpload {
             log.getEpoch(),
             sequences.getAsLong(),
             object.length,
-            0);
+            0,
+            tail.stream().map(RemoteRange::bounds).reduce(RecordBounds::merge).orElseThrow());
     tail.clear();
     ranges.add(manifest);
     client.putVerifiedObject(
