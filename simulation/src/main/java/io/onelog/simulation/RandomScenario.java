@@ -66,6 +66,7 @@ final class RandomScenario {
       cluster.getNodes().forEach(node -> node.installBuild(UpgradePhase.PREVIOUS_VERSION));
     }
     workload.addRandomClients();
+    faults.getStoreFaults().shortenLocalRetention();
     if (Draws.drawChance(random, 30)) {
       CredentialOperator.addClients(workload, cluster);
     }

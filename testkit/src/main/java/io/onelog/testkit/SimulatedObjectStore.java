@@ -8,9 +8,11 @@ import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
@@ -45,6 +47,7 @@ public final class SimulatedObjectStore implements ObjectStore {
   private final SplittableRandom random;
   private final NavigableMap<String, byte[]> objects = new TreeMap<>();
   private final Map<Fault, Double> probabilities = new EnumMap<>(Fault.class);
+  private final Set<String> corruptKeys = new HashSet<>();
   private Duration maxLatency = Duration.ofMillis(20);
   private Consumer<String> deletionListener = _ -> {};
   private long requestCount;
@@ -57,6 +60,11 @@ public final class SimulatedObjectStore implements ObjectStore {
   /** Returns the stored objects, which a test may change. */
   public NavigableMap<String, byte[]> getObjects() {
     return objects;
+  }
+
+  /** Returns false if {@link Fault#CORRUPT_WRITE} has ever struck {@code key}. */
+  public boolean isIntact(String key) {
+    return !corruptKeys.contains(key);
   }
 
   public long getRequestCount() {
@@ -92,10 +100,13 @@ public final class SimulatedObjectStore implements ObjectStore {
     ByteArrayOutputStream contents = new ByteArrayOutputStream();
     parts.forEach(contents::writeBytes);
     submit(
-        () ->
-            drawFault(Fault.LOST_WRITE)
-                ? null
-                : objects.put(key, corruptIfDrawn(contents.toByteArray(), Fault.CORRUPT_WRITE)),
+        () -> {
+          byte[] stored = corruptIfDrawn(contents.toByteArray(), Fault.CORRUPT_WRITE);
+          if (!Arrays.equals(stored, contents.toByteArray())) {
+            corruptKeys.add(key);
+          }
+          return drawFault(Fault.LOST_WRITE) ? null : objects.put(key, stored);
+        },
         executor,
         _ -> onSuccess.run(),
         onFailure);

@@ -324,7 +324,7 @@ final class FollowerLink {
         log.getEpochAt(nextIndex - 1),
         sentCommitIndex,
         log.getCommitOffset(),
-        leaderState.getLog().getCertainLogStartOffset());
+        leaderState.getLog().getLogStartOffset());
   }
 
   /**

@@ -91,7 +91,8 @@ public final class CommittedLogReader {
 
   /** Returns whether only the object store holds the record at {@code offset}. */
   private boolean isEvicted(long offset) {
-    return offset < log.getStartOffset() && offset >= replicaLog.getLogStartOffset();
+    return offset < log.getStartOffset()
+        && offset >= Math.max(replicaLog.getLogStartOffset(), remoteTier.getFirstOffset());
   }
 
   /** See {@link Replica#findOffsetByTimestamp}. */
@@ -100,7 +101,9 @@ public final class CommittedLogReader {
     long localStartOffset = log.getStartOffset();
     Runnable localSearch =
         () -> searchDisk(timestampMillis, startOffset, localStartOffset, offsetCallback);
-    if (isEvicted(startOffset)) {
+    if (startOffset < remoteTier.getFirstOffset()) {
+      loop.execute(() -> offsetCallback.accept(Replica.OFFSET_UNAVAILABLE));
+    } else if (isEvicted(startOffset)) {
       remoteTier.findByTimestamp(
           timestampMillis,
           startOffset,
@@ -118,7 +121,7 @@ public final class CommittedLogReader {
       long timestampMillis, long startOffset, long localStartOffset, LongConsumer offsetCallback) {
     LongConsumer resultHandler =
         offset -> {
-          if (isEvicted(Math.max(localStartOffset, replicaLog.getLogStartOffset()))) {
+          if (log.getStartOffset() > Math.max(localStartOffset, replicaLog.getLogStartOffset())) {
             findOffsetByTimestamp(timestampMillis, offsetCallback);
           } else {
             offsetCallback.accept(offset);

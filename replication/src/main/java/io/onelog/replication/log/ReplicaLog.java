@@ -94,20 +94,13 @@ public final class ReplicaLog {
     return index <= getLastIndex() && storedLog.getEpochAt(index) == epoch;
   }
 
-  public long getLogStartOffset() {
-    return computeLogStartOffset(remoteTier.getFirstOffset());
-  }
-
   /**
-   * Returns an offset below which the records are known to be deleted. Until the state is current,
-   * those below the disk's first one may be in objects that the replica has yet to learn of.
+   * Returns an offset below which the records are deleted. Until the state is current, those below
+   * the disk's first one may be in objects that the replica has yet to learn of.
    */
-  public long getCertainLogStartOffset() {
-    return computeLogStartOffset(driver.isCurrent() ? remoteTier.getFirstOffset() : 0);
-  }
-
-  private long computeLogStartOffset(long minOffset) {
+  public long getLogStartOffset() {
     long committedStart = Math.max(logStartOffset, driver.getCommittedLogStartOffset());
+    long minOffset = driver.isCurrent() ? remoteTier.getFirstOffset() : 0;
     return Math.clamp(committedStart, minOffset, getCommitOffset());
   }
 

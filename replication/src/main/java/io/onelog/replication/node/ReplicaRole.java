@@ -199,7 +199,7 @@ final class ReplicaRole {
       long retainedIndex = leaderState == null ? Long.MAX_VALUE : leaderState.getRetainedIndex();
       log.deleteObsoleteSegments(
           deletableOffset.updateOffset(
-              log.getCertainLogStartOffset(),
+              log.getLogStartOffset(),
               stream.isSealed() ? 0 : config.segments().deleteDelayMs(),
               nowNanos),
           retainedIndex);

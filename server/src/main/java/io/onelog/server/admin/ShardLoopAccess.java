@@ -51,6 +51,9 @@ public record ShardLoopAccess(EventLoop loop, ReplicationService replicas, Batch
         segments.stream().mapToLong(SegmentSummary::sizeBytes).sum(),
         replica.listUnreadableSpans(),
         replica.getRemoteIndex().getEndOffset(),
-        replica.getLocalStartOffset() - replica.getLogStartOffset());
+        Math.max(
+            0,
+            Math.min(replica.getLocalStartOffset(), replica.getRemoteIndex().getEndOffset())
+                - replica.getLogStartOffset()));
   }
 }

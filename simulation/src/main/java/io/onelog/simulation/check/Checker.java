@@ -40,6 +40,7 @@ public abstract class Checker {
         new RetainedChecker(history),
         new TimeChecker(history, cluster, coverage),
         new AgeChecker(history, cluster, coverage),
+        new TieringChecker(cluster, coverage),
         new UpgradeChecker(cluster),
         new IdentityChecker(cluster),
         new PlacementChecker(cluster));

@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -44,6 +45,7 @@ public final class SimulatedCluster {
   private final @Nullable SimulatedObjectStore objectStore;
   private final List<SimulatedNode> nodes = new ArrayList<>();
 
+  private final List<BiConsumer<SimulatedNode, Replica>> commitObservers = new ArrayList<>();
   private int nextNodeId;
   private boolean hasAuthenticatingListeners;
 
@@ -92,6 +94,11 @@ public final class SimulatedCluster {
 
   public SimulatedConsensus getConsensus() {
     return consensus;
+  }
+
+  /** {@code observer} runs whenever the commit index of a replica rises. */
+  public void addCommitObserver(BiConsumer<SimulatedNode, Replica> observer) {
+    commitObservers.add(observer);
   }
 
   public int countFormedClusters() {
@@ -297,6 +304,7 @@ public final class SimulatedCluster {
 
   /** Reads from memory only, so that watching causes no disk access. */
   private void readCommitted(SimulatedNode node, Replica replica, Map<Replica, Long> readOffsets) {
+    commitObservers.forEach(observer -> observer.accept(node, replica));
     Long offset = readOffsets.put(replica, replica.getCommitOffset());
     ShardId shardId = replica.getShardId();
     StreamInfo stream = node.getMetadata().getStoredStream(shardId.streamId());

@@ -98,7 +98,9 @@ final class Tuning {
           new Choice("tiering.upload_interval", "500ms", "100ms", "3s"),
           new Choice("tiering.check_interval", "300ms", "1s"),
           new Choice("tiering.collection_interval", "2s", "500ms"),
-          new Choice("tiering.deleted_stream_retention", "8s"),
+          new Choice(
+              "tiering.deleted_stream_retention",
+              SimulatedLimits.DELETED_STREAM_RETENTION.toSeconds() + "s"),
           new Choice("tiering.reads.cache_bytes", "64KiB", "8KiB"),
           new Choice("tiering.reads.request_bytes", "4KiB", "512"),
           new Choice("tiering.reads.read_ahead_bytes", "8KiB", "0"));

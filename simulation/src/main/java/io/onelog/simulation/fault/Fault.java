@@ -34,6 +34,12 @@ public enum Fault {
   MISDIRECTED_WRITE,
   ERASED_DISK,
   OLDER_DISK,
+  STORE_OUTAGE,
+  SLOW_STORE,
+  /** Some requests to the object store fail, take effect late, or lose or corrupt their bytes. */
+  STORE_ERRORS,
+  /** A stream's local retention changes, or its uploads are switched on or off. */
+  TIERING_CHANGE,
   CLOCK_JUMP,
   STREAM_CHURN,
   NODE_ADDITION,

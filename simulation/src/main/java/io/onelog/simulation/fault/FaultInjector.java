@@ -42,6 +42,7 @@ public final class FaultInjector {
   private final RandomGenerator random;
   private final DataLossFaults dataLoss;
   private final ClockFaults clocks;
+  private final StoreFaults store;
   private final Operator operator;
 
   /** Each kind appears as often as its weight. */
@@ -62,6 +63,7 @@ public final class FaultInjector {
     this.random = simulator.getRandom().split();
     this.dataLoss = new DataLossFaults(random, cluster);
     this.clocks = new ClockFaults(random);
+    this.store = new StoreFaults(random, cluster);
     this.operator = new Operator(simulator, cluster, coverage, this::startAddedNode);
     int enabledPercent = Draws.drawValue(random, 15, 30, 50, 100);
     for (Fault fault : Fault.values()) {
@@ -79,6 +81,10 @@ public final class FaultInjector {
 
   public Operator getOperator() {
     return operator;
+  }
+
+  public StoreFaults getStoreFaults() {
+    return store;
   }
 
   public void injectRandomFault() {
@@ -222,6 +228,9 @@ public final class FaultInjector {
       }
       case OLDER_DISK -> {
         return dataLoss.restoreOlderDisk();
+      }
+      case STORE_OUTAGE, SLOW_STORE, STORE_ERRORS, TIERING_CHANGE -> {
+        return store.applyFault(fault);
       }
       case CLOCK_JUMP -> {
         return clocks.changeClock(
@@ -382,6 +391,7 @@ public final class FaultInjector {
     LOG.info("Repairing the network");
     simulator.getNetwork().setDelay(networkDelay.dividedBy(20), networkDelay);
     simulator.getNetwork().heal();
+    store.repairStore();
   }
 
   private void repairDisks() {

@@ -1,0 +1,243 @@
+package io.onelog.simulation.check;
+
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.core.ShardId;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.replication.Replica;
+import io.onelog.replication.remote.RemoteIndex;
+import io.onelog.replication.remote.RemoteRange;
+import io.onelog.server.Node;
+import io.onelog.simulation.cluster.ClusterShape;
+import io.onelog.simulation.cluster.SimulatedCluster;
+import io.onelog.simulation.cluster.SimulatedLimits;
+import io.onelog.simulation.cluster.SimulatedNode;
+import io.onelog.simulation.history.Coverage;
+import io.onelog.simulation.history.Event;
+import io.onelog.testkit.SimulatedObjectStore;
+import io.onelog.tiering.layout.ObjectName;
+import io.onelog.tiering.layout.RangeManifest;
+import io.onelog.tiering.layout.ShardDirectory;
+import io.onelog.tiering.layout.StoreKeys;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.WeakHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * No index lists an object that the store does not hold intact, no replica takes the start of its
+ * disk for the start of the log, and the store ends with exactly the objects that the logs need.
+ */
+final class TieringChecker extends Checker {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+  /** What the replicas of one shard have shown so far. */
+  private static final class ShardRecord {
+    long logStartOffset;
+
+    /** The keys that committed indexes have listed. Each stays until the log start passes it. */
+    final Set<String> committedKeys = new HashSet<>();
+  }
+
+  private final SimulatedCluster cluster;
+  private final Coverage coverage;
+  private final Map<ShardDirectory, ShardRecord> shards = new LinkedHashMap<>();
+  private final Map<Replica, RemoteIndex> checkedIndexes = new WeakHashMap<>();
+  private final Map<Replica, RemoteIndex> committedIndexes = new WeakHashMap<>();
+  private final Set<String> verifiedKeys = new HashSet<>();
+  private final Map<Integer, Long> lastAliveNanosByStream = new HashMap<>();
+  private boolean hadWrongClock;
+
+  TieringChecker(SimulatedCluster cluster, Coverage coverage) {
+    super("tiering");
+    this.cluster = cluster;
+    this.coverage = coverage;
+    SimulatedObjectStore store = cluster.getObjectStore();
+    if (store != null) {
+      store.setDeletionListener(this::checkDeletion);
+      cluster.addCommitObserver(this::checkReplica);
+      pollNodes();
+    }
+  }
+
+  @Override
+  public void onEvent(Event event) {}
+
+  private void pollNodes() {
+    cluster.getSimulator().schedule(POLL_INTERVAL, this::pollNodes);
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.listReplicaManagers()
+          .forEach(loop -> loop.getReplicas().forEach(replica -> checkReplica(node, replica)));
+      hadWrongClock |= node.getHost().isClockWrong();
+      Node running = node.getNode();
+      if (running != null
+          && node.isRunning()
+          && running.getMetadataService().getClient().isUpToDate()) {
+        node.getMetadata()
+            .getStreams()
+            .forEach(
+                stream ->
+                    lastAliveNanosByStream.put(stream.id(), cluster.getSimulator().getNowNanos()));
+      }
+    }
+  }
+
+  private void checkReplica(SimulatedNode node, Replica replica) {
+    ShardDirectory directory = ShardDirectory.find(node.getMetadata(), replica.getShardId());
+    if (directory == null) {
+      return;
+    }
+    ShardRecord shard = shards.computeIfAbsent(directory, _ -> new ShardRecord());
+    RemoteIndex index = replica.getRemoteIndex();
+    shard.logStartOffset = Math.max(shard.logStartOffset, replica.getLogStartOffset());
+    checkLogStart(node, replica);
+    if (replica.getLocalStartOffset() > replica.getLogStartOffset() && replica.isStateCurrent()) {
+      coverage.increment("tiering.evicted_logs_checked");
+    }
+    if (!replica.isLeader() || !isStreamAlive(directory)) {
+      return;
+    }
+    if (replica.getLeaderEpoch() == getLeaderEpoch(replica.getShardId())
+        && !index.equals(checkedIndexes.put(replica, index))) {
+      listKeys(directory, index.ranges(), shard.logStartOffset);
+    }
+    if (replica.getCommitIndex() == replica.getLastIndex()
+        && !index.equals(committedIndexes.put(replica, index))) {
+      shard.committedKeys.addAll(listKeys(directory, index.ranges(), shard.logStartOffset));
+    }
+  }
+
+  /** Without a limit of age or size, the clients' streams lose no record. */
+  private void checkLogStart(SimulatedNode node, Replica replica) {
+    StreamInfo stream = node.getMetadata().getStream(replica.getShardId().streamId());
+    if (stream != null
+        && ClusterShape.TOPICS.contains(stream.name())
+        && !cluster.getShape().hasRetention()) {
+      require(
+          replica.getLogStartOffset() == 0,
+          node,
+          " has logStartOffset=",
+          replica.getLogStartOffset(),
+          " in shard ",
+          replica.getShardId());
+    }
+  }
+
+  private int getLeaderEpoch(ShardId shardId) {
+    ShardInfo shard = cluster.getMetadata().getShard(shardId);
+    return shard == null ? -1 : shard.leaderEpoch();
+  }
+
+  private boolean isStreamAlive(ShardDirectory directory) {
+    return !cluster.getMetadata().isStreamDeleted(directory.shardId().streamId());
+  }
+
+  /** Returns the keys of {@code ranges} and their parts that end after {@code startOffset}. */
+  private Set<String> listKeys(
+      ShardDirectory directory, List<RemoteRange> ranges, long startOffset) {
+    Set<String> keys = new TreeSet<>();
+    for (RemoteRange range : ranges) {
+      if (range.entries().endOffset() > startOffset) {
+        String key = directory.getKey(range);
+        byte[] object = getObjects().get(key);
+        require(object != null, "an index lists ", key, ", which the store lacks");
+        if (verifiedKeys.add(key)) {
+          require(
+              requireNonNull(cluster.getObjectStore()).isIntact(key),
+              "an index lists the corrupt object ",
+              key);
+          coverage.increment(
+              range.isManifest() ? "tiering.manifests_checked" : "tiering.ranges_checked");
+        }
+        keys.add(key);
+        if (range.isManifest()) {
+          keys.addAll(
+              listKeys(
+                  directory, RangeManifest.decode(requireNonNull(object)).ranges(), startOffset));
+        }
+      }
+    }
+    return keys;
+  }
+
+  private void checkDeletion(String key) {
+    ObjectName name = ObjectName.parseKey(key);
+    shards.forEach(
+        (directory, shard) -> {
+          if (name == null
+              || !key.startsWith(directory.getPrefix())
+              || name.endOffset() <= shard.logStartOffset) {
+            return;
+          }
+          if (!shard.committedKeys.contains(key)) {
+            coverage.increment("tiering.orphans_deleted");
+            return;
+          }
+          require(
+              !isStreamAlive(directory),
+              key,
+              " was deleted at logStartOffset=",
+              shard.logStartOffset);
+          coverage.increment("tiering.deleted_stream_objects");
+          long aliveNanos = lastAliveNanosByStream.getOrDefault(directory.shardId().streamId(), 0L);
+          Duration age = Duration.ofNanos(cluster.getSimulator().getNowNanos() - aliveNanos);
+          // The observed deletion may be late by a lease. AgeChecker covers wrong clocks.
+          require(
+              age.compareTo(SimulatedLimits.DELETED_STREAM_RETENTION.dividedBy(2)) > 0
+                  || hadWrongClock,
+              key,
+              " was deleted only ",
+              age,
+              " after its stream");
+        });
+  }
+
+  @Override
+  public @Nullable String findObligation() {
+    ClusterMetadata metadata = cluster.getMetadata();
+    if (cluster.getObjectStore() == null) {
+      return null;
+    }
+    Set<String> extraKeys = new TreeSet<>(getObjects().keySet());
+    extraKeys.removeIf(key -> key.startsWith("nodes/") || key.startsWith(StoreKeys.OWNERS_PREFIX));
+    for (StreamInfo stream : metadata.getStreams()) {
+      // The clients of other streams never stop.
+      if (!ClusterShape.TOPICS.contains(stream.name())) {
+        extraKeys.removeIf(key -> key.contains(stream.uuid().toString()));
+        continue;
+      }
+      for (int index = 0; index < stream.getShardCount(); index++) {
+        ShardId shardId = new ShardId(stream.id(), index);
+        SimulatedNode node = cluster.findNode(metadata.getLeaderId(shardId));
+        Replica leader = node == null ? null : node.getReplica(shardId);
+        if (leader == null || !leader.isLeader()) {
+          return "shard " + shardId + " has no leader";
+        }
+        long uploadOffset =
+            Math.max(leader.getRemoteIndex().getEndOffset(), leader.getLogStartOffset());
+        if (stream.config().getTiering().isEnabled() && uploadOffset < leader.getCommitOffset()) {
+          return "shard " + shardId + " is uploaded only up to offset=" + uploadOffset;
+        }
+        extraKeys.removeAll(
+            listKeys(
+                requireNonNull(ShardDirectory.find(metadata, shardId)),
+                leader.getRemoteIndex().ranges(),
+                leader.getLogStartOffset()));
+      }
+    }
+    return extraKeys.isEmpty() ? null : "no log needs " + extraKeys;
+  }
+
+  private NavigableMap<String, byte[]> getObjects() {
+    return requireNonNull(cluster.getObjectStore()).getObjects();
+  }
+}
