@@ -4,7 +4,6 @@ import static io.onelog.core.Invariants.checkInvariant;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.ClusterVersion;
-import io.onelog.replication.ResultCallback;
 import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.log.CommittedLogReader;
 import io.onelog.replication.log.ReplicaLog;
@@ -127,9 +126,9 @@ public final class LeaderUploads implements UploadableLog {
   }
 
   @Override
-  public void commitRemoteIndex(RemoteIndex index, ResultCallback callback) {
+  public void commitRemoteIndex(RemoteIndex index, Consumer<Boolean> callback) {
     if (!isLeader()) {
-      context.getLoop().execute(() -> callback.onResult(false));
+      context.getLoop().execute(() -> callback.accept(false));
       return;
     }
     context.getVersionGate().requireActive(ClusterVersion.V3, "an object store");
@@ -144,7 +143,7 @@ public final class LeaderUploads implements UploadableLog {
         log.getLogStartOffset(),
         log.getCommitIndex(),
         getShardId());
-    leaderState.commitControlEntry(EntryType.REMOTE_INDEX, index.encode(), callback);
+    leaderState.commitControlEntry(EntryType.REMOTE_INDEX, index.encode(), callback::accept);
   }
 
   @Override

@@ -1,7 +1,6 @@
 package io.onelog.replication.remote;
 
 import io.onelog.core.ShardId;
-import io.onelog.replication.ResultCallback;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
@@ -54,9 +53,10 @@ public interface UploadableLog {
 
   /**
    * Replaces the remote index. Its objects must have been verified, and the previous call must have
-   * ended. The callback fails only with the leadership, and never runs during the call.
+   * ended. The callback gets false only if the leadership has ended, and never runs during the
+   * call.
    */
-  void commitRemoteIndex(RemoteIndex index, ResultCallback callback);
+  void commitRemoteIndex(RemoteIndex index, Consumer<Boolean> callback);
 
   /**
    * Lets retention see into the oldest manifests of {@code index}: {@code ranges} covers its

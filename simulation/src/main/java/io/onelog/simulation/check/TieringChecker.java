@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.onelog.core.ShardId;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.Replica;
 import io.onelog.replication.remote.RemoteIndex;
@@ -116,12 +117,14 @@ final class TieringChecker extends Checker {
     }
   }
 
-  /** Without a limit of age or size, the clients' streams lose no record. */
+  /** With the default retention, the clients' streams lose no record. */
   private void checkLogStart(SimulatedNode node, Replica replica) {
     StreamInfo stream = node.getMetadata().getStream(replica.getShardId().streamId());
     if (stream != null
         && ClusterShape.TOPICS.contains(stream.name())
-        && !cluster.getShape().hasRetention()) {
+        && stream.config().retentionBytes() == StreamConfig.UNLIMITED
+        && stream.config().retentionMs() == StreamConfig.DEFAULT_RETENTION_MS
+        && !stream.config().cleanup().isCompacted()) {
       require(
           replica.getLogStartOffset() == 0,
           node,

@@ -237,7 +237,7 @@ public final class ClusterNode {
   }
 
   /** Returns the options with which {@code onelog} calls this node, as the admin if it must. */
-  String formatCliOptions() {
+  public String formatCliOptions() {
     ClusterCredentials credentials = cluster.getCredentials();
     return credentials == null
         ? "--server " + getHttpAddress()

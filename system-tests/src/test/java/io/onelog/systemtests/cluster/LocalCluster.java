@@ -40,6 +40,7 @@ public final class LocalCluster implements BeforeAllCallback, AfterEachCallback,
   private final int gatewayCount;
   private final Map<String, String> environment;
   private final List<ClusterNode> nodes = new ArrayList<>();
+  private final List<String> extraArguments = new ArrayList<>();
   private PortReservation ports;
   private Path directory;
   private Process launcher;
@@ -68,6 +69,12 @@ public final class LocalCluster implements BeforeAllCallback, AfterEachCallback,
   /** Assigns the nodes in turn to the sites a, b and c. */
   public LocalCluster enableSites() {
     siteCount = SITE_COUNT;
+    return this;
+  }
+
+  /** Passes {@code argument} to {@code onelog local}. */
+  public LocalCluster addArgument(String argument) {
+    extraArguments.add(argument);
     return this;
   }
 
@@ -220,18 +227,19 @@ public final class LocalCluster implements BeforeAllCallback, AfterEachCallback,
     Path clusterFile = directory.resolve("cluster.json");
     Path logFile = directory.resolve("local.log");
     Files.deleteIfExists(clusterFile);
-    launcher =
-        launch(
-            logFile,
-            List.of(),
-            "local",
-            "--data-dir=" + directory,
-            "--nodes=" + storageNodeCount,
-            "--gateways=" + gatewayCount,
-            "--sites=" + siteCount,
-            "--shards=" + SHARD_COUNT,
-            "--secure=" + isSecure,
-            "--port-offset=" + ports.offset());
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                "local",
+                "--data-dir=" + directory,
+                "--nodes=" + storageNodeCount,
+                "--gateways=" + gatewayCount,
+                "--sites=" + siteCount,
+                "--shards=" + SHARD_COUNT,
+                "--secure=" + isSecure,
+                "--port-offset=" + ports.offset()));
+    arguments.addAll(extraArguments);
+    launcher = launch(logFile, List.of(), arguments.toArray(String[]::new));
     await("creation of " + clusterFile)
         .atMost(START_TIMEOUT)
         .failFast("onelog local has exited; see " + logFile, () -> !launcher.isAlive())

@@ -1,8 +1,11 @@
 package io.onelog.systemtests.fault;
 
 import io.onelog.core.HostPort;
+import io.onelog.systemtests.client.Program;
 import io.onelog.systemtests.cluster.ClusterCredentials;
 import io.onelog.systemtests.cluster.LocalCluster;
+import io.onelog.systemtests.cluster.MinioServer;
+import io.onelog.systemtests.cluster.TieringTuning;
 import io.onelog.systemtests.fault.check.Violations;
 import io.onelog.systemtests.fault.history.Event.FaultStarted;
 import io.onelog.systemtests.fault.injection.FaultInjector;
@@ -10,6 +13,7 @@ import io.onelog.systemtests.fault.injection.FaultKind;
 import io.onelog.systemtests.fault.injection.Sandbox;
 import io.onelog.systemtests.fault.load.ClientTimeouts;
 import io.onelog.systemtests.fault.load.ClusterSecurity;
+import io.onelog.tiering.layout.ShardDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -104,6 +108,12 @@ public final class FaultTestCommand implements Callable<Integer> {
   private boolean hasSites;
 
   @Option(
+      names = "--object-store",
+      description =
+          "Gives the local cluster an S3 server, and keeps 3 s of each stream on the disks.")
+  private boolean hasObjectStore;
+
+  @Option(
       names = "--storage-nodes",
       description =
           "For the local cluster. KILL_TWO needs 3; KILL_DURING_MOVES and KILL_UNTIL_REPAIR need more.")
@@ -189,6 +199,21 @@ public final class FaultTestCommand implements Callable<Integer> {
     if (selected.contains(FaultKind.KILL_UNTIL_REPAIR)) {
       environment.put("ONELOG_CLUSTER_REPAIR_DELAY", "5s");
     }
+    if (!hasObjectStore) {
+      return injectFaults(selected, environment);
+    }
+    try (MinioServer server = new MinioServer(outputDirectory.resolve("minio").toAbsolutePath())) {
+      environment.putAll(server.getNodeEnvironment());
+      Violations violations = injectFaults(selected, TieringTuning.addTo(environment));
+      if (server.openStore().listKeys(ShardDirectory.STREAMS_PREFIX).isEmpty()) {
+        throw new IllegalStateException("the cluster has uploaded nothing");
+      }
+      return violations;
+    }
+  }
+
+  private Violations injectFaults(List<FaultKind> selected, Map<String, String> environment)
+      throws Exception {
     LocalCluster cluster = new LocalCluster(1, environment);
     cluster.setStorageNodeCount(storageNodeCount);
     if (isSecure) {
@@ -199,7 +224,15 @@ public final class FaultTestCommand implements Callable<Integer> {
     }
     try {
       cluster.create(outputDirectory.resolve("cluster").toAbsolutePath());
-      if (needsSandbox) {
+      for (String stream : hasObjectStore ? List.of("readings", "commands") : List.<String>of()) {
+        Program.run(
+            "%s stream alter %s --local-retention-time=3s %s"
+                .formatted(
+                    System.getProperty("onelog.launcher"),
+                    stream,
+                    cluster.getNode(0).formatCliOptions()));
+      }
+      if (selected.stream().anyMatch(FaultKind::needsSandbox)) {
         Sandbox.adoptCluster(cluster);
       }
       if (selected.stream().anyMatch(FaultKind::needsDiskFaults)) {

@@ -53,6 +53,7 @@ final class OperatedCluster implements AutoCloseable {
   private final PortReservation ports = PortReservation.acquire(MAX_NODE_COUNT);
   private final Map<Integer, Process> processes = new ConcurrentSkipListMap<>();
   private final Path directory;
+  private Map<String, String> nodeEnvironment = Map.of();
   private String nodeLauncher = LAUNCHER;
   private final Map<String, String> addedSettings = new TreeMap<>();
 
@@ -100,11 +101,19 @@ final class OperatedCluster implements AutoCloseable {
     nodeLauncher = launcher;
   }
 
+  /** Gives the nodes that start from now on the variables of {@code environment}. */
+  void setEnvironment(Map<String, String> environment) {
+    nodeEnvironment = environment;
+  }
+
   void startNode(int nodeId) throws IOException {
     processes.put(
         nodeId,
         launch(
-            nodeLauncher, getPath(nodeId, ".log"), "server --config " + getPath(nodeId, ".toml")));
+            nodeLauncher,
+            nodeEnvironment,
+            getPath(nodeId, ".log"),
+            "server --config " + getPath(nodeId, ".toml")));
   }
 
   /** Sends SIGTERM, and waits for the exit. */
@@ -180,12 +189,15 @@ final class OperatedCluster implements AutoCloseable {
 
   /** Starts {@code onelog ARGUMENTS}, whose output goes to {@code outputFile}. */
   Process launch(Path outputFile, String arguments) throws IOException {
-    return launch(LAUNCHER, outputFile, arguments);
+    return launch(LAUNCHER, Map.of(), outputFile, arguments);
   }
 
-  private static Process launch(String launcher, Path outputFile, String arguments)
+  private static Process launch(
+      String launcher, Map<String, String> environment, Path outputFile, String arguments)
       throws IOException {
-    return new ProcessBuilder((launcher + " " + arguments).split(" "))
+    ProcessBuilder builder = new ProcessBuilder((launcher + " " + arguments).split(" "));
+    builder.environment().putAll(environment);
+    return builder
         .redirectErrorStream(true)
         .redirectOutput(ProcessBuilder.Redirect.appendTo(outputFile.toFile()))
         .start();

@@ -51,6 +51,7 @@ public final class StoreMonitor {
   private boolean wasExclusive;
   private int unchangedCheckCount;
   private int failedCheckCount;
+  private int skippedCheckCount;
   private volatile @Nullable String ownerKey;
   private volatile boolean mayUpload;
   private volatile boolean mayDelete;
@@ -107,10 +108,14 @@ public final class StoreMonitor {
   }
 
   private void startCheck() {
-    if (!isChecking
-        && versionGate.isActive(ClusterVersion.V3)
+    if (isChecking) {
+      if (++skippedCheckCount >= STABLE_CHECK_COUNT) {
+        recordResult(false, "the store does not answer");
+      }
+    } else if (versionGate.isActive(ClusterVersion.V3)
         && view.getMetadata().getIncarnation(nodeId) != 0) {
       isChecking = true;
+      skippedCheckCount = 0;
       listOwners();
     }
   }
@@ -242,6 +247,10 @@ public final class StoreMonitor {
 
   private void endCheck(boolean isStoreOwned, @Nullable String reason) {
     isChecking = false;
+    recordResult(isStoreOwned, reason);
+  }
+
+  private void recordResult(boolean isStoreOwned, @Nullable String reason) {
     isOwned = isStoreOwned;
     failedCheckCount = reason == null ? 0 : Math.min(STABLE_CHECK_COUNT, failedCheckCount + 1);
     String lastingProblem = failedCheckCount == STABLE_CHECK_COUNT ? reason : null;

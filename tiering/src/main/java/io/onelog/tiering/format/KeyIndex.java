@@ -1,5 +1,7 @@
 package io.onelog.tiering.format;
 
+import io.onelog.core.codec.ClusterVersion;
+import io.onelog.core.codec.Since;
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.replication.remote.RecordBounds;
@@ -18,6 +20,7 @@ import java.util.List;
  * order, {@code fingerprint * blockCount + blockIndex} for each of its keys and their blocks, each
  * as an unsigned varint difference from the previous value.
  */
+@Since(ClusterVersion.V3)
 public final class KeyIndex {
   private static final int FINGERPRINT_BITS = 16;
   private static final int VALUES_PER_PAGE = 2048;

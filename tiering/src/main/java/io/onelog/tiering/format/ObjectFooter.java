@@ -1,7 +1,10 @@
 package io.onelog.tiering.format;
 
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.DecodeException;
 import io.onelog.core.codec.RecordCodec;
+import io.onelog.core.codec.Since;
+import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.storage.SegmentSummary;
 import io.onelog.tiering.layout.ShardDirectory;
@@ -24,6 +27,7 @@ import java.util.List;
  *
  * @param keyPages empty if the keys are not indexed
  */
+@Since(ClusterVersion.V3)
 public record ObjectFooter(
     ShardDirectory directory, SegmentSummary entries, List<Block> blocks, List<Section> keyPages) {
   private static final byte FORMAT_VERSION = 1;
@@ -61,11 +65,14 @@ public record ObjectFooter(
     if (footer[0] != FORMAT_VERSION) {
       throw new DecodeException("unsupported object version=" + footer[0]);
     }
-    return CODEC.decode(ByteBuffer.wrap(footer, 1, length - 1));
+    return CODEC.read(
+        new WireReader(ByteBuffer.wrap(footer, 1, length - 1))
+            .setClusterVersion(ClusterVersion.V3));
   }
 
   public byte[] encode() {
-    WireWriter output = new WireWriter().writeByte(FORMAT_VERSION);
+    WireWriter output =
+        new WireWriter().setClusterVersion(ClusterVersion.V3).writeByte(FORMAT_VERSION);
     CODEC.write(output, this);
     output.writeInt(Section.computeChecksum(output.getView()));
     return output.writeInt(output.getSize() + Integer.BYTES).toByteArray();

@@ -1,5 +1,7 @@
 package io.onelog.tiering.format;
 
+import io.onelog.core.codec.ClusterVersion;
+import io.onelog.core.codec.Since;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.replication.log.EntryCursor;
 import io.onelog.replication.remote.RecordBounds;
@@ -15,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Builds one object in the format that {@link ObjectFooter} describes. */
+@Since(ClusterVersion.V3)
 public final class ObjectWriter implements RangeEncoder {
   /** A block holds this many bytes of entries at most, or one entry. */
   public static final int DEFAULT_BLOCK_BYTES = 256 << 10;

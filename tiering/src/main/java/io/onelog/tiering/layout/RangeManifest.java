@@ -1,7 +1,10 @@
 package io.onelog.tiering.layout;
 
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.DecodeException;
 import io.onelog.core.codec.RecordCodec;
+import io.onelog.core.codec.Since;
+import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.replication.remote.RemoteRange;
 import java.nio.ByteBuffer;
@@ -17,6 +20,7 @@ import java.util.zip.CRC32C;
  * int32  CRC32C of all the above
  * </pre>
  */
+@Since(ClusterVersion.V3)
 public record RangeManifest(ShardDirectory directory, List<RemoteRange> ranges) {
   private static final byte FORMAT_VERSION = 1;
   private static final RecordCodec<RangeManifest> CODEC = RecordCodec.of(RangeManifest.class);
@@ -32,11 +36,14 @@ public record RangeManifest(ShardDirectory directory, List<RemoteRange> ranges) 
     if (object[0] != FORMAT_VERSION) {
       throw new DecodeException("unsupported manifest version=" + object[0]);
     }
-    return CODEC.decode(ByteBuffer.wrap(object, 1, length - 1));
+    return CODEC.read(
+        new WireReader(ByteBuffer.wrap(object, 1, length - 1))
+            .setClusterVersion(ClusterVersion.V3));
   }
 
   public byte[] encode() {
-    WireWriter output = new WireWriter().writeByte(FORMAT_VERSION);
+    WireWriter output =
+        new WireWriter().setClusterVersion(ClusterVersion.V3).writeByte(FORMAT_VERSION);
     CODEC.write(output, this);
     return output.writeInt(computeChecksum(output.getView())).toByteArray();
   }

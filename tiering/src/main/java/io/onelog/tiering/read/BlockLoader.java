@@ -22,12 +22,12 @@ final class BlockLoader {
   private record BlockId(String key, int blockIndex) {}
 
   private final RequestQueue requests;
-  private final ReadCache cache;
+  private final SectionCache cache;
   private final WorkBudget workBudget;
   private final int requestBytes;
   private final Map<BlockId, Extent> extentsByBlock = new HashMap<>();
 
-  BlockLoader(RequestQueue requests, ReadCache cache, WorkBudget workBudget, int requestBytes) {
+  BlockLoader(RequestQueue requests, SectionCache cache, WorkBudget workBudget, int requestBytes) {
     this.requests = requests;
     this.cache = cache;
     this.workBudget = workBudget;
@@ -138,7 +138,7 @@ final class BlockLoader {
     return blocks;
   }
 
-  private final class Extent implements ReadCache.Item {
+  private final class Extent implements SectionCache.Item {
     private final OpenObject object;
     private final int firstIndex;
     private final boolean isReadAhead;

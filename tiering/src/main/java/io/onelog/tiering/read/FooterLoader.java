@@ -16,10 +16,10 @@ final class FooterLoader {
   private static final int MEMORY_FACTOR = 4;
 
   private final RequestQueue requests;
-  private final ReadCache cache;
+  private final SectionCache cache;
   private final Map<String, Footer> footersByKey = new HashMap<>();
 
-  FooterLoader(RequestQueue requests, ReadCache cache) {
+  FooterLoader(RequestQueue requests, SectionCache cache) {
     this.requests = requests;
     this.cache = cache;
   }
@@ -41,7 +41,7 @@ final class FooterLoader {
     }
   }
 
-  private final class Footer implements ReadCache.Item {
+  private final class Footer implements SectionCache.Item {
     private final String key;
     private final ShardDirectory directory;
     private final RemoteRange range;

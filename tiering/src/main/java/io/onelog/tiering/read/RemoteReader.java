@@ -92,7 +92,7 @@ public final class RemoteReader implements RemoteLogReader {
     this.config = config;
     this.finder = finder;
     this.directories = directories;
-    ReadCache cache = new ReadCache(loop, config.cacheBytes());
+    SectionCache cache = new SectionCache(loop, config.cacheBytes());
     requests = new RequestQueue(environment, store, config.maxRequestCount());
     footers = new FooterLoader(requests, cache);
     blocks = new BlockLoader(requests, cache, loop.getWorkBudget(), config.requestBytes());

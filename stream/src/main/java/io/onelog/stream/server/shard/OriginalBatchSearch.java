@@ -20,6 +20,9 @@ final class OriginalBatchSearch implements CommitWaiter, ReadListener {
   private static final int READ_BYTES = 128 << 10;
   private static final long FIRST_WINDOW_RECORD_COUNT = 1_024;
 
+  /** A read from the object store costs far more than one from the disk. */
+  private static final long FIRST_REMOTE_WINDOW_RECORD_COUNT = 8;
+
   private final StreamShardContext context;
   private final Replica replica;
   private final ProduceCallback callback;
@@ -118,8 +121,12 @@ final class OriginalBatchSearch implements CommitWaiter, ReadListener {
 
   private void readPreviousWindow() {
     windowEndOffset = windowStartOffset;
-    long recordCount = FIRST_WINDOW_RECORD_COUNT + endOffset - windowEndOffset;
-    windowStartOffset = Math.max(replica.getLogStartOffset(), windowEndOffset - recordCount);
+    boolean isLocal = windowEndOffset > replica.getLocalStartOffset();
+    long firstRecordCount = isLocal ? FIRST_WINDOW_RECORD_COUNT : FIRST_REMOTE_WINDOW_RECORD_COUNT;
+    windowStartOffset =
+        Math.max(
+            isLocal ? replica.getLocalStartOffset() : replica.getLogStartOffset(),
+            windowEndOffset - (firstRecordCount + endOffset - windowEndOffset));
     if (windowStartOffset < windowEndOffset) {
       readRecords(windowStartOffset);
     } else {

@@ -9,7 +9,7 @@ import java.util.SequencedMap;
  * Bounds the memory of one loop's loaded footers and blocks. It evicts what sequential readers have
  * passed, then the least recently used items, and frees all that stay unused.
  */
-final class ReadCache {
+final class SectionCache {
   private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(30);
 
   /** An item that stays unused this long gives way to read-ahead. */
@@ -35,7 +35,7 @@ final class ReadCache {
   private long reservedBytes;
   private boolean isSweepScheduled;
 
-  ReadCache(EventLoop loop, long capacityBytes) {
+  SectionCache(EventLoop loop, long capacityBytes) {
     this.loop = loop;
     this.capacityBytes = capacityBytes;
   }

@@ -1,0 +1,2 @@
+/** History in an object store. */
+package io.onelog.systemtests.tiering;
