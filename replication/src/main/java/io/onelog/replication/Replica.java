@@ -162,6 +162,11 @@ public interface Replica extends RecordSource {
     return RemoteIndex.EMPTY;
   }
 
+  /** As {@link #getSegments}, preceded on a leader by the ranges that only the store holds. */
+  default List<SegmentSummary> listSegmentsOfBothTiers() {
+    return getSegments();
+  }
+
   /** Returns this replica's segments, oldest first. Other replicas divide the log differently. */
   List<SegmentSummary> getSegments();
 

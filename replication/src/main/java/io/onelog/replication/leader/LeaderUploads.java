@@ -156,7 +156,7 @@ public final class LeaderUploads implements UploadableLog {
    * Returns the ranges that only the store holds, followed by the local segments. A range that
    * overlaps those is cut, and counts no byte that they might count.
    */
-  List<SegmentSummary> listSegmentsOfBothTiers() {
+  public List<SegmentSummary> listSegmentsOfBothTiers() {
     List<SegmentSummary> localSegments = storedLog.getSegments();
     long localStartOffset = storedLog.getStartOffset();
     if (log.getLogStartOffset() >= localStartOffset) {

@@ -283,6 +283,12 @@ final class ShardReplica implements Replica {
   }
 
   @Override
+  public List<SegmentSummary> listSegmentsOfBothTiers() {
+    LeaderState leaderState = role.getLeadership();
+    return leaderState == null ? getSegments() : leaderState.getUploads().listSegmentsOfBothTiers();
+  }
+
+  @Override
   public void readState(long index, Consumer<@Nullable ByteBuffer> callback) {
     reader.readState(index, callback);
   }

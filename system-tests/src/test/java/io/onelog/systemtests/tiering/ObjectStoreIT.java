@@ -77,7 +77,8 @@ class ObjectStoreIT {
   @Test
   void shouldRebuildEmptyNodeWithoutCopyingUploadedRecords() throws Exception {
     TieredTopic topic = new TieredTopic(cluster, "rebuilt", Map.of("local.retention.ms", "-1"));
-    topic.writeRecords(RECORD_COUNT);
+    // A follower would get a smaller log from the leader's memory.
+    topic.writeRecords(5 * RECORD_COUNT);
     topic.waitForUpload();
     topic.writeRecords(RECORD_COUNT / 20);
     ClusterNode node = cluster.getNode(topic.fetchShard().at("/replicas/0").asInt());

@@ -160,7 +160,7 @@ public final class Compactor {
     long endOffset = 0;
     long lastIndex = 0;
     long segmentBytes = 0;
-    for (SegmentSummary segment : replica.getSegments()) {
+    for (SegmentSummary segment : replica.listSegmentsOfBothTiers()) {
       boolean isSegmentOverdue =
           segment.endOffset() > segment.baseOffset()
               && now.computeAgeMillis(segment.maxElapsedMillis())
