@@ -67,6 +67,22 @@ tests:
             exp_annotations:
               summary: The disk of filling is over 90% full, or will be full in 6 hours
 
+  - name: Stopped uploads are reported with the time until the disk fills
+    interval: 1m
+    input_series:
+      - {series: 'disk_free_bytes{job="onelog",instance="a",path="/data"}', values: 7200x10}
+      - {series: 'onelog_retention_written_bytes_per_second{job="onelog",instance="a"}', values: 1x10}
+      - {series: 'onelog_tiering_failing{job="onelog",instance="a"}', values: 0x3 1x6}
+    alert_rule_test:
+      - alertname: OnelogUploadsStopped
+        eval_time: 3m
+      - alertname: OnelogUploadsStopped
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations:
+              summary: a does not upload to the object store; its disk fills in 2h 0m 0s
+
   - name: An idle group is named with the time until a disk fills, and only a large hold is reported
     interval: 1m
     input_series:

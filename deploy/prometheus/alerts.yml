@@ -72,6 +72,19 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The expired records that {{ $labels.holder }} holds endanger the disk of {{ $labels.instance }}"
+      - alert: OnelogUploadsStopped
+        expr: >-
+          min by (instance) (disk_free_bytes{job="onelog"} / on (instance) group_left onelog_retention_written_bytes_per_second)
+          and on (instance) (onelog_tiering_failing > 0 or onelog_tiering_overdue_seconds > 180)
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not upload to the object store; its disk fills in {{ $value | humanizeDuration }}"
+      - alert: OnelogObjectsMissing
+        expr: onelog_tiering_missing_objects > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The object store lacks records of a shard that {{ $labels.instance }} leads"
       - alert: OnelogUnreadRecordsDeleted
         expr: increase(onelog_replication_unread_records_deleted_total[10m]) > 0
         labels: {severity: critical}

@@ -1,6 +1,5 @@
 package io.onelog.tiering;
 
-import io.micrometer.core.instrument.Gauge;
 import io.onelog.core.Environment;
 import io.onelog.core.disk.IoExecutor;
 import io.onelog.core.object.ObjectStore;
@@ -19,7 +18,6 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.function.ToDoubleFunction;
 
 /** The tiering of one storage node. It is assembled on the main loop. */
 public final class TieringService {
@@ -57,10 +55,6 @@ public final class TieringService {
               environment.loop(), client, view, nodeId, config.deletedStreamRetention());
       environment.loop().schedulePeriodic(config.collectionInterval(), collector::startCollection);
     }
-    registerGauge(environment, "pending.bytes", TieringReport::pendingBytes);
-    registerGauge(environment, "overdue.seconds", report -> report.overdueMillis() / 1000.0);
-    registerGauge(environment, "failing", report -> report.problem() == null ? 0 : 1);
-    registerGauge(environment, "missing.objects", report -> report.missingKeys().size());
   }
 
   /** Adds the replicas of the shard loop of {@code environment}, before that loop runs. */
@@ -97,11 +91,5 @@ public final class TieringService {
     return loops.stream()
         .map(ShardTiering::getReport)
         .reduce(new TieringReport(monitor.getProblem(), 0, 0, List.of()), TieringReport::merge);
-  }
-
-  private void registerGauge(
-      Environment environment, String name, ToDoubleFunction<TieringReport> value) {
-    Gauge.builder("onelog.tiering." + name, () -> value.applyAsDouble(getReport()))
-        .register(environment.metrics());
   }
 }

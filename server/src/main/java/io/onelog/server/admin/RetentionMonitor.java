@@ -9,12 +9,14 @@ import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.UnreadRecords;
 import io.onelog.replication.RetentionHold;
+import io.onelog.tiering.TieringReport;
 import io.onelog.tiering.TieringService;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -63,7 +65,19 @@ public final class RetentionMonitor {
     heldBytes = new SeriesGauge(environment, "onelog.retention.holder.bytes", "holder");
     Gauge.builder("onelog.retention.written.bytes.per.second", () -> writtenBytesPerSecond)
         .register(environment.metrics());
+    registerTieringGauge(environment, "pending.bytes", TieringReport::pendingBytes);
+    registerTieringGauge(environment, "overdue.seconds", report -> report.overdueMillis() / 1000.0);
+    registerTieringGauge(environment, "failing", report -> report.problem() == null ? 0 : 1);
+    registerTieringGauge(environment, "missing.objects", report -> report.missingKeys().size());
     environment.loop().schedulePeriodic(SAMPLE_INTERVAL, this::requestSample);
+  }
+
+  private void registerTieringGauge(
+      Environment environment, String name, ToDoubleFunction<TieringReport> value) {
+    Gauge.builder(
+            "onelog.tiering." + name,
+            () -> tiering == null ? 0 : value.applyAsDouble(tiering.getReport()))
+        .register(environment.metrics());
   }
 
   RetentionReport createReport(StorageSample sample) {
