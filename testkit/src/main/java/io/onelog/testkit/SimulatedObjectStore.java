@@ -105,7 +105,10 @@ public final class SimulatedObjectStore implements ObjectStore {
           if (!Arrays.equals(stored, contents.toByteArray())) {
             corruptKeys.add(key);
           }
-          return drawFault(Fault.LOST_WRITE) ? null : objects.put(key, stored);
+          if (!drawFault(Fault.LOST_WRITE)) {
+            objects.put(key, stored);
+          }
+          return key;
         },
         executor,
         _ -> onSuccess.run(),

@@ -184,7 +184,7 @@ class CompactionTest extends CompactedTopicFixture {
     cluster.getSimulator().runUntil(() -> replica.get() != null, KafkaCluster.TIMEOUT);
 
     assertThat(replica.get().isStateCurrent()).isFalse();
-    assertThat(replica.get().getLogStartOffset()).isPositive();
+    assertThat(replica.get().getLocalStartOffset()).isPositive();
     assertThat(replica.get().getStateMachine().extendRecords(replica.get()).getLogStartOffset())
         .isZero();
   }
