@@ -30,7 +30,7 @@ abstract class TieringFixture {
     scenario = new FixedScenario(shape.withObjectStore(), true);
     cluster = scenario.cluster;
     store = requireNonNull(cluster.getObjectStore());
-    kafka = new ScriptedKafkaClient(scenario.simulation);
+    kafka = new ScriptedKafkaClient(cluster, scenario.history, scenario.coverage);
     shardId = cluster.getShardId(FixedScenario.READINGS);
     prefix = requireNonNull(ShardDirectory.find(cluster.getMetadata(), shardId)).getPrefix();
   }

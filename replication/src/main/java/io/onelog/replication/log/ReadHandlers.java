@@ -7,12 +7,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link ReadCallback} made of functions. */
 record ReadHandlers(
-    Consumer<ByteBuffer> entriesHandler, Runnable notFoundHandler, Runnable damageHandler)
+    Consumer<? super ByteBuffer> entriesHandler, Runnable notFoundHandler, Runnable damageHandler)
     implements ReadCallback {
   /** Returns handlers that give {@code callback} the entries, or null after any failure. */
   static ReadHandlers adapt(Consumer<@Nullable ByteBuffer> callback) {
-    return new ReadHandlers(
-        callback::accept, () -> callback.accept(null), () -> callback.accept(null));
+    return new ReadHandlers(callback, () -> callback.accept(null), () -> callback.accept(null));
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.onelog.core.ShardId;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.replication.Replica;
 import io.onelog.simulation.cluster.SimulatedCluster;
 import io.onelog.simulation.cluster.SimulatedNode;
 import io.onelog.simulation.history.Coverage;
@@ -30,7 +31,9 @@ final class DurabilityChecker extends Checker {
   private final SimulatedCluster cluster;
   private final Coverage coverage;
 
-  /** The offsets below which a group has read, so that retention may have deleted the records. */
+  /**
+   * The offsets below which records are read by a group or uploaded, and may have left the disks.
+   */
   private final Map<TopicPartition, Long> deletableOffsets = new HashMap<>();
 
   DurabilityChecker(History history, SimulatedCluster cluster, Coverage coverage) {
@@ -38,6 +41,18 @@ final class DurabilityChecker extends Checker {
     this.history = history;
     this.cluster = cluster;
     this.coverage = coverage;
+    cluster.addCommitObserver(this::recordUpload);
+  }
+
+  /** An acknowledgment may arrive after its record has moved to the store. */
+  private void recordUpload(SimulatedNode node, Replica replica) {
+    StreamInfo stream = node.getMetadata().getStream(replica.getShardId().streamId());
+    if (stream != null) {
+      deletableOffsets.merge(
+          new TopicPartition(stream.name(), replica.getShardId().index()),
+          replica.getRemoteIndex().getEndOffset(),
+          Math::max);
+    }
   }
 
   @Override
