@@ -178,7 +178,7 @@ public final class ShardTiering {
           @Override
           public void onCommitted(RemoteRange range) {
             uploadedRanges.increment();
-            uploadedBytes.increment(range.entries().sizeBytes());
+            uploadedBytes.increment((double) range.entries().sizeBytes());
             uploadFailures.clearFailures();
             if (range.entries().lastIndex() >= commitIndex) {
               shard.onCaughtUp(startNanos);

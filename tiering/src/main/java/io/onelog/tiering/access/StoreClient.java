@@ -61,7 +61,7 @@ public final class StoreClient {
     Consumer<Fingerprint> comparison =
         actual -> {
           if (actual.equals(expected)) {
-            writtenBytes.increment(expected.sizeBytes());
+            writtenBytes.increment((double) expected.sizeBytes());
             monitor.confirmOwnership(loop::execute, onVerified, onFailure);
           } else {
             onFailure.accept(
