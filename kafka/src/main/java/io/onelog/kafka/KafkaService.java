@@ -124,7 +124,8 @@ public final class KafkaService {
     connections = new NodeConnections(environment, config.connections());
     produceService =
         new ProduceService(environment, config.produce(), targets, validationWorkers, errors);
-    fetchHandler = new FetchHandler(config.fetch(), shards, errors);
+    fetchHandler =
+        new FetchHandler(config.fetch(), config.connections().maxMemoryBytes() / 4, shards, errors);
 
     ApiRegistry registry = new ApiRegistry();
     new MetadataHandler(cluster, shards, loop, config.topics()).registerApis(registry);

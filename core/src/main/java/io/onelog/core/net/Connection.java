@@ -13,6 +13,12 @@ public interface Connection {
    */
   void write(ByteBuffer data);
 
+  /** As {@link #write}, for the buffer of {@code lease}, which it releases instead of copying. */
+  default void transfer(OutputBufferPool.Lease lease) {
+    write(lease.getBuffer());
+    lease.release();
+  }
+
   /** Sends the bytes written so far before the waiting output of the loop's other connections. */
   default void expediteOutput() {}
 

@@ -20,10 +20,15 @@ public final class FetchHandler {
   private final ColdFetchQueue coldFetches;
   private final ErrorCounter errors;
 
-  public FetchHandler(FetchConfig config, ShardLoops<ShardResolver> shards, ErrorCounter errors) {
+  /** {@code maxBufferedBytes} bounds the direct memory that is kept for records read from disk. */
+  public FetchHandler(
+      FetchConfig config,
+      long maxBufferedBytes,
+      ShardLoops<ShardResolver> shards,
+      ErrorCounter errors) {
     this.config = config;
     this.readers = shards.mapComponents(ShardReader::create);
-    this.coldFetches = new ColdFetchQueue(config.maxColdFetches());
+    this.coldFetches = new ColdFetchQueue(config, maxBufferedBytes);
     this.errors = errors;
   }
 

@@ -3,6 +3,7 @@ package io.onelog.kafka.fetch;
 import io.onelog.core.ShardId;
 import io.onelog.core.loop.Cancellable;
 import io.onelog.core.loop.LoopCalls;
+import io.onelog.core.net.OutputBufferPool;
 import io.onelog.kafka.cluster.Broker;
 import io.onelog.kafka.cluster.ShardAccess;
 import io.onelog.kafka.fetch.PartitionRead.Status;
@@ -135,6 +136,11 @@ final class FetchOperation {
     return request.getResponseAllowanceBytes();
   }
 
+  /** Called on a shard loop. */
+  OutputBufferPool getColdBuffers() {
+    return context.coldFetches().getBuffers();
+  }
+
   /** Called on the shard loop of {@code part}, which has read {@code sizeBytes}. */
   void reportResult(LoopFetch part, int sizeBytes, boolean isNodeIsolated) {
     context.loop().execute(() -> completePart(part, sizeBytes, isNodeIsolated));
@@ -222,6 +228,7 @@ final class FetchOperation {
     hasPermit = false;
     if (state == State.ENDED) {
       stopWaitingParts();
+      discardRecords();
     } else if (hadPermit && (copiedBytes > 0 || hasStatus(Status.COLD))) {
       respond();
     } else {

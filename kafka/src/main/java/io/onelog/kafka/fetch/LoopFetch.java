@@ -72,7 +72,9 @@ final class LoopFetch {
     } else if (hasRead(LoopFetch::isBeyondEnd)) {
       settleReads(LoopFetch::isBeyondEnd, PartitionRead::confirmLogEnd);
     } else if (hasRead(PartitionRead::needsDiskRead)) {
-      settleReads(PartitionRead::needsDiskRead, PartitionRead::readFromDisk);
+      settleReads(
+          PartitionRead::needsDiskRead,
+          (read, onDone) -> read.readFromDisk(operation.getColdBuffers(), onDone));
     } else if (sizeBytes > 0 && reader.queuedBytes().get() > MAX_QUEUED_BYTES) {
       reader.loop().schedule(QUEUE_POLL_INTERVAL, this::continueRead);
     } else {

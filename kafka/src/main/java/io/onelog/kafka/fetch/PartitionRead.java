@@ -4,6 +4,8 @@ import static io.onelog.core.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.net.Connection;
+import io.onelog.core.net.OutputBufferPool;
 import io.onelog.kafka.cluster.ShardAccess;
 import io.onelog.kafka.cluster.ShardResolver;
 import io.onelog.kafka.fetch.LogEndConfirmations.Outcome;
@@ -78,7 +80,7 @@ final class PartitionRead implements StreamedRecords {
   /** It is sent only if no record follows, and does not end a long poll. */
   private @Nullable EmptyBatch skippedBatch;
 
-  private boolean isFromDisk;
+  private @Nullable ColdRecords coldRecords;
   private Status status = Status.WAITING;
   private Errors error = Errors.NONE;
   private ShardAccess.@Nullable LeaderHint leaderHint;
@@ -146,7 +148,7 @@ final class PartitionRead implements StreamedRecords {
   }
 
   boolean isFromDisk() {
-    return isFromDisk;
+    return coldRecords != null;
   }
 
   /**
@@ -162,6 +164,9 @@ final class PartitionRead implements StreamedRecords {
 
   void discardRecords() {
     copiedRecords.clear();
+    if (coldRecords != null) {
+      coldRecords.discard();
+    }
     sizeBytes = 0;
   }
 
@@ -298,7 +303,7 @@ final class PartitionRead implements StreamedRecords {
   }
 
   /** Settles {@link Status#COLD} by copying the permitted bytes from disk. */
-  void readFromDisk(Runnable onDone) {
+  void readFromDisk(OutputBufferPool pool, Runnable onDone) {
     maxReadBytes = diskBytes;
     diskBytes = NO_DISK_READ;
     ReadListener listener =
@@ -309,9 +314,8 @@ final class PartitionRead implements StreamedRecords {
               diskBytes = maxReadBytes;
               return false;
             }
-            ByteBuffer batches = selectBatches(entry);
-            isFromDisk = true;
-            copiedRecords.add(ByteBuffer.allocate(batches.remaining()).put(batches).flip());
+            coldRecords = coldRecords == null ? new ColdRecords(pool) : coldRecords;
+            coldRecords.appendBatches(selectBatches(entry));
             return measureEntry(entry);
           }
 
@@ -355,7 +359,7 @@ final class PartitionRead implements StreamedRecords {
             : Long.MIN_VALUE;
     isConfirmedSinceAccepted = confirmedNanos >= acceptedNanos;
     isConfirmedSinceReceived = confirmedNanos >= receivedNanos;
-    if (sizeBytes > 0 && copiedRecords.isEmpty()) {
+    if (sizeBytes > 0 && copiedRecords.isEmpty() && !isFromDisk()) {
       ByteBuffer records = copyCachedRecords();
       copiedRecords.add(records);
       reader.sharedReads().addRecords(replica, startOffset, nextOffset, records);
@@ -396,6 +400,18 @@ final class PartitionRead implements StreamedRecords {
     for (ByteBuffer records : copiedRecords) {
       // Other I/O loops may be writing the same buffer.
       output.accept(records.duplicate());
+    }
+    if (coldRecords != null) {
+      coldRecords.writeTo(output);
+    }
+  }
+
+  @Override
+  public void transferTo(Connection connection) {
+    if (coldRecords != null) {
+      coldRecords.transferTo(connection);
+    } else {
+      writeTo(connection::write);
     }
   }
 

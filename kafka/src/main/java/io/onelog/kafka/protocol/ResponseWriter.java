@@ -15,11 +15,14 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 /** Encodes one response frame onto a connection, without an intermediate copy of its records. */
 public final class ResponseWriter extends ByteBufferAccessor {
   private final Consumer<ByteBuffer> output;
+  private final Consumer<StreamedRecords> recordsOutput;
   private final ByteBuffer envelope;
 
-  private ResponseWriter(Consumer<ByteBuffer> output, ByteBuffer envelope) {
+  private ResponseWriter(
+      Consumer<ByteBuffer> output, Consumer<StreamedRecords> recordsOutput, ByteBuffer envelope) {
     super(envelope);
     this.output = output;
+    this.recordsOutput = recordsOutput;
     this.envelope = envelope;
   }
 
@@ -39,7 +42,8 @@ public final class ResponseWriter extends ByteBufferAccessor {
     body.addSize(size, cache, version);
 
     ByteBuffer envelope = ByteBuffer.allocate(Integer.BYTES + size.sizeExcludingZeroCopy());
-    ResponseWriter writer = new ResponseWriter(connection::write, envelope);
+    ResponseWriter writer =
+        new ResponseWriter(connection::write, records -> records.transferTo(connection), envelope);
     if (Integer.numberOfLeadingZeros(size.totalSize()) < sentZeroBytes * Byte.SIZE) {
       throw new IllegalArgumentException(
           "size=" + size.totalSize() + " is too large for sentZeroBytes=" + sentZeroBytes);
@@ -59,7 +63,10 @@ public final class ResponseWriter extends ByteBufferAccessor {
     body.addSize(size, cache, version);
     ByteBuffer bytes = ByteBuffer.allocate(size.totalSize());
     ResponseWriter writer =
-        new ResponseWriter(bytes::put, ByteBuffer.allocate(size.sizeExcludingZeroCopy()));
+        new ResponseWriter(
+            bytes::put,
+            records -> records.writeTo(bytes::put),
+            ByteBuffer.allocate(size.sizeExcludingZeroCopy()));
     body.write(writer, cache, version);
     writer.flushEnvelope();
     return bytes.flip();
@@ -72,7 +79,7 @@ public final class ResponseWriter extends ByteBufferAccessor {
       if (records instanceof MemoryRecords forwarded) {
         output.accept(forwarded.buffer());
       } else {
-        ((StreamedRecords) records).writeTo(output);
+        recordsOutput.accept((StreamedRecords) records);
       }
     }
   }

@@ -90,6 +90,13 @@ final class OutputStaging {
     scheduleCycleEnd();
   }
 
+  /** Sends the staged bytes of {@code writer} now, and calls no handler. */
+  void flushWriter(SocketConnection writer) {
+    if (writer.sealStagedBytes()) {
+      sendFragments(writer);
+    }
+  }
+
   private void sendFragments(SocketConnection writer) {
     int fragment = writer.getFirstFragment();
     int start = fragmentStarts.getInt(fragment);
@@ -161,10 +168,7 @@ final class OutputStaging {
   private void flushWriters(Queue<SocketConnection> queue, int maxCount) {
     int count = Math.min(queue.size(), maxCount);
     while (count-- > 0) {
-      SocketConnection writer = queue.remove();
-      if (writer.sealStagedBytes()) {
-        sendFragments(writer);
-      }
+      flushWriter(queue.remove());
     }
     if (writers.isEmpty()) {
       fragmentStarts.clear();

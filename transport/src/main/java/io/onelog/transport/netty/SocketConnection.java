@@ -8,6 +8,7 @@ import io.onelog.core.loop.Cancellable;
 import io.onelog.core.net.Connection;
 import io.onelog.core.net.ConnectionHandler;
 import io.onelog.core.net.InputState;
+import io.onelog.core.net.OutputBufferPool;
 import io.onelog.core.net.ReceiveBuffer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -24,6 +25,10 @@ import org.jspecify.annotations.Nullable;
 final class SocketConnection extends SocketHandle implements Connection {
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_READS_PER_CYCLE = 8;
+
+  /** A shorter buffer costs less to copy than to send with a system call of its own. */
+  private static final int MIN_TRANSFER_BYTES = 32 << 10;
+
   private static final int NO_FRAGMENT = OutputStaging.NO_FRAGMENT;
 
   private final ByteBuffer readBuffer;
@@ -94,6 +99,25 @@ final class SocketConnection extends SocketHandle implements Connection {
         }
       }
       index += length;
+    }
+  }
+
+  @Override
+  public void transfer(OutputBufferPool.Lease lease) {
+    if (lease.getBuffer().remaining() < MIN_TRANSFER_BYTES) {
+      Connection.super.transfer(lease);
+      return;
+    }
+    staging.flushWriter(this);
+    if (closing || outputFailed) {
+      lease.release();
+    } else if (overflow != null) {
+      overflow.appendLease(lease);
+    } else {
+      overflow = new OverflowQueue();
+      overflow.appendLease(lease);
+      trySendOverflow(overflow);
+      updateInterest();
     }
   }
 
@@ -237,16 +261,24 @@ final class SocketConnection extends SocketHandle implements Connection {
   }
 
   private void sendOverflow(OverflowQueue queue) {
+    if (trySendOverflow(queue)) {
+      updateInterest();
+      checkDrained();
+    }
+  }
+
+  /** Returns whether {@code queue} has been sent or discarded. It calls no handler. */
+  private boolean trySendOverflow(OverflowQueue queue) {
     try {
       queue.send(socket);
     } catch (IOException | NotYetConnectedException _) {
       failOutput();
     }
-    if (outputFailed || (socket.isOpen() && queue.getSize() == 0)) {
+    boolean isDrained = outputFailed || (socket.isOpen() && queue.getSize() == 0);
+    if (isDrained) {
       overflow = null;
-      updateInterest();
-      checkDrained();
     }
+    return isDrained;
   }
 
   private void readInput(boolean exceptional) throws IOException {

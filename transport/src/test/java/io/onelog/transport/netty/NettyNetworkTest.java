@@ -9,9 +9,11 @@ import io.onelog.core.HostPort;
 import io.onelog.core.net.Connection;
 import io.onelog.core.net.ConnectionHandler;
 import io.onelog.core.net.Listener;
+import io.onelog.core.net.OutputBufferPool;
 import io.onelog.core.net.ReceiveBuffer;
 import io.onelog.core.time.ClusterClock;
 import io.onelog.transport.AcceptLimits;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ConnectException;
@@ -26,6 +28,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -33,6 +36,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -100,6 +104,49 @@ class NettyNetworkTest {
     assertThat(
             metrics.get("onelog.listener.refusals").tag("reason", "descriptors").counter().count())
         .isEqualTo(1);
+  }
+
+  @Test
+  void shouldSendTransferredBuffersInOrderAndReleaseThem() throws Exception {
+    int bufferCount = 100;
+    OutputBufferPool pool = new OutputBufferPool(256 << 10, bufferCount);
+    SplittableRandom random = new SplittableRandom(1);
+    ByteArrayOutputStream expected = new ByteArrayOutputStream();
+    CompletableFuture<Connection> accepted = new CompletableFuture<>();
+    loop.call(
+        () ->
+            network.listen(
+                address,
+                connection -> {
+                  accepted.complete(connection);
+                  return createHandler(_ -> {}, () -> {});
+                }));
+
+    try (Socket socket = openSocket()) {
+      Connection connection = accepted.get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      // The first round fits the kernel's buffer, and the second does not.
+      for (int writeCount : List.of(3, bufferCount)) {
+        expected.reset();
+        loop.call(
+            () -> {
+              for (int count = 0; count < writeCount; count++) {
+                byte[] bytes = new byte[random.nextInt(100, 256 << 10)];
+                random.nextBytes(bytes);
+                expected.writeBytes(bytes);
+                connection.write(ByteBuffer.wrap(bytes, 0, 100));
+                OutputBufferPool.Lease lease = pool.tryAcquire();
+                lease.getBuffer().put(bytes, 100, bytes.length - 100).flip();
+                connection.transfer(lease);
+              }
+              return connection;
+            });
+        assertThat(socket.getInputStream().readNBytes(expected.size()))
+            .isEqualTo(expected.toByteArray());
+      }
+    }
+
+    assertThat(loop.call(() -> Stream.generate(pool::tryAcquire).limit(bufferCount).toList()))
+        .doesNotContainNull();
   }
 
   @Test
