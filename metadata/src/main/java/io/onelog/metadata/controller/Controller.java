@@ -77,7 +77,9 @@ public final class Controller implements ConsensusLog.Listener {
     this.stateMachine = new ControllerStateMachine(environment.getVersionGate());
     this.detector = new FailureDetector(environment.loop(), config);
     this.connectivityMonitor = new ConnectivityMonitor(messenger, stateMachine, detector, log);
-    this.supervisor = new NodeSupervisor(environment.loop(), config, stateMachine);
+    this.supervisor =
+        new NodeSupervisor(
+            environment.loop(), config, stateMachine, messenger.getLocalEndpoint().nodeId());
     this.foreignHeartbeats = environment.metrics().counter("onelog.metadata.heartbeats.foreign");
     this.termsLed = environment.metrics().counter("onelog.metadata.controller.terms");
     this.replacedVoters = environment.metrics().counter("onelog.metadata.voter.replacements");

@@ -44,11 +44,12 @@ final class NodeSupervisor {
   /** The reports on which that result depended, or -1 if it depended on none. */
   private long settledReportCount = -1;
 
-  NodeSupervisor(EventLoop loop, MetadataConfig config, ControllerStateMachine stateMachine) {
+  NodeSupervisor(
+      EventLoop loop, MetadataConfig config, ControllerStateMachine stateMachine, int localNodeId) {
     this.loop = loop;
     this.config = config;
     this.stateMachine = stateMachine;
-    this.slowNodeDetector = new SlowNodeDetector(loop, config.slowNodes());
+    this.slowNodeDetector = new SlowNodeDetector(loop, config.slowNodes(), localNodeId);
     this.loadModel = new LoadModel(loop, config.placement());
   }
 

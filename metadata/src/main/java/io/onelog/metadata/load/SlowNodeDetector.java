@@ -48,10 +48,12 @@ public final class SlowNodeDetector {
 
   private final EventLoop loop;
   private final SlowNodeConfig config;
+  private final int localNodeId;
   private final LatencyHistory history = new LatencyHistory();
   private final Map<Integer, Recovery> recoveries = new HashMap<>();
 
-  public SlowNodeDetector(EventLoop loop, SlowNodeConfig config) {
+  public SlowNodeDetector(EventLoop loop, SlowNodeConfig config, int localNodeId) {
+    this.localNodeId = localNodeId;
     this.loop = loop;
     this.config = config;
   }
@@ -87,11 +89,22 @@ public final class SlowNodeDetector {
         if (advanceRecovery(node, finding != null, suspectIds.contains(node.id()))) {
           records.add(new ControllerRecord.SetDemotion(node.id(), node.incarnation(), null));
         }
-      } else if (finding != null && NodeRules.mayDemote(metadata, node)) {
+      } else if (finding != null
+          && isLeading(metadata, node.id())
+          && NodeRules.mayDemote(metadata, node)) {
         records.add(new ControllerRecord.SetDemotion(node.id(), node.incarnation(), finding));
       }
     }
     return records;
+  }
+
+  /**
+   * A node that leads nothing delays nobody, and one that has just started is slow for seconds.
+   * Only the decisions of the controller's leader count, so this voter assumes that it leads.
+   */
+  private boolean isLeading(ClusterMetadata metadata, int nodeId) {
+    return nodeId == localNodeId
+        || metadata.streamShards().anyMatch(shard -> shard.leaderId() == nodeId);
   }
 
   private void trackDemotions(ClusterMembership membership) {

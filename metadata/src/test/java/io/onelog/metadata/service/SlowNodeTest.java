@@ -155,6 +155,18 @@ class SlowNodeTest extends ClusterTestBase {
   }
 
   @Test
+  void shouldNotDemoteNodeThatLeadsNothing() {
+    int nodeId = (cluster.getControllerLeaderId() + 1) % 3;
+    crashNode(nodeId);
+    simulator.runUntil(() -> isEveryShardLedByAnotherNode(nodeId), TIMEOUT);
+    startAndRegister(nodeId);
+
+    pauseRepeatedly(nodeId, TIMEOUT);
+
+    assertThat(getDemotions()).isEmpty();
+  }
+
+  @Test
   void shouldEndDemotionAtRestart() {
     pauseRepeatedly(1, Duration.ofSeconds(5));
     crashNode(1);
