@@ -320,8 +320,25 @@ public final class ClusterMetadata {
     return getStream(StreamInfo.SESSION_STREAM_ID);
   }
 
+  /** Returns the event stream that owns the MQTT {@code topic}, whatever other template fits it. */
+  public @Nullable StreamInfo findEventStreamForTopic(String topic) {
+    for (StreamInfo stream : streams.reversed()) {
+      if (!StreamKind.isReservedId(stream.id())) {
+        break;
+      }
+      if (stream.holdsEvents() && stream.config().template().matches(topic)) {
+        return stream;
+      }
+    }
+    return null;
+  }
+
   /** Returns the stream that owns the MQTT {@code topic}, in time linear in the stream count. */
   public @Nullable StreamInfo findStreamForTopic(String topic) {
+    StreamInfo eventStream = findEventStreamForTopic(topic);
+    if (eventStream != null) {
+      return eventStream;
+    }
     StreamInfo catchAll = null;
     for (StreamInfo stream : streams) {
       TopicTemplate template = stream.config().template();

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  *     off by default because that reader then misses records. Set them where writes matter more
  *     than complete reads (journal/35-group-protection-and-rewinds.md).
  * @param tieringOverride null for {@link TieringConfig#DEFAULT}
+ * @param events see {@link StreamInfo#areEventsEnabled}
  */
 public record StreamConfig(
     TopicTemplate template,
@@ -41,7 +42,8 @@ public record StreamConfig(
     @AddedIn(formatVersion = 4, defaultValue = StreamConfig.UNLIMITED) long maxUnreadMs,
     @AddedIn(formatVersion = 4, defaultValue = StreamConfig.UNLIMITED) long maxUnreadBytes,
     @AddedIn(formatVersion = 6) ExpiryStart messageExpiryStart,
-    @Since(ClusterVersion.V3) @Nullable TieringConfig tieringOverride) {
+    @Since(ClusterVersion.V3) @Nullable TieringConfig tieringOverride,
+    @Since(ClusterVersion.V3) EventSetting events) {
 
   /** The value of a retention limit that is switched off. */
   public static final long UNLIMITED = -1;
@@ -75,7 +77,8 @@ public record StreamConfig(
         UNLIMITED,
         UNLIMITED,
         ExpiryStart.APPEND,
-        null);
+        null,
+        EventSetting.DEFAULT);
   }
 
   /** Returns the default settings, with the template {@code $streams/NAME/{key}/#}. */
@@ -155,6 +158,10 @@ public record StreamConfig(
     return createCopy(copy -> copy.messageExpiryStart = newMessageExpiryStart);
   }
 
+  public StreamConfig withEvents(EventSetting newEvents) {
+    return createCopy(copy -> copy.events = newEvents);
+  }
+
   public StreamConfig withPinned(boolean newIsPinned) {
     return createCopy(copy -> copy.isPinned = newIsPinned);
   }
@@ -175,7 +182,8 @@ public record StreamConfig(
         copy.maxUnreadMs,
         copy.maxUnreadBytes,
         copy.messageExpiryStart,
-        copy.tieringOverride);
+        copy.tieringOverride,
+        copy.events);
   }
 
   private final class MutableCopy {
@@ -192,5 +200,6 @@ public record StreamConfig(
     long maxUnreadBytes = StreamConfig.this.maxUnreadBytes;
     ExpiryStart messageExpiryStart = StreamConfig.this.messageExpiryStart;
     @Nullable TieringConfig tieringOverride = StreamConfig.this.tieringOverride;
+    EventSetting events = StreamConfig.this.events;
   }
 }

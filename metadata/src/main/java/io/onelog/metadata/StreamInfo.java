@@ -34,6 +34,8 @@ public record StreamInfo(
   /** The id of the internal stream whose shards hold MQTT sessions. Clients never see it. */
   public static final int SESSION_STREAM_ID = 0;
 
+  public static final String COMMANDS_STREAM_NAME = "commands";
+
   private static final Pattern VALID_NAME = Pattern.compile("(?!\\.\\.?$)[a-zA-Z0-9._-]{1,249}");
 
   public StreamInfo {
@@ -61,6 +63,20 @@ public record StreamInfo(
 
   public boolean holdsSessions() {
     return getKind() == StreamKind.SESSIONS;
+  }
+
+  /** See {@link StreamKind#holdsEvents}. */
+  public boolean holdsEvents() {
+    return getKind().holdsEvents();
+  }
+
+  /** Returns whether an event stream gets events, or another stream's deliveries cause them. */
+  public boolean areEventsEnabled() {
+    return switch (config.events()) {
+      case DEFAULT -> holdsEvents() || name.equals(COMMANDS_STREAM_NAME);
+      case ON -> true;
+      case OFF -> false;
+    };
   }
 
   public int getShardCount() {

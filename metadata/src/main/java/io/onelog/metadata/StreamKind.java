@@ -1,5 +1,10 @@
 package io.onelog.metadata;
 
+import static io.onelog.core.codec.ClusterVersion.V3;
+
+import io.onelog.core.codec.ProtocolConstant;
+import io.onelog.core.codec.Since;
+
 /**
  * What a stream is for, which its id determines. Clients' streams take ascending ids in the order
  * of their creation. Every other kind has one stream with a fixed id, which is never deleted. From
@@ -10,12 +15,33 @@ public enum StreamKind {
   CLIENT,
 
   /** MQTT sessions. */
-  SESSIONS;
+  SESSIONS,
 
+  /** What became of each command. */
+  DELIVERY_EVENTS,
+
+  /** The starts and ends of connections and sessions. */
+  PRESENCE_EVENTS;
+
+  @Since(V3)
+  @ProtocolConstant
   public static final int FIRST_RESERVED_ID = 2_000_000_000;
 
+  @Since(V3)
+  @ProtocolConstant
+  public static final int DELIVERY_EVENTS_ID = FIRST_RESERVED_ID + 1;
+
+  @Since(V3)
+  @ProtocolConstant
+  public static final int PRESENCE_EVENTS_ID = FIRST_RESERVED_ID + 2;
+
   public static StreamKind fromStreamId(int streamId) {
-    return streamId == StreamInfo.SESSION_STREAM_ID ? SESSIONS : CLIENT;
+    return switch (streamId) {
+      case StreamInfo.SESSION_STREAM_ID -> SESSIONS;
+      case DELIVERY_EVENTS_ID -> DELIVERY_EVENTS;
+      case PRESENCE_EVENTS_ID -> PRESENCE_EVENTS;
+      default -> CLIENT;
+    };
   }
 
   /** Returns whether {@code streamId} is outside the sequence of {@code nextStreamId}. */
@@ -34,5 +60,10 @@ public enum StreamKind {
   /** Returns whether the stream holds state of the broker, which clients never see. */
   public boolean isInternal() {
     return this == SESSIONS;
+  }
+
+  /** Returns whether only session shards write the stream, and clients may read it. */
+  public boolean holdsEvents() {
+    return this == DELIVERY_EVENTS || this == PRESENCE_EVENTS;
   }
 }

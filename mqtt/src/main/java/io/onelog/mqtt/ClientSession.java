@@ -77,11 +77,8 @@ final class ClientSession implements SessionListener {
   WaitReason handlePacket(PacketType type, ByteBuffer packet, int packetBytes) {
     ProtocolVersion version = output.getVersion();
     switch (type) {
-      case PUBACK -> handle.acknowledge(decodePacketId(packet, packetBytes));
-      case PUBREC -> {
-        int packetId = decodePacketId(packet, packetBytes);
-        handle.markReceived(packetId, context.controlDecoder.isAcknowledgmentPositive());
-      }
+      case PUBACK -> reportAcknowledgment(decodePacketId(packet, packetBytes), 1);
+      case PUBREC -> reportAcknowledgment(decodePacketId(packet, packetBytes), 2);
       case PUBCOMP -> handle.complete(decodePacketId(packet, packetBytes));
       case PINGREQ -> {
         context.controlDecoder.decodePingRequest(packet, packetBytes);
@@ -161,12 +158,7 @@ final class ClientSession implements SessionListener {
   @Override
   public void onDeliver(Delivery delivery) {
     if (!output.trySendPublish(delivery) && delivery.qos() > 0) {
-      if (delivery.qos() == 2 && delivery.duplicate()) {
-        // The device may hold the packet id from an earlier connection, and only PUBREL frees it.
-        handle.markReceived(delivery.packetId(), true);
-      } else {
-        handle.discard(delivery.packetId());
-      }
+      handle.discard(delivery);
     }
     context.bufferBudget.enforceLimit();
     connection.updateFlowControl();
@@ -240,6 +232,16 @@ final class ClientSession implements SessionListener {
   private void finishCall() {
     connection.setPendingRequestBytes(0);
     connection.resume(WaitReason.SUBSCRIPTION);
+  }
+
+  private void reportAcknowledgment(int packetId, int qos) {
+    if (!context.controlDecoder.isAcknowledgmentPositive()) {
+      handle.reject(packetId, qos, context.controlDecoder.getAcknowledgmentCode());
+    } else if (qos == 1) {
+      handle.acknowledge(packetId);
+    } else {
+      handle.markReceived(packetId);
+    }
   }
 
   private int decodePacketId(ByteBuffer packet, int packetBytes) {

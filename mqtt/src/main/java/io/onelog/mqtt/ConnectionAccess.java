@@ -2,6 +2,7 @@ package io.onelog.mqtt;
 
 import static java.util.Objects.requireNonNull;
 
+import io.onelog.metadata.StreamKind;
 import io.onelog.security.Permissions;
 import io.onelog.security.Principal;
 import io.onelog.security.device.JwtResult;
@@ -18,7 +19,9 @@ record ConnectionAccess(@Nullable Permissions permissions, JwtResult.@Nullable A
   }
 
   boolean canPublish(int streamId, Slice topic) {
-    return permissions == null || permissions.canPublish(streamId, topic);
+    return permissions == null
+        ? !StreamKind.fromStreamId(streamId).holdsEvents()
+        : permissions.canPublish(streamId, topic);
   }
 
   /** Closes {@code connection} if its user's login has changed, or no rule allows its client id. */

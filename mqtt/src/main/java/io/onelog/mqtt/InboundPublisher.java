@@ -439,7 +439,7 @@ final class InboundPublisher implements PublishListener {
 
   /** MQTT 3.1.1 and QoS 0 have no negative acknowledgment, so there the connection is closed. */
   private WaitReason refuseUnauthorizedPublish(int qos, int packetId) {
-    if (!requireNonNull(context.authenticator).isUpToDate()) {
+    if (context.authenticator != null && !context.authenticator.isUpToDate()) {
       return awaitMetadata();
     }
     if (qos2 != null) {

@@ -38,15 +38,14 @@ class DeliveryTest {
     assertThat(client.takeEvents()).containsExactly("PUBREL 2");
 
     client.sendAcknowledgment(PacketType.PUBCOMP, 2);
-    assertThat(session.calls)
-        .containsExactly("acknowledge 1", "markReceived 2 accepted=true", "complete 2");
+    assertThat(session.calls).containsExactly("acknowledge 1", "markReceived 2", "complete 2");
   }
 
   @Test
   void shouldReportNegativePubRec() {
     fixture.connect(MQTT_5).sendHex("50 03 0002 80");
 
-    assertThat(fixture.getSession().calls).containsExactly("markReceived 2 accepted=false");
+    assertThat(fixture.getSession().calls).containsExactly("reject 2 qos=2 code=128");
   }
 
   @Test
@@ -71,8 +70,7 @@ class DeliveryTest {
     fixture.getSession().deliver(3, 2, 200, false);
 
     assertThat(client.takeEvents()).isEmpty();
-    assertThat(fixture.getSession().calls)
-        .containsExactly("markReceived 1 accepted=true", "discard 2", "discard 3");
+    assertThat(fixture.getSession().calls).containsExactly("discard 1", "discard 2", "discard 3");
   }
 
   @ParameterizedTest

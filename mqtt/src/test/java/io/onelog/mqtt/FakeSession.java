@@ -118,8 +118,13 @@ final class FakeSession implements SessionHandle {
   }
 
   @Override
-  public void markReceived(int packetId, boolean accepted) {
-    calls.add("markReceived " + packetId + " accepted=" + accepted);
+  public void markReceived(int packetId) {
+    calls.add("markReceived " + packetId);
+  }
+
+  @Override
+  public void reject(int packetId, int qos, int reasonCode) {
+    calls.add("reject " + packetId + " qos=" + qos + " code=" + reasonCode);
   }
 
   @Override
@@ -128,8 +133,8 @@ final class FakeSession implements SessionHandle {
   }
 
   @Override
-  public void discard(int packetId) {
-    calls.add("discard " + packetId);
+  public void discard(Delivery delivery) {
+    calls.add("discard " + delivery.packetId());
   }
 
   @Override

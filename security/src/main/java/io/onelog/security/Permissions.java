@@ -3,6 +3,7 @@ package io.onelog.security;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.StreamKind;
 import io.onelog.metadata.access.AccessOperation;
 import io.onelog.metadata.access.Resource;
 import io.onelog.metadata.access.User;
@@ -99,12 +100,14 @@ public final class Permissions {
    * @param streamId the stream to which {@code topic} has just been resolved
    */
   public boolean canPublish(int streamId, Slice topic) {
-    return isTopicAllowed(AccessOperation.WRITE, streamId, topic);
+    return !StreamKind.fromStreamId(streamId).holdsEvents()
+        && isTopicAllowed(AccessOperation.WRITE, streamId, topic);
   }
 
   /** Resolves {@code topic}, such as that of a will, and tests it. */
   public boolean canPublish(String topic) {
-    return isTopicAllowed(AccessOperation.WRITE, topic);
+    return getGrants().getIndex().getMetadata().findEventStreamForTopic(topic) == null
+        && isTopicAllowed(AccessOperation.WRITE, topic);
   }
 
   /**
@@ -155,7 +158,8 @@ public final class Permissions {
   private boolean coversFilter(String filter, IntPredicate isIncluded) {
     List<String> levels = List.of(filter.split("/", -1));
     StreamInfo catchAll = null;
-    for (StreamInfo stream : getGrants().getIndex().getMetadata().getStreams()) {
+    // The event streams come first, because other templates yield to theirs.
+    for (StreamInfo stream : getGrants().getIndex().getMetadata().getStreams().reversed()) {
       if (stream.config().template().isCatchAll()) {
         catchAll = stream;
       } else if (!stream.isInternal()) {

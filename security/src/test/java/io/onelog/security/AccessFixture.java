@@ -3,6 +3,7 @@ package io.onelog.security;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.metadata.MutableMetadataView;
+import io.onelog.metadata.StreamKind;
 import io.onelog.metadata.access.AccessChange;
 import io.onelog.metadata.access.AccessOperation;
 import io.onelog.metadata.access.AccessRule;
@@ -53,6 +54,14 @@ final class AccessFixture {
   void addStream(String name, String template) {
     view.publish(
         builder.addStream(view.getMetadata().getNextStreamId(), name, template, 1).build());
+  }
+
+  void addPresenceStream() {
+    view.publish(
+        builder
+            .addStream(
+                StreamKind.PRESENCE_EVENTS_ID, "onelog.presence", "$onelog/presence/{key}", 1)
+            .build());
   }
 
   void removeStream(int streamId) {

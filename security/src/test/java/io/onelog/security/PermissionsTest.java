@@ -14,7 +14,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import io.onelog.metadata.MutableMetadataView;
+import io.onelog.metadata.StreamKind;
 import io.onelog.metadata.access.AccessChange;
+import io.onelog.metadata.access.AccessControl;
 import io.onelog.metadata.access.AccessOperation;
 import io.onelog.metadata.access.Resource;
 import io.onelog.metadata.access.User;
@@ -34,6 +36,27 @@ class PermissionsTest {
 
   private final AccessFixture fixture = new AccessFixture();
   private final Permissions device = fixture.connectDevice("d1");
+
+  @Test
+  void shouldLetEventsBeReadByRuleAndWrittenByNobody() {
+    String topic = "$onelog/presence/d1";
+    fixture.addPresenceStream();
+    fixture.addStream("status", "{key}/presence/d1");
+    fixture.addRule("role:device", READ, STREAM, "status", "#");
+    Permissions admin =
+        fixture.authorizer.getPermissions(fixture.addUser("root", AccessControl.ADMIN_ROLE));
+    assertThat(device.canSubscribe(topic)).isFalse();
+
+    fixture.addRule("role:device", READ, STREAM, "onelog.presence", "{client_id}");
+
+    assertThat(device.canSubscribe(topic)).isTrue();
+    assertThat(device.canSubscribe("$onelog/presence/+")).isFalse();
+    assertThat(admin.canPublish(topic)).isFalse();
+    assertThat(
+            admin.canPublish(
+                StreamKind.PRESENCE_EVENTS_ID, new Slice().wrap(topic.getBytes(UTF_8))))
+        .isFalse();
+  }
 
   @Test
   void shouldLetDeviceUseOnlyItsOwnClientId() {

@@ -54,7 +54,8 @@ record ShardLoop(
             metadata::submit,
             replication,
             streams::createFenceClient,
-            decompressor);
+            decompressor,
+            store.getMaxEntryBytes());
     replication.start(
         (replica, stream) ->
             stream.holdsSessions()

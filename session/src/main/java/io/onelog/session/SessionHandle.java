@@ -51,21 +51,29 @@ public interface SessionHandle {
    */
   void reopenShards();
 
-  /** Reports a PUBACK. */
+  /** Reports a successful PUBACK. */
   void acknowledge(int packetId);
 
   /**
-   * Reports a PUBREC. If {@code accepted}, {@link SessionListener#onRelease} follows; otherwise the
-   * exchange ends. An unknown {@code packetId} gets no PUBREL: it may belong to a delivery that is
-   * about to be repeated, which the device would then take for a new message.
+   * Reports a successful PUBREC. {@link SessionListener#onRelease} follows. An unknown {@code
+   * packetId} gets no PUBREL: it may belong to a delivery that is about to be repeated, which the
+   * device would then take for a new message.
    */
-  void markReceived(int packetId, boolean accepted);
+  void markReceived(int packetId);
+
+  /**
+   * Reports a PUBACK ({@code qos} 1) or a PUBREC (2) with a failure code, which ends the exchange.
+   */
+  void reject(int packetId, int qos, int reasonCode);
 
   /** Reports a PUBCOMP. */
   void complete(int packetId);
 
-  /** Ends a QoS 1 or 2 delivery that was not sent, because it exceeds the device's packet size. */
-  void discard(int packetId);
+  /**
+   * Ends a QoS 1 or 2 delivery that was not sent, because it exceeds the device's packet size. A
+   * QoS 2 resend continues with PUBREL.
+   */
+  void discard(Delivery delivery);
 
   /** Pauses or resumes deliveries. Those already on their way to the gateway still arrive. */
   void setWritable(boolean writable);

@@ -65,7 +65,7 @@ class DeliveryTest {
     device.acknowledging = false;
     device.connect(0);
     produce(createMessage(TOPIC, 2, "a"), createMessage(TOPIC, 1, "b"));
-    device.handle.markReceived(1, true);
+    device.handle.markReceived(1);
     cluster.failOver(cluster.getSessionShard("d1"), 0);
     cluster.settle();
     assertThat(device.payloads).containsExactly("a");
@@ -82,7 +82,7 @@ class DeliveryTest {
     device.connect(0);
     produce(
         createMessage(TOPIC, 2, "a"), createMessage(TOPIC, 1, "b"), createMessage(TOPIC, 2, "c"));
-    device.handle.markReceived(1, true);
+    device.handle.markReceived(1);
     cluster.failOver(cluster.getSessionShard("d1"), 0);
     cluster.settle();
     assertThat(device.payloads).containsExactly("a", "b");
@@ -98,7 +98,7 @@ class DeliveryTest {
     produce(createMessage(TOPIC, 2, "a"));
     device.handle.acknowledge(1);
     device.handle.complete(1);
-    device.handle.markReceived(2, true);
+    device.handle.markReceived(2);
     device.disconnect();
     device.connect(0);
     cluster.settle();
@@ -111,8 +111,8 @@ class DeliveryTest {
   void shouldEndExchangeOnNegativePubrecOrDiscard() {
     device.acknowledging = false;
     produce(createMessage(TOPIC, 2, "a"), createMessage(TOPIC, 1, "b"));
-    device.handle.markReceived(1, false);
-    device.handle.discard(2);
+    device.handle.reject(1, 2, 0x80);
+    device.handle.discard(device.deliveries.get(1));
     device.disconnect();
     device.connect(0);
     cluster.settle();
@@ -307,7 +307,7 @@ class DeliveryTest {
     device.connect(0);
     produce(createMessage(TOPIC, 2, "sent"), createMessage(TOPIC, 2, "held"));
 
-    device.handle.markReceived(device.deliveries.getFirst().packetId(), true);
+    device.handle.markReceived(device.deliveries.getFirst().packetId());
 
     assertThat(device.subscribe(Subscription.of("other", 1)))
         .containsExactly(SubscribeResult.GRANTED);

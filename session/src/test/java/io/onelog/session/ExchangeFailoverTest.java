@@ -59,7 +59,7 @@ class ExchangeFailoverTest {
     injectFault(fault);
     shard.setCommitsHeld(false);
     if (fault.keepsConnection() && lastStep == Step.PUBLISH_SENT) {
-      device.handle.markReceived(1, true);
+      device.handle.markReceived(1);
     } else if (fault.keepsConnection() && lastStep == Step.PUBREL_SENT) {
       device.handle.complete(1);
     }
@@ -93,7 +93,7 @@ class ExchangeFailoverTest {
         cluster.settle();
         shard.setCommitsHeld(true);
       }
-      case PUBREC_IN_GATEWAY -> device.handle.markReceived(1, true);
+      case PUBREC_IN_GATEWAY -> device.handle.markReceived(1);
       case PUBREC_APPENDED -> {
         cluster.settle();
         assertThat(device.releases).as("PUBREL before PUBREC is committed").isEmpty();

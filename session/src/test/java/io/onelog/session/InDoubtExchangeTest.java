@@ -47,7 +47,7 @@ class InDoubtExchangeTest {
     cluster.settle();
     cluster.getSessionShard("d1").setCommitsHeld(true);
     for (int count = 0; count < 5; count++) {
-      device.handle.markReceived(device.deliveries.getLast().packetId(), false);
+      device.handle.reject(device.deliveries.getLast().packetId(), 2, 0x80);
       cluster.settle();
     }
     List<Integer> sentPacketIds = device.deliveries.stream().map(Delivery::packetId).toList();

@@ -169,7 +169,7 @@ class SharedSubscriptionTest {
     publishJobs(1);
     Device other = joinGroup("b", 2);
 
-    refusing.handle.markReceived(refusing.deliveries.getFirst().packetId(), false);
+    refusing.handle.reject(refusing.deliveries.getFirst().packetId(), 2, 0x80);
     refusing.disconnect();
 
     assertThat(other.payloads).isEmpty();

@@ -242,7 +242,7 @@ class SubscribeTest {
 
     device.handle.unsubscribe(List.of("a"), _ -> {});
     cluster.settle();
-    device.handle.markReceived(device.deliveries.getFirst().packetId(), true);
+    device.handle.markReceived(device.deliveries.getFirst().packetId());
     cluster.settle();
 
     assertThat(device.releases).containsExactly(device.deliveries.getFirst().packetId());

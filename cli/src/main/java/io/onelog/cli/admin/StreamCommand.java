@@ -14,6 +14,7 @@ import io.onelog.cli.client.Output;
 import io.onelog.cli.client.Quantities;
 import io.onelog.cli.client.Table;
 import io.onelog.metadata.CleanupConfig;
+import io.onelog.metadata.EventSetting;
 import io.onelog.metadata.ExpiryStart;
 import io.onelog.metadata.TieringConfig;
 import io.onelog.server.api.StreamSettings;
@@ -93,6 +94,7 @@ public final class StreamCommand {
                           stream.localRetentionBytes(), stream.retentionBytes())))
               .addRow("Message expiry", formatDuration(Math.max(-1, expirySeconds * 1000)))
               .addRow("Expiry from", stream.messageExpiryFrom())
+              .addRow("Events", stream.events())
               .addRow("Records", stream.recordCount())
               .addRow("Size", formatBytes(stream.sizeBytes()));
       output.printResult(
@@ -163,6 +165,12 @@ public final class StreamCommand {
     private @Nullable ExpiryStart messageExpiryStart;
 
     @Option(
+        names = "--events",
+        paramLabel = "on|off|default",
+        description = "Whether its deliveries cause events, or an event stream gets any.")
+    private @Nullable EventSetting events;
+
+    @Option(
         names = "--cleanup",
         paramLabel = "POLICY",
         description = "delete (the default), compact or compact_and_delete.")
@@ -207,7 +215,8 @@ public final class StreamCommand {
           messageExpiryStart,
           remoteStorage,
           localRetentionMs,
-          localRetentionBytes);
+          localRetentionBytes,
+          events);
     }
   }
 

@@ -2,6 +2,7 @@ package io.onelog.kafka.admin;
 
 import io.onelog.metadata.BatchConfig;
 import io.onelog.metadata.CleanupConfig;
+import io.onelog.metadata.EventSetting;
 import io.onelog.metadata.ExpiryStart;
 import io.onelog.metadata.SegmentConfig;
 import io.onelog.metadata.ShardInfo;
@@ -32,6 +33,7 @@ enum TopicSetting {
   MQTT_TEMPLATE(TopicHandler.TEMPLATE_KEY, Type.STRING),
   MQTT_MESSAGE_EXPIRY("mqtt.message.expiry.seconds", Type.LONG),
   MQTT_MESSAGE_EXPIRY_FROM("mqtt.message.expiry.from", Type.STRING),
+  EVENTS("events", Type.STRING),
   CLEANUP_POLICY("cleanup.policy", Type.LIST),
   SEGMENT_BYTES("segment.bytes", Type.LONG),
   SEGMENT_MS("segment.ms", Type.LONG),
@@ -129,6 +131,7 @@ enum TopicSetting {
       case MQTT_TEMPLATE -> config.template().toString();
       case MQTT_MESSAGE_EXPIRY -> Long.toString(config.messageExpirySeconds());
       case MQTT_MESSAGE_EXPIRY_FROM -> config.messageExpiryStart().name().toLowerCase(Locale.ROOT);
+      case EVENTS -> config.events().name().toLowerCase(Locale.ROOT);
       case CLEANUP_POLICY -> SettingValues.formatPolicy(config.cleanup().policy());
       case SEGMENT_BYTES -> Long.toString(config.segments().sizeBytes());
       case SEGMENT_MS -> Long.toString(config.segments().maxOpenMs());
@@ -173,6 +176,7 @@ enum TopicSetting {
       case MQTT_TEMPLATE -> config.withTemplate(TopicTemplate.parse(text));
       case MQTT_MESSAGE_EXPIRY -> config.withMessageExpirySeconds(parseLimit(text));
       case MQTT_MESSAGE_EXPIRY_FROM -> config.withMessageExpiryStart(parseExpiryStart(text));
+      case EVENTS -> config.withEvents(parseEvents(text));
       case CLEANUP_POLICY ->
           config.withCleanup(cleanup.withPolicy(SettingValues.parsePolicy(key, text)));
       case SEGMENT_BYTES -> config.withSegments(segments.withSizeBytes(parseSegmentBytes(text)));
@@ -229,6 +233,17 @@ enum TopicSetting {
       default ->
           throw new IllegalArgumentException(
               "%s must be append or timestamp, got '%s'".formatted(key, text));
+    };
+  }
+
+  private EventSetting parseEvents(String text) {
+    return switch (text) {
+      case "default" -> EventSetting.DEFAULT;
+      case "on" -> EventSetting.ON;
+      case "off" -> EventSetting.OFF;
+      default ->
+          throw new IllegalArgumentException(
+              "%s must be on, off or default, got '%s'".formatted(key, text));
     };
   }
 

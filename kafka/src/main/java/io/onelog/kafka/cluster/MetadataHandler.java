@@ -179,6 +179,7 @@ public final class MetadataHandler {
     MetadataResponseTopic topic =
         new MetadataResponseTopic()
             .setName(stream.name())
+            .setIsInternal(stream.holdsEvents())
             .setTopicId(ClusterView.getTopicId(stream));
     for (int index = 0; index < stream.getShardCount(); index++) {
       ShardInfo shard = stream.shards().get(index);

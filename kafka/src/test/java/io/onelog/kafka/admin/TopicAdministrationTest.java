@@ -57,7 +57,7 @@ class TopicAdministrationTest {
 
     assertThat(response.topics())
         .extracting(MetadataResponseTopic::name)
-        .containsExactly("readings", "commands", "mqtt");
+        .containsExactly("readings", "commands", "mqtt", "onelog.deliveries", "onelog.presence");
   }
 
   @Test

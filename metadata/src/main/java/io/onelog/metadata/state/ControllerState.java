@@ -286,6 +286,10 @@ final class ControllerState {
     return streams.findOverlappingStream(template);
   }
 
+  boolean hasStreamWithPrefix(String beforeKey) {
+    return streams.hasStreamWithPrefix(beforeKey);
+  }
+
   void putStream(StreamInfo stream) {
     StreamInfo previous = streams.putStream(stream);
     if (previous == null

@@ -58,6 +58,7 @@ public final class NodeRules {
                 ? ShardRules.markDamaged(shard, nodeId)
                 : ShardRules.revokeAuthority(shard, nodeId));
     StreamRules.createInitialStreams(state);
+    EventStreamRules.createEventStreams(state);
     return CommandResult.createSuccess(incarnation);
   }
 

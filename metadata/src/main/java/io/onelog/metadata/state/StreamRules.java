@@ -46,7 +46,8 @@ final class StreamRules {
             StreamConfig.UNLIMITED,
             false));
     addInitialStream(state, "readings", TopicTemplate.parse("devices/{key}/readings/#"));
-    addInitialStream(state, "commands", TopicTemplate.parse("devices/{key}/commands/#"));
+    addInitialStream(
+        state, StreamInfo.COMMANDS_STREAM_NAME, TopicTemplate.parse("devices/{key}/commands/#"));
     addInitialStream(state, "mqtt", TopicTemplate.CATCH_ALL);
   }
 
@@ -83,6 +84,12 @@ final class StreamRules {
           Status.INVALID_CONFIG,
           "stream '" + stream.name() + "' stores every unmatched MQTT topic and cannot be deleted");
     }
+    if (stream.holdsEvents()) {
+      return CommandResult.createFailure(
+          Status.INVALID_CONFIG,
+          "stream '%s' is built in and cannot be deleted; set events=off to stop its events"
+              .formatted(stream.name()));
+    }
     if (state.rulesVersion >= 7) {
       SealRules.sealStream(state, stream);
     } else {
@@ -99,6 +106,7 @@ final class StreamRules {
         state.retiredLeaderEpoch = Math.max(state.retiredLeaderEpoch, shard.leaderEpoch());
       }
     }
+    EventStreamRules.createEventStreams(state);
     return CommandResult.OK;
   }
 
@@ -177,7 +185,7 @@ final class StreamRules {
    * Kafka clients compare the leader epochs of a topic name across its deletion. A greater epoch
    * makes them validate their position, which takes them to the start of the new log.
    */
-  private static List<ShardInfo> placeShards(
+  static List<ShardInfo> placeShards(
       ControllerState state, int shardCount, List<List<Integer>> replicas) {
     ClusterMetadata metadata = state.getMetadataWithoutStreams();
     int leaderEpoch = state.retiredLeaderEpoch + 1;
@@ -321,6 +329,16 @@ final class StreamRules {
   private static int addStream(
       ControllerState state, String name, List<ShardInfo> shards, StreamConfig config) {
     int streamId = state.getNextStreamId();
+    addStream(state, streamId, name, shards, config);
+    return streamId;
+  }
+
+  static void addStream(
+      ControllerState state,
+      int streamId,
+      String name,
+      List<ShardInfo> shards,
+      StreamConfig config) {
     state.putStream(
         new StreamInfo(
             streamId,
@@ -332,7 +350,6 @@ final class StreamRules {
             state.deletedTopics.listEndOffsets(name, shards.size()),
             null));
     GroupRules.addStream(state, requireNonNull(state.getStream(streamId)));
-    return streamId;
   }
 
   private static CommandResult createNotFound(int streamId) {

@@ -65,7 +65,16 @@ final class StreamTable {
     return streamId == null ? null : getStream(streamId);
   }
 
-  /** Returns the client stream with the lowest id whose template overlaps {@code template}. */
+  /** Returns whether the text before some template's key starts with {@code beforeKey}. */
+  boolean hasStreamWithPrefix(String beforeKey) {
+    String prefix = templatesByPrefix.ceilingKey(beforeKey);
+    return prefix != null && prefix.startsWith(beforeKey);
+  }
+
+  /**
+   * Returns the stream with the lowest id whose template overlaps {@code template}. A template with
+   * its key in an earlier level yields to the event streams, and so does not overlap them.
+   */
   @Nullable StreamInfo findOverlappingStream(TopicTemplate template) {
     if (template.equals(TopicTemplate.NONE)) {
       return null;
@@ -83,6 +92,10 @@ final class StreamTable {
     return candidates.stream()
         .flatMap(templates -> templates.entrySet().stream())
         .filter(entry -> template.overlaps(entry.getValue()))
+        .filter(
+            entry ->
+                !StreamKind.isReservedId(entry.getKey())
+                    || template.beforeKey().startsWith(entry.getValue().beforeKey()))
         .map(Map.Entry::getKey)
         .min(Comparator.naturalOrder())
         .map(this::getStream)

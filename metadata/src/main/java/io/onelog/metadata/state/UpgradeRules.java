@@ -89,6 +89,7 @@ public final class UpgradeRules {
         && state.getMetadataWithoutStreams().getNodes().stream()
             .noneMatch(node -> upgrade.isWaitingFor(node.id()))) {
       setUpgrade(state, UpgradeState.ofActiveVersion(upgrade.targetVersion()));
+      EventStreamRules.createEventStreams(state);
     }
   }
 

@@ -36,11 +36,12 @@ class FailoverTest extends ClusterTestBase {
   void shouldCreateInitialStreamsWithBalancedLeaders() {
     assertThat(getMetadata().getStreams())
         .extracting(StreamInfo::name)
-        .containsExactly("__sessions", "readings", "commands", "mqtt");
+        .containsExactly(
+            "__sessions", "readings", "commands", "mqtt", "onelog.deliveries", "onelog.presence");
     assertThat(
             getShards().stream()
                 .collect(Collectors.groupingBy(ShardInfo::leaderId, Collectors.counting())))
-        .isEqualTo(Map.of(0, 7L, 1, 7L, 2, 7L));
+        .isEqualTo(Map.of(0, 9L, 1, 9L, 2, 9L));
     assertThat(getMetadata().getControllerId()).isEqualTo(cluster.getControllerLeaderId());
   }
 
@@ -146,7 +147,7 @@ class FailoverTest extends ClusterTestBase {
     assertThat(cluster.executeCommand(0, new Command.Barrier()).status())
         .isEqualTo(CommandResult.Status.TIMEOUT);
     assertThat(client.isControllerReachable()).isFalse();
-    assertThat(client.getMetadata().getStreams()).hasSize(4);
+    assertThat(client.getMetadata().getStreams()).hasSize(6);
 
     startAndRegister(1);
     assertThat(cluster.executeCommand(0, new Command.Barrier()).isOk()).isTrue();

@@ -83,7 +83,7 @@ class LargeStateTest extends ClusterTestBase {
   private void verifyImages() {
     for (SimulatedMetadataCluster.Node node : cluster.getRunningNodes()) {
       assertThat(cluster.executeCommand(node.id(), new Command.Barrier()).isOk()).isTrue();
-      assertThat(node.getClient().getMetadata().getStreams()).hasSize(8);
+      assertThat(node.getClient().getMetadata().getStreams()).hasSize(10);
       assertThat(
               node.getClient().getGroups().getGroups().stream()
                   .filter(group -> group.offsets().equals(offsets))

@@ -38,7 +38,7 @@ class ReplicationFactorTest {
     List<List<Integer>> targets = new ArrayList<>();
     cluster.getLatestMetadata().forEachShard((_, shard) -> targets.add(shard.getTargetReplicas()));
     assertThat(targets)
-        .hasSize(4)
+        .hasSize(6)
         .allSatisfy(target -> assertThat(target).containsExactlyInAnyOrder(nodeIds));
   }
 }

@@ -16,6 +16,7 @@ import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamDeletion;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.StreamKind;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.metadata.access.AccessChange;
 import io.onelog.metadata.access.AccessControl;
@@ -119,7 +120,9 @@ public final class ClusterMetadataBuilder {
 
   public ClusterMetadataBuilder putStream(StreamInfo stream) {
     streams.put(stream.id(), stream);
-    nextStreamId = Math.max(nextStreamId, stream.id() + 1);
+    if (!StreamKind.isReservedId(stream.id())) {
+      nextStreamId = Math.max(nextStreamId, stream.id() + 1);
+    }
     return this;
   }
 
@@ -127,7 +130,10 @@ public final class ClusterMetadataBuilder {
     StreamInfo stream = streams.remove(streamId);
     if (stream != null && !stream.config().template().equals(TopicTemplate.NONE)) {
       deletions.add(
-          new StreamDeletion(nextStreamId - streams.size(), streamId, stream.config().template()));
+          new StreamDeletion(
+              nextStreamId - streams.headMap(StreamKind.FIRST_RESERVED_ID).size(),
+              streamId,
+              stream.config().template()));
     }
     return this;
   }

@@ -57,6 +57,11 @@ public final class ControlDecoder {
     return packetId;
   }
 
+  /** Returns the reason code of the last acknowledgment. */
+  public int getAcknowledgmentCode() {
+    return reasonValue;
+  }
+
   /** Returns whether the last acknowledgment reported success. */
   public boolean isAcknowledgmentPositive() {
     return reasonValue < ReasonCode.FIRST_FAILURE_VALUE;

@@ -3,6 +3,7 @@ package io.onelog.server.api;
 import static java.util.Objects.requireNonNullElse;
 
 import io.onelog.metadata.CleanupConfig;
+import io.onelog.metadata.EventSetting;
 import io.onelog.metadata.ExpiryStart;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.TieringConfig;
@@ -28,7 +29,8 @@ public record StreamSettings(
     @Nullable ExpiryStart messageExpiryFrom,
     @Nullable Boolean remoteStorage,
     @Nullable Long localRetentionMs,
-    @Nullable Long localRetentionBytes) {
+    @Nullable Long localRetentionBytes,
+    @Nullable EventSetting events) {
 
   /** Returns {@code config} with these settings. The controller checks the retention limits. */
   StreamConfig applyTo(StreamConfig config) {
@@ -48,6 +50,7 @@ public record StreamSettings(
                   requireNonNullElse(remoteStorage, tiering.isEnabled()),
                   requireNonNullElse(localRetentionMs, tiering.localRetentionMs()),
                   requireNonNullElse(localRetentionBytes, tiering.localRetentionBytes())))
+          .withEvents(requireNonNullElse(events, config.events()))
           .withMessageExpiryStart(
               requireNonNullElse(messageExpiryFrom, config.messageExpiryStart()))
           .withMessageExpirySeconds(

@@ -2,6 +2,7 @@ package io.onelog.server.api;
 
 import io.onelog.metadata.CleanupConfig;
 import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.EventSetting;
 import io.onelog.metadata.ExpiryStart;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
@@ -36,6 +37,7 @@ public record StreamView(
     boolean remoteStorage,
     long localRetentionMs,
     long localRetentionBytes,
+    EventSetting events,
     ShardView.State state,
     @Nullable Long recordCount,
     @Nullable Long sizeBytes,
@@ -72,6 +74,7 @@ public record StreamView(
         config.getTiering().isEnabled(),
         config.getTiering().localRetentionMs(),
         config.getTiering().localRetentionBytes(),
+        config.events(),
         shards.stream().map(ShardView::state).max(Comparator.naturalOrder()).orElseThrow(),
         Totals.sumIfKnown(shards, StreamView::countRecords),
         Totals.sumIfKnown(shards, ShardView::sizeBytes),

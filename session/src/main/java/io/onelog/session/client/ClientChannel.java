@@ -1,6 +1,7 @@
 package io.onelog.session.client;
 
 import io.micrometer.core.instrument.Counter;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.session.SessionConfig;
 import io.onelog.session.protocol.ChannelHeartbeat;
@@ -29,6 +30,7 @@ final class ClientChannel {
   private final SessionConfig.Limits limits;
   private final IntSupplier connectWindow;
   private final RequestSender sender;
+  private final VersionGate versionGate;
   private final Counter staleConnects;
   private final Counter expiredDeliveries;
   private final LeaderTimeout leaderTimeout;
@@ -67,6 +69,7 @@ final class ClientChannel {
       SessionConfig.Limits limits,
       IntSupplier connectWindow,
       RequestSender sender,
+      VersionGate versionGate,
       Counter staleConnects,
       Counter expiredDeliveries) {
     this.expiredDeliveries = expiredDeliveries;
@@ -76,11 +79,16 @@ final class ClientChannel {
     this.limits = limits;
     this.connectWindow = connectWindow;
     this.sender = sender;
+    this.versionGate = versionGate;
     leaderTimeout = new LeaderTimeout(loop.getCycleNanos());
   }
 
   @Nullable Endpoint getLeader() {
     return leader;
+  }
+
+  VersionGate getVersionGate() {
+    return versionGate;
   }
 
   int getLeaderEpoch() {

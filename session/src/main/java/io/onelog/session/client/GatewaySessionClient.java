@@ -2,6 +2,7 @@ package io.onelog.session.client;
 
 import io.micrometer.core.instrument.Counter;
 import io.onelog.core.Environment;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.loop.Cancellable;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.ClusterMetadata;
@@ -41,6 +42,7 @@ public final class GatewaySessionClient implements SessionClient {
   private final Messenger messenger;
   private final MetadataView metadataView;
   private final RequestSender sender;
+  private final VersionGate versionGate;
   private final Map<Integer, ClientChannel> channels = new LinkedHashMap<>();
   private final LargePayloadCache largePayloads;
   private final Counter refusedConnects;
@@ -61,6 +63,7 @@ public final class GatewaySessionClient implements SessionClient {
     this.config = config;
     this.messenger = messenger;
     this.metadataView = metadataView;
+    versionGate = environment.getVersionGate();
     sender = new RequestSender(loop, config.timeouts(), messenger);
     refusedConnects = environment.metrics().counter("onelog.session.connects.busy");
     staleConnects = environment.metrics().counter("onelog.session.connects.stale");
@@ -142,6 +145,7 @@ public final class GatewaySessionClient implements SessionClient {
               config.limits(),
               () -> connectWindow,
               sender,
+              versionGate,
               staleConnects,
               expiredDeliveries);
       channels.put(shardIndex, channel);

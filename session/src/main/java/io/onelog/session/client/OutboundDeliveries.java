@@ -1,17 +1,23 @@
 package io.onelog.session.client;
 
+import static io.onelog.core.codec.ClusterVersion.V3;
+
 import io.onelog.core.loop.EventLoop;
 import io.onelog.session.ConnectOptions;
 import io.onelog.session.Delivery;
 import io.onelog.session.SessionListener;
+import io.onelog.session.protocol.DeliveryFailure;
 import io.onelog.session.protocol.DeliveryPosition;
+import io.onelog.session.protocol.DeliveryResult;
 import io.onelog.session.protocol.PacketIds;
 import io.onelog.session.protocol.SessionEvent;
 import io.onelog.session.protocol.SessionRequest;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +58,9 @@ final class OutboundDeliveries {
   /** Null until an entry is withheld. */
   private @Nullable NavigableSet<Long> withheldSequences;
 
+  /** By sequence. Null instead of empty. */
+  private @Nullable Long2ObjectHashMap<DeliveryFailure> failures;
+
   /** From the latest {@link SessionEvent.Deliver}. */
   private boolean needsPromptCompletion = true;
 
@@ -70,6 +79,10 @@ final class OutboundDeliveries {
 
   /** Sends the position and the unanswered PUBRECs on a new channel. */
   void replayPosition(ConnectOptions options) {
+    if (failures != null) {
+      // The leader decides again on the entries that it has yet to pass.
+      failures.keySet().removeIf(this::isUnsent);
+    }
     channel.sendRequest(
         new SessionRequest.Attach(
             connectionId,
@@ -79,7 +92,8 @@ final class OutboundDeliveries {
             listSequences(_ -> true),
             withheldSequences == null
                 ? NO_SEQUENCES
-                : withheldSequences.stream().mapToLong(Long::longValue).toArray()));
+                : withheldSequences.stream().mapToLong(Long::longValue).toArray(),
+            failures == null ? List.of() : List.copyOf(failures.values())));
     for (long sequence : listSequences(step -> step == Step.RELEASE)) {
       channel.sendRequest(new SessionRequest.MarkReceived(connectionId, sequence));
     }
@@ -100,12 +114,7 @@ final class OutboundDeliveries {
     if (delivery == null) {
       channel.countExpiredDelivery();
       channel.sendDeferredRequest(new SessionRequest.CountExpiredDelivery(connectionId));
-      if (qos == 2 && deliver.delivery().duplicate()) {
-        // The device may hold the packet id from an earlier connection, and only PUBREL frees it.
-        requestRelease(sequence);
-      } else {
-        sendCompletion(sequence);
-      }
+      abandonDelivery(sequence, deliver.delivery(), DeliveryResult.EXPIRED);
       return;
     }
     if (qos == 0) {
@@ -144,12 +153,18 @@ final class OutboundDeliveries {
     endExchange(packetId, Step.PUBACK);
   }
 
-  void handlePubRec(int packetId, boolean isAccepted) {
+  void handlePubRec(int packetId) {
     Exchange exchange = findExchange(packetId, Step.PUBREC);
-    if (!isAccepted) {
-      endExchange(packetId, Step.PUBREC);
-    } else if (exchange != null) {
+    if (exchange != null) {
       requestRelease(exchange.sequence());
+    }
+  }
+
+  void handleRejection(int packetId, int qos, int reasonCode) {
+    Exchange exchange = removeExchange(packetId, qos == 1 ? Step.PUBACK : Step.PUBREC);
+    if (exchange != null) {
+      reportFailure(new DeliveryFailure(exchange.sequence(), DeliveryResult.REJECTED, reasonCode));
+      sendCompletion(exchange.sequence());
     }
   }
 
@@ -158,9 +173,46 @@ final class OutboundDeliveries {
   }
 
   /** Ends an exchange whose PUBLISH was not written. */
-  void discardExchange(int packetId) {
-    endExchange(packetId, Step.PUBACK);
-    endExchange(packetId, Step.PUBREC);
+  void discardExchange(Delivery delivery) {
+    Exchange exchange =
+        removeExchange(delivery.packetId(), delivery.qos() == 1 ? Step.PUBACK : Step.PUBREC);
+    if (exchange != null) {
+      abandonDelivery(exchange.sequence(), delivery, DeliveryResult.PACKET_TOO_LARGE);
+    }
+  }
+
+  void keepFailure(DeliveryFailure failure) {
+    if (failures == null) {
+      failures = new Long2ObjectHashMap<>();
+    }
+    failures.put(failure.sequence(), failure);
+  }
+
+  void forgetFailure(long sequence) {
+    if (failures != null) {
+      failures.remove(sequence);
+      failures = failures.isEmpty() ? null : failures;
+    }
+  }
+
+  private void abandonDelivery(long sequence, Delivery delivery, DeliveryResult result) {
+    reportFailure(new DeliveryFailure(sequence, result, 0));
+    if (delivery.qos() == 2 && delivery.duplicate()) {
+      // The device may hold the packet id from an earlier connection, and only PUBREL frees it.
+      requestRelease(sequence);
+    } else {
+      sendCompletion(sequence);
+    }
+  }
+
+  /**
+   * A leader that reports outcomes sends its deliveries in version 3, which activates that here.
+   */
+  private void reportFailure(DeliveryFailure failure) {
+    if (channel.getVersionGate().isActive(V3)) {
+      keepFailure(failure);
+      channel.sendDeferredRequest(new SessionRequest.ReportFailure(connectionId, failure));
+    }
   }
 
   private void advancePast(long sequence) {
@@ -193,12 +245,19 @@ final class OutboundDeliveries {
   }
 
   private void endExchange(int packetId, Step expectedStep) {
+    Exchange exchange = removeExchange(packetId, expectedStep);
+    if (exchange != null) {
+      sendCompletion(exchange.sequence());
+    }
+  }
+
+  private @Nullable Exchange removeExchange(int packetId, Step expectedStep) {
     Exchange exchange = findExchange(packetId, expectedStep);
     if (exchange != null && exchangesByPacketId != null) {
       exchangesByPacketId.remove(packetId);
       exchangesByPacketId = exchangesByPacketId.isEmpty() ? null : exchangesByPacketId;
-      sendCompletion(exchange.sequence());
     }
+    return exchange;
   }
 
   private void sendCompletion(long sequence) {

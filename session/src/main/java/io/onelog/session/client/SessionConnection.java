@@ -6,6 +6,7 @@ import io.onelog.core.loop.EventLoop;
 import io.onelog.session.ClientState;
 import io.onelog.session.CloseReason;
 import io.onelog.session.ConnectOptions;
+import io.onelog.session.Delivery;
 import io.onelog.session.EndReason;
 import io.onelog.session.PendingWork;
 import io.onelog.session.SessionHandle;
@@ -156,9 +157,16 @@ final class SessionConnection implements SessionHandle {
   }
 
   @Override
-  public void markReceived(int packetId, boolean accepted) {
+  public void markReceived(int packetId) {
     if (listener != null && deliveries != null) {
-      deliveries.handlePubRec(packetId, accepted);
+      deliveries.handlePubRec(packetId);
+    }
+  }
+
+  @Override
+  public void reject(int packetId, int qos, int reasonCode) {
+    if (listener != null && deliveries != null) {
+      deliveries.handleRejection(packetId, qos, reasonCode);
     }
   }
 
@@ -170,9 +178,9 @@ final class SessionConnection implements SessionHandle {
   }
 
   @Override
-  public void discard(int packetId) {
+  public void discard(Delivery delivery) {
     if (listener != null && deliveries != null) {
-      deliveries.discardExchange(packetId);
+      deliveries.discardExchange(delivery);
     }
   }
 
@@ -304,6 +312,9 @@ final class SessionConnection implements SessionHandle {
     switch (event) {
       case SessionEvent.Deliver deliver ->
           getOrCreateDeliveries().handleDeliver(deliver, loop, receiver);
+      case SessionEvent.KeepFailure keep -> getOrCreateDeliveries().keepFailure(keep.failure());
+      case SessionEvent.ForgetFailure forget ->
+          getOrCreateDeliveries().forgetFailure(forget.sequence());
       case SessionEvent.Withhold withhold -> getOrCreateDeliveries().handleWithhold(withhold);
       case SessionEvent.Release release ->
           getOrCreateDeliveries().handleRelease(release.sequence(), receiver);

@@ -10,6 +10,11 @@ public final class GatewayIds {
     return (randomBits & ~NODE_ID_MASK) | (nodeId & NODE_ID_MASK);
   }
 
+  /** Returns the low 16 bits of the node id. */
+  public static int getNodeId(long gatewayId) {
+    return (int) (gatewayId & NODE_ID_MASK);
+  }
+
   /** Node ids with equal low bits match each other's gateways, so safety must not depend on it. */
   public static boolean isOnNode(long gatewayId, int nodeId) {
     return ((gatewayId ^ nodeId) & NODE_ID_MASK) == 0;

@@ -41,7 +41,9 @@ public final class MessageSizes {
           }
           case SessionRequest.Attach attach ->
               attach.clientId().length()
-                  + (attach.inFlightSequences().length + attach.withheldSequences().length)
+                  + (attach.inFlightSequences().length
+                          + attach.withheldSequences().length
+                          + attach.failures().size())
                       * Long.BYTES;
           case SessionRequest.Disconnect disconnect ->
               disconnect.clientId().length() + estimateBytes(disconnect.position());

@@ -1,5 +1,8 @@
 package io.onelog.session.protocol;
 
+import static io.onelog.core.codec.ClusterVersion.V3;
+
+import io.onelog.core.codec.Since;
 import io.onelog.core.codec.TypeId;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.session.CloseReason;
@@ -63,6 +66,16 @@ public sealed interface SessionEvent {
    */
   @TypeId(60)
   record Withhold(long connectionId, long sequence, boolean isWithheld) implements SessionEvent {}
+
+  /** The leader has dropped an entry, and has yet to commit that. {@link ForgetFailure} follows. */
+  @Since(V3)
+  @TypeId(1750)
+  record KeepFailure(long connectionId, DeliveryFailure failure) implements SessionEvent {}
+
+  /** The {@link DeliveryFailure} of the entry at {@code sequence} is committed. */
+  @Since(V3)
+  @TypeId(1751)
+  record ForgetFailure(long connectionId, long sequence) implements SessionEvent {}
 
   /** The PUBREC of the entry at {@code sequence} is committed. */
   @TypeId(4)

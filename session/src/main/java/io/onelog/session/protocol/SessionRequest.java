@@ -1,6 +1,9 @@
 package io.onelog.session.protocol;
 
+import static io.onelog.core.codec.ClusterVersion.V3;
+
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.Since;
 import io.onelog.core.codec.TypeId;
 import io.onelog.session.ClientState;
 import io.onelog.session.ConnectOptions;
@@ -55,7 +58,8 @@ public sealed interface SessionRequest {
       InFlightLimits limits,
       long nextSequence,
       long[] inFlightSequences,
-      long[] withheldSequences)
+      long[] withheldSequences,
+      @Since(V3) List<DeliveryFailure> failures)
       implements SessionRequest {}
 
   /**
@@ -110,6 +114,14 @@ public sealed interface SessionRequest {
   /** Precedes the report on a delivery that expired in transit. It is not replayed. */
   @TypeId(1050)
   record CountExpiredDelivery(long connectionId) implements SessionRequest {}
+
+  /**
+   * Precedes the {@link Complete} or {@link MarkReceived} of a delivery. Answered by {@link
+   * SessionEvent.ForgetFailure}.
+   */
+  @Since(V3)
+  @TypeId(1750)
+  record ReportFailure(long connectionId, DeliveryFailure failure) implements SessionRequest {}
 
   /** Pauses or resumes deliveries. */
   @TypeId(9)

@@ -14,6 +14,7 @@ import io.onelog.session.SessionConfig;
 import io.onelog.session.protocol.ChannelHeartbeat;
 import io.onelog.session.protocol.CredentialRequest;
 import io.onelog.session.protocol.GatewayFrame;
+import io.onelog.session.server.protocol.MatchQuery;
 import io.onelog.session.server.protocol.UnreadOffsetsQuery;
 import io.onelog.session.server.routing.LogReader;
 import io.onelog.session.server.routing.Router;
@@ -26,11 +27,16 @@ import io.onelog.session.server.shard.delivery.MessageCache;
 import io.onelog.session.server.shard.leader.LeaderServices;
 import io.onelog.session.server.shard.leader.SessionShard;
 import io.onelog.session.server.shard.leader.ShardLeader;
+import io.onelog.session.server.shard.outbox.CommandCache;
+import io.onelog.session.server.shard.outbox.EventEncoder;
+import io.onelog.session.server.shard.outbox.EventServices;
+import io.onelog.session.server.shard.outcome.LeaderEvents;
 import io.onelog.session.server.shard.sharing.ShareTransport;
 import io.onelog.session.server.source.CommitOffsetAnnouncer;
 import io.onelog.session.server.source.CommitOffsetConfirmer;
 import io.onelog.session.server.source.SourceService;
 import io.onelog.session.server.state.SubscriptionIndex;
+import io.onelog.stream.protocol.EventBatch;
 import io.onelog.stream.record.Decompressor;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
@@ -58,8 +64,9 @@ public final class SessionService {
   private final AtomicLong sessionCount = new AtomicLong();
   private final AtomicLong credentialCount = new AtomicLong();
   private final AtomicLong referenceCount = new AtomicLong();
+  private final AtomicLong eventBacklogCount = new AtomicLong();
 
-  /** Creates and starts the service. */
+  /** Creates and starts the service, for logs whose entries may have {@code maxEntryBytes}. */
   public SessionService(
       Environment environment,
       SessionConfig config,
@@ -68,7 +75,8 @@ public final class SessionService {
       CommandSubmitter controller,
       ReplicaManager replicas,
       SessionShardContext.FenceClientFactory fenceClients,
-      Decompressor decompressor) {
+      Decompressor decompressor,
+      int maxEntryBytes) {
     this.messenger = messenger;
     this.replicas = replicas;
     SubscriptionIndex index = new SubscriptionIndex();
@@ -81,7 +89,14 @@ public final class SessionService {
             environment.getShared(
                 MessageCache.Capacity.class,
                 () -> new MessageCache.Capacity(config.limits().messageCacheBytes())),
-            new DeliveryWindow(environment, config.limits().nodeWindowBytes()));
+            new DeliveryWindow(environment, config.limits().nodeWindowBytes()),
+            new EventServices(
+                messenger,
+                new CommandCache(
+                    config.limits().messageCacheBytes()
+                        / 4
+                        / Math.max(1, messenger.getShardLoopCount())),
+                new EventEncoder()));
     context =
         new SessionShardContext(
             environment.loop(),
@@ -97,7 +112,8 @@ public final class SessionService {
             new StateBudget(
                 HeapShare.SESSIONS, StreamInfo::holdsSessions, metadataView, environment),
             new StateBudget(
-                HeapShare.INBOXES, StreamInfo::holdsSessions, metadataView, environment));
+                HeapShare.INBOXES, StreamInfo::holdsSessions, metadataView, environment),
+            maxEntryBytes);
 
     source =
         new SourceService(environment, config, messenger, metadataView, replicas, decompressor);
@@ -105,6 +121,7 @@ public final class SessionService {
     environment.gauges().registerSum("onelog.session.stored", sessionCount::get);
     environment.gauges().registerSum("onelog.session.credentials.stored", credentialCount::get);
     environment.gauges().registerSum("onelog.session.inbox.references", referenceCount::get);
+    registerEventHandlers(environment, metadataView);
     RequestBatchQueue batches =
         new RequestBatchQueue(
             environment.loop(), config.limits().requestsPerCycle(), this::handleBatch);
@@ -134,6 +151,37 @@ public final class SessionService {
   /** Creates the state machine of {@code replica}, which belongs to the session stream. */
   public ShardStateMachine createStateMachine(Replica replica) {
     return new SessionShard(context, services, replica, leaders);
+  }
+
+  /** Must follow the creation of the router, whose listener has to see each image first. */
+  private void registerEventHandlers(Environment environment, MetadataView metadataView) {
+    environment.gauges().registerSum("onelog.session.events.backlog", eventBacklogCount::get);
+    metadataView.addListener(
+        _ -> leaders.values().forEach(leader -> leader.getEvents().applySettings()));
+    messenger.register(
+        EventBatch.Reply.class,
+        (_, reply) ->
+            runIfLeader(
+                reply.sessionShardIndex(), events -> events.getOutbox().handleReply(reply)));
+    messenger.register(
+        MatchQuery.class,
+        (sender, query) -> {
+          for (int shardIndex : query.shardIndexes()) {
+            runIfLeader(shardIndex, events -> events.getResolver().handleQuery(sender, query));
+          }
+        });
+    messenger.register(
+        MatchQuery.Reply.class,
+        (_, reply) ->
+            runIfLeader(
+                reply.senderShardIndex(), events -> events.getResolver().handleReply(reply)));
+  }
+
+  private void runIfLeader(int shardIndex, Consumer<LeaderEvents> action) {
+    ShardLeader leader = leaders.get(shardIndex);
+    if (leader != null) {
+      action.accept(leader.getEvents());
+    }
   }
 
   private void handleBatch(Endpoint gateway, long gatewayId, GatewayFrame.RequestBatch batch) {
@@ -190,15 +238,18 @@ public final class SessionService {
     long sessions = 0;
     long credentials = 0;
     long references = 0;
+    long events = 0;
     for (ShardLeader leader : leaders.values()) {
       leader.onTick();
       sessions += leader.getSessionCount();
       credentials += leader.getCredentialCount();
       references += leader.getReferenceCount();
+      events += leader.getEvents().getOutbox().getBacklogCount();
     }
     sessionCount.set(sessions);
     credentialCount.set(credentials);
     referenceCount.set(references);
+    eventBacklogCount.set(events);
     context.router().onTick();
     context.logReader().onTick();
     context.offsetConfirmer().onTick();

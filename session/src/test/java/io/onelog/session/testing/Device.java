@@ -205,7 +205,7 @@ public final class Device {
       if (acknowledging && delivery.qos() == 1) {
         handle.acknowledge(delivery.packetId());
       } else if (acknowledging && delivery.qos() == 2) {
-        handle.markReceived(delivery.packetId(), true);
+        handle.markReceived(delivery.packetId());
       }
     }
 

@@ -22,7 +22,6 @@ import java.util.function.LongConsumer;
 final class InMemoryReplica implements Replica {
   private static final Duration IO_DELAY = Duration.ofMillis(1);
 
-  private final VersionGate versionGate = new VersionGate();
   private final InMemoryShard shard;
   private final ShardLoop owner;
   private final ShardStateMachine stateMachine;
@@ -85,7 +84,7 @@ final class InMemoryReplica implements Replica {
 
   @Override
   public VersionGate getVersionGate() {
-    return versionGate;
+    return owner.versionGate;
   }
 
   @Override

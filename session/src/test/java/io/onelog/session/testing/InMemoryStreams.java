@@ -40,6 +40,7 @@ public final class InMemoryStreams {
 
   private final Map<ShardId, InMemoryShard> shards;
   private final TopicResolver resolver;
+  private final InMemoryEvents events = new InMemoryEvents();
   private final List<String> publishedWills = new ArrayList<>();
   private final Set<OpenSession> openSessions = new HashSet<>();
   private final Set<OpenSession> sessionsHoldingPacketId = new HashSet<>();
@@ -64,6 +65,10 @@ public final class InMemoryStreams {
   /** Refuses the next {@code count} publishes, as a shard at its limit of tombstones does. */
   public void setRefusalCount(int count) {
     refusalCount = count;
+  }
+
+  public InMemoryEvents getEvents() {
+    return events;
   }
 
   public Set<OpenSession> getOpenSessions() {

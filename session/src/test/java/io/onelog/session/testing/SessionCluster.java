@@ -4,13 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.onelog.core.HostPort;
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.time.ClusterClock;
 import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.EventSetting;
 import io.onelog.metadata.MutableMetadataView;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.StreamKind;
 import io.onelog.metadata.VoterSet;
 import io.onelog.metadata.access.AccessChange;
 import io.onelog.metadata.capacity.HeapShare;
@@ -70,6 +73,7 @@ public final class SessionCluster {
   private final InMemoryController controller;
   private final List<StorageNode> nodes = new ArrayList<>();
   private final List<Gateway> gateways = new ArrayList<>();
+  private boolean hasEvents;
 
   public SessionCluster() {
     this(1, SessionConfig.DEFAULT);
@@ -203,6 +207,26 @@ public final class SessionCluster {
     metadata.addStream(streamId, name, template, shape.shardCount());
     publishMetadata();
     createShards(latestView.getMetadata().getStream(streamId));
+  }
+
+  /** Activates the newest cluster version, which creates the event streams. */
+  public InMemoryEvents enableEvents() {
+    hasEvents = true;
+    metadata
+        .addStream(
+            StreamKind.DELIVERY_EVENTS_ID, "onelog.deliveries", "$onelog/deliveries/{key}", 2)
+        .addStream(StreamKind.PRESENCE_EVENTS_ID, "onelog.presence", "$onelog/presence/{key}", 2);
+    publishMetadata();
+    latestView.getMetadata().getStreams().forEach(this::createShards);
+    settle();
+    return streams.getEvents();
+  }
+
+  public void setEvents(int streamId, EventSetting events) {
+    StreamInfo stream = latestView.getMetadata().getStream(streamId);
+    metadata.putStream(stream.withConfig(stream.config().withEvents(events)));
+    publishMetadata();
+    settle();
   }
 
   public void setMessageExpiry(int streamId, long seconds) {
@@ -405,6 +429,16 @@ public final class SessionCluster {
   private void publishMetadata() {
     ClusterMetadata image = metadata.build();
     latestView.publish(image);
+    if (hasEvents) {
+      getMembers()
+          .forEach(
+              member ->
+                  member
+                      .process
+                      .getEnvironment()
+                      .getVersionGate()
+                      .markActive(ClusterVersion.NEWEST));
+    }
     getMembers()
         .filter(member -> !member.isMetadataStale)
         .forEach(member -> member.process.execute(() -> member.metadataView.publish(image)));

@@ -2,7 +2,9 @@ package io.onelog.session.testing;
 
 import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.BatchConfig;
 import io.onelog.metadata.CommandSubmitter;
 import io.onelog.metadata.MetadataView;
 import io.onelog.replication.CommitListener;
@@ -20,6 +22,7 @@ import java.util.TreeMap;
 /** One session service of a {@link StorageNode}, and its {@link InMemoryReplica}s. */
 final class ShardLoop implements ReplicaManager {
   final EventLoop loop;
+  final VersionGate versionGate;
   final SessionService service;
 
   private final Map<ShardId, Replica> replicas = new TreeMap<>();
@@ -33,6 +36,8 @@ final class ShardLoop implements ReplicaManager {
       CommandSubmitter controller,
       InMemoryStreams streams) {
     loop = environment.loop();
+    versionGate = environment.getVersionGate();
+    streams.getEvents().registerHandler(messenger);
     service =
         new SessionService(
             environment,
@@ -44,7 +49,8 @@ final class ShardLoop implements ReplicaManager {
             (shardIndex, leaderEpoch) -> streams.createFenceClient(loop),
             (compression, input) -> {
               throw new UnsupportedOperationException("test batches are not compressed");
-            });
+            },
+            BatchConfig.MAX_BATCH_BYTES);
   }
 
   InMemoryReplica createReplica(InMemoryShard shard) {

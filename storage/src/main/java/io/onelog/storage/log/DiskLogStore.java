@@ -4,6 +4,7 @@ import static io.onelog.core.Invariants.checkInvariant;
 
 import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
+import io.onelog.core.net.Listener;
 import io.onelog.storage.LogStore;
 import io.onelog.storage.ScrubPosition;
 import io.onelog.storage.ShardLog;
@@ -168,7 +169,10 @@ final class DiskLogStore implements LogStore {
   }
 
   private void createLog(ShardId shardId) {
-    checkInvariant(ownsShard.test(shardId), "shardId=%s belongs to another loop", shardId);
+    checkInvariant(
+        ownsShard.test(shardId.withoutLogGeneration()),
+        "shardId=%s belongs to another loop",
+        shardId);
     journal.applyChange(shardId, new CreateLog());
     if (hasClearedDamage) {
       // Recovery applies the stored flag, which stays set until the last loop has cleared it.

@@ -1,5 +1,8 @@
 package io.onelog.stream.protocol;
 
+import static io.onelog.core.codec.ClusterVersion.V3;
+
+import io.onelog.core.codec.Since;
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.transport.Endpoint;
@@ -24,6 +27,12 @@ public abstract sealed class ChannelHeader permits ShardBatch, ShardBatchResult 
 
   public static long getSessionShardWriterId(int sessionShardIndex) {
     return (long) sessionShardIndex << 1 | 1;
+  }
+
+  /** Returns the id under which a shard keeps the sequence of a session shard's events. */
+  @Since(V3)
+  public static long getEventWriterId(int sessionShardIndex) {
+    return 1L << Integer.SIZE | getSessionShardWriterId(sessionShardIndex);
   }
 
   public static WireWriter writeChannel(

@@ -10,6 +10,9 @@ public enum ProduceError {
   /** The shard cannot deduplicate the batch at present. An earlier copy may be committed. */
   REQUEST_TIMED_OUT(7),
   MESSAGE_TOO_LARGE(10),
+  /** The stream is built in, and accepts no client's records. */
+  INVALID_TOPIC_EXCEPTION(17),
+
   /** The shard refuses writes for now, or awaits an earlier batch. Nothing was appended. */
   NOT_ENOUGH_REPLICAS(19),
   INVALID_TIMESTAMP(32),

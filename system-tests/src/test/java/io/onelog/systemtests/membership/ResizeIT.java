@@ -80,8 +80,8 @@ class ResizeIT {
     assertThat(status.get("nodes"))
         .allSatisfy(
             node -> {
-              assertThat(node.get("replicas").asInt()).isBetween(9, 10);
-              assertThat(node.get("leaders").asInt()).isBetween(2, 4);
+              assertThat(node.get("replicas").asInt()).isEqualTo(12);
+              assertThat(node.get("leaders").asInt()).isBetween(3, 5);
             });
   }
 

@@ -55,7 +55,8 @@ public final class SessionSnapshotV6 {
           takeoverBounds,
           0,
           List.of(),
-          Map.of());
+          Map.of(),
+          null);
     }
   }
 

@@ -1,5 +1,8 @@
 package io.onelog.session.server.protocol;
 
+import static io.onelog.core.codec.ClusterVersion.V3;
+
+import io.onelog.core.codec.Since;
 import io.onelog.core.time.AgeReference;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
@@ -13,9 +16,14 @@ import org.jspecify.annotations.Nullable;
  * @param expiryStartMs the elapsed time from which its expiry interval runs
  * @param hasContent false if {@code message} holds only what routing needs, and must be read from
  *     the log again for its delivery
+ * @param timestampMs that of the record; 0 for a retained copy, and before cluster version 3
  */
 public record SourceMessage(
-    long offset, long expiryStartMs, MqttMessage message, boolean hasContent) {
+    long offset,
+    long expiryStartMs,
+    MqttMessage message,
+    boolean hasContent,
+    @Since(V3) long timestampMs) {
   /**
    * Returns a copy with the default expiry of its {@code stream}, unless it has its own or the
    * stream is deleted. The default may change at any time, so the result must not be cached.
@@ -37,7 +45,8 @@ public record SourceMessage(
         offset,
         expiryStartMs,
         message.withProperties(properties.withExpirySeconds(defaultSeconds)),
-        hasContent);
+        hasContent,
+        timestampMs);
   }
 
   /** Returns a copy without the payload and the properties of variable size. */
@@ -50,7 +59,8 @@ public record SourceMessage(
         offset,
         expiryStartMs,
         new MqttMessage(message.topic(), message.qos(), message.retain(), new byte[0], properties),
-        false);
+        false,
+        timestampMs);
   }
 
   /** Returns whether the message has an expiry interval that has passed at {@code now}. */
@@ -60,7 +70,11 @@ public record SourceMessage(
 
   /** Returns the last elapsed time at which the message may be delivered. */
   public long getExpiryMs(AgeReference now) {
-    long expirySeconds = message.properties().expirySeconds();
+    return computeExpiryMs(expiryStartMs, message.properties().expirySeconds(), now);
+  }
+
+  /** As {@link #getExpiryMs}, for {@code expirySeconds} from {@code expiryStartMs} on. */
+  public static long computeExpiryMs(long expiryStartMs, long expirySeconds, AgeReference now) {
     long intervalMs = expirySeconds * 1000 + now.sumExcludedMillis(expiryStartMs);
     return expirySeconds == MessageProperties.NO_EXPIRY
             || expiryStartMs > Long.MAX_VALUE - intervalMs

@@ -49,6 +49,10 @@ final class KeyCounts {
     filterCountsByKeyHash.forEach((keyHash, _) -> keyHashConsumer.accept(keyHash));
   }
 
+  void countHomeKeys(int delta) {
+    impliedFilterCount += delta;
+  }
+
   void countWildcard(int delta) {
     anyKeyFilterCount += delta;
   }

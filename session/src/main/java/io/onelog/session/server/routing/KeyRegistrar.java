@@ -64,6 +64,15 @@ final class KeyRegistrar {
     removeCountsIfEmpty(shardIndex);
   }
 
+  /**
+   * Adds {@code delta}, 1 or -1, to the reasons for which a session shard gets all its home keys.
+   */
+  void countHomeKeys(int shardIndex, int delta) {
+    getCounts(shardIndex).countHomeKeys(delta);
+    removeCountsIfEmpty(shardIndex);
+    remainingChangeCount = 0;
+  }
+
   /** Adds {@code delta}, 1 or -1, to the filters of a session shard that name one key. */
   void countKey(int shardIndex, int keyHash, int delta) {
     boolean isHomeKey = sessionShardCount > 0 && getHomeShard(keyHash) == shardIndex;
@@ -159,7 +168,7 @@ final class KeyRegistrar {
     return hasFilters(shardIndex) && getCounts(shardIndex).needsHomeKeys();
   }
 
-  private int getHomeShard(int keyHash) {
+  int getHomeShard(int keyHash) {
     return KeyRegistration.getHomeShard(keyHash, sessionShardCount);
   }
 

@@ -24,12 +24,17 @@ final class MessagePageRouter {
 
   private final WorkBudget budget;
   private final SubscriptionIndex index;
+  private final StreamInterests interests;
   private final Map<Integer, RouteTarget> targets;
   private final Counter routedRecords;
   private final List<IndexEntry> matches = new ArrayList<>();
 
   MessagePageRouter(
-      Environment environment, SubscriptionIndex index, Map<Integer, RouteTarget> targets) {
+      Environment environment,
+      SubscriptionIndex index,
+      StreamInterests interests,
+      Map<Integer, RouteTarget> targets) {
+    this.interests = interests;
     this.index = index;
     this.targets = targets;
     budget = environment.loop().getWorkBudget();
@@ -59,11 +64,34 @@ final class MessagePageRouter {
     collectMatches(topic);
     boolean isNeeded =
         matches.stream()
-            .anyMatch(
-                match ->
-                    targets.containsKey(match.getShardIndex()) && !readsFromBacklog(match, source));
+                .anyMatch(
+                    match ->
+                        targets.containsKey(match.getShardIndex())
+                            && !readsFromBacklog(match, source))
+            || isNeededForOutcomes(source, topic);
     matches.clear();
     return isNeeded;
+  }
+
+  /** Unless its home shard has a match, each record needs a verdict of every shard that has one. */
+  private boolean isNeededForOutcomes(ShardId source, String topic) {
+    StreamInterest interest = interests.findInterest(source.streamId());
+    if (interest == null || !interest.hasReportingShards()) {
+      return false;
+    }
+    int homeIndex = interest.findReportingShard(topic);
+    return homeIndex >= 0
+        ? !hasMatchInShard(homeIndex)
+        : matches.stream().anyMatch(match -> targets.containsKey(match.getShardIndex()));
+  }
+
+  private boolean hasMatchInShard(int shardIndex) {
+    for (IndexEntry match : matches) {
+      if (match.getShardIndex() == shardIndex) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean readsFromBacklog(IndexEntry match, ShardId source) {
@@ -101,18 +129,31 @@ final class MessagePageRouter {
     for (int end = 1; end <= matches.size(); end++) {
       int shardIndex = matches.get(start).getShardIndex();
       if (end == matches.size() || matches.get(end).getShardIndex() != shardIndex) {
-        PollProgress.Receiver receiver =
-            progress.admitMessage(shardIndex, source.index(), message.offset());
-        if (receiver != null) {
-          budget.charge((long) end - start);
-
-          receiver.positions()[source.index()] = message.offset() + 1;
-          receiver.target().routeMessage(source, message, matches.subList(start, end));
-        }
+        routeToShard(progress, shardIndex, source, message, matches.subList(start, end));
         start = end;
       }
     }
+    StreamInterest interest = interests.findInterest(source.streamId());
+    int homeIndex = interest == null ? -1 : interest.findReportingShard(message.message().topic());
+    if (homeIndex >= 0 && !hasMatchInShard(homeIndex)) {
+      routeToShard(progress, homeIndex, source, message, List.of());
+    }
     matches.clear();
+  }
+
+  private void routeToShard(
+      PollProgress progress,
+      int shardIndex,
+      ShardId source,
+      SourceMessage message,
+      List<IndexEntry> shardMatches) {
+    PollProgress.Receiver receiver =
+        progress.admitMessage(shardIndex, source.index(), message.offset());
+    if (receiver != null) {
+      budget.charge(shardMatches.size());
+      receiver.positions()[source.index()] = message.offset() + 1;
+      receiver.target().routeMessage(source, message, shardMatches);
+    }
   }
 
   private void collectMatches(String topic) {

@@ -23,7 +23,8 @@ public interface RouteTarget {
   /**
    * Routes {@code message}, which is at or after the position in {@code source}.
    *
-   * @param matches the matching filters of the shard; valid only during the call
+   * @param matches the matching filters of the shard; valid only during the call. Only a shard that
+   *     reports the outcomes of the record's key gets none.
    */
   void routeMessage(ShardId source, SourceMessage message, List<IndexEntry> matches);
 

@@ -61,7 +61,7 @@ public final class Router {
             announcedOffsets,
             environment.metrics(),
             environment.metrics().counter("onelog.session.polls.sent"),
-            new MessagePageRouter(environment, index, targets));
+            new MessagePageRouter(environment, index, interests, targets));
     messenger.register(
         CommitOffsets.class,
         (sender, offsets) ->

@@ -1,11 +1,16 @@
 package io.onelog.session.server.routing;
 
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.metadata.TopicTemplate;
 import io.onelog.session.server.protocol.KeyHashes;
 import io.onelog.session.server.protocol.KeyRegistration;
 import io.onelog.session.server.state.ActiveSubscription;
 import io.onelog.stream.mapping.KeyEncoding;
 import io.onelog.stream.mapping.Partitioner;
+import io.onelog.stream.record.Slice;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -23,6 +28,9 @@ public final class StreamInterest {
   private final StreamMatcher matcher;
   private final KeyRegistrar keys;
   private final int version;
+
+  /** The session shards that get each record whose home they are, whether or not it matches. */
+  private final BitSet reportingShards = new BitSet();
 
   /** Whether some subscriptions are not counted yet. Any shard and any key may then be needed. */
   private boolean counting;
@@ -51,6 +59,22 @@ public final class StreamInterest {
   /** Returns whether a subscription in session shard {@code shardIndex} may overlap the stream. */
   public boolean hasSubscribers(int shardIndex) {
     return counting || keys.hasFilters(shardIndex);
+  }
+
+  /** Sets whether a leader reports the stream's outcomes, and returns whether that is a change. */
+  public boolean setReporting(int shardIndex, boolean isReporting) {
+    if (reportingShards.get(shardIndex) == isReporting) {
+      return false;
+    }
+    reportingShards.set(shardIndex, isReporting);
+    keys.countHomeKeys(shardIndex, isReporting ? 1 : -1);
+    return true;
+  }
+
+  /** Returns the key of the record with {@code topic}, which belongs to this stream. */
+  public Slice decodeKey(String topic) {
+    TopicTemplate template = matcher.getTemplate();
+    return KeyEncoding.forTemplate(template).decode(requireNonNull(template.match(topic)).key());
   }
 
   /** Returns the filters of one session's {@code subscriptions} that overlap the stream. */
@@ -88,6 +112,21 @@ public final class StreamInterest {
 
   void setCounting(boolean counting) {
     this.counting = counting;
+  }
+
+  boolean hasReportingShards() {
+    return !reportingShards.isEmpty();
+  }
+
+  /**
+   * Returns the home shard of the record with {@code topic} if it reports here, and otherwise -1.
+   */
+  int findReportingShard(String topic) {
+    if (reportingShards.isEmpty()) {
+      return -1;
+    }
+    int shardIndex = keys.getHomeShard(KeyHashes.hashKey(decodeKey(topic)));
+    return reportingShards.get(shardIndex) ? shardIndex : -1;
   }
 
   StreamMatcher getMatcher() {

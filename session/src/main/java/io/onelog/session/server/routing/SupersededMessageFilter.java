@@ -4,6 +4,7 @@ import io.onelog.core.ShardId;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.StreamDeletion;
+import io.onelog.metadata.StreamKind;
 import io.onelog.session.server.protocol.MessagePage;
 import io.onelog.session.server.protocol.Selection;
 import io.onelog.session.server.protocol.SourceMessage;
@@ -52,7 +53,7 @@ public final class SupersededMessageFilter {
     SequencedMap<ShardId, List<String>> topicsByShard = new LinkedHashMap<>();
     for (SourceMessage message : page.messages()) {
       ShardId shard = resolver.resolve(publication.setMessage(message.message()));
-      if (shard != null && shard.streamId() > scan.source().streamId()) {
+      if (shard != null && StreamKind.isCreatedAfter(shard.streamId(), scan.source().streamId())) {
         topicsByShard.computeIfAbsent(shard, _ -> new ArrayList<>()).add(message.message().topic());
       }
     }

@@ -56,6 +56,8 @@ public final class MemoryAdmission {
   /** Only cursors that exceed their reserve reach this. More of them would exhaust the heap. */
   private static final int ROUTING_PERCENT = ESSENTIAL_PERCENT + CURSOR_RESERVE_PERCENT;
 
+  private static final int MIN_OUTBOX_PERCENT = 5;
+  private static final int MAX_OUTBOX_PERCENT = 40;
   private static final int MIN_PAUSING_CURSOR_COUNT = 4096;
   private static final int MAX_ESSENTIAL_WILL_BYTES = 1024;
   private static final int MIN_LIMITED_CURSOR_BYTES = 32 << 10;
@@ -235,6 +237,18 @@ public final class MemoryAdmission {
     }
     isRoutingPaused = false;
     return true;
+  }
+
+  /**
+   * Returns the memory of the outbox. It is not charged, so that events never cause a refusal, and
+   * it shrinks as the shard's sessions fill their part.
+   */
+  public long getOutboxLimitBytes() {
+    long partBytes = Math.min(account.getEqualPartBytes(), MAX_SNAPSHOT_BYTES / 2);
+    return Math.clamp(
+        partBytes - state.getSizeBytes(),
+        partBytes * MIN_OUTBOX_PERCENT / 100,
+        partBytes * MAX_OUTBOX_PERCENT / 100);
   }
 
   /** Frees the allowance of the sessions that have read their ranges. */

@@ -16,6 +16,7 @@ import io.onelog.storage.Entry;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Consumer;
 
 /**
  * The leader's way to change the state: each operation is applied at once and buffered for the log.
@@ -30,7 +31,7 @@ public final class OperationLog {
   /** Numbered like the snapshots, because both contain records with {@code AddedIn}. */
   private static final FormatHeader HEADER = new FormatHeader(7, 7);
 
-  private static final int TARGET_ENTRY_BYTES = 256 << 10;
+  private static final int MAX_TARGET_ENTRY_BYTES = 256 << 10;
   private static final RecordCodec<SessionOperation> CODEC = RecordCodec.of(SessionOperation.class);
 
   /** Operations that nothing waits for cause about this many entries per tick in a cluster. */
@@ -49,9 +50,12 @@ public final class OperationLog {
   private final WorkBudget workBudget;
   private final BudgetedJob waiterJob;
   private final int idleFlushTickCount;
+  private final int targetEntryBytes;
 
   /** The ticks since the oldest buffered operation. */
   private int bufferedTickCount;
+
+  private Consumer<SessionOperation> observer = _ -> {};
 
   private boolean closed;
 
@@ -60,7 +64,9 @@ public final class OperationLog {
       Replica replica,
       SessionShardState state,
       SessionClock clock,
-      int sessionShardCount) {
+      int sessionShardCount,
+      int maxEntryBytes) {
+    targetEntryBytes = Math.min(MAX_TARGET_ENTRY_BYTES, maxEntryBytes / 4);
     this.clock = clock;
     idleFlushTickCount =
         Math.clamp(sessionShardCount / IDLE_FLUSHES_PER_TICK, 1, MAX_IDLE_FLUSH_TICK_COUNT);
@@ -68,6 +74,23 @@ public final class OperationLog {
     waiterJob = new BudgetedJob(loop, this::runNextWaiter);
     this.replica = replica;
     this.state = state;
+  }
+
+  /**
+   * Shows each operation to {@code newObserver} before it is applied. What that buffers joins the
+   * same entry.
+   */
+  public void setObserver(Consumer<SessionOperation> newObserver) {
+    observer = newObserver;
+  }
+
+  public int getBufferedBytes() {
+    return buffer.getSize();
+  }
+
+  /** Returns the index of the entry that has the latest operation. */
+  public long getLastIndex() {
+    return replica.getLastIndex() + (buffer.getSize() > 0 ? 1 : 0);
   }
 
   /** Applies the operations of {@code entry}, as a follower or in recovery. */
@@ -95,6 +118,7 @@ public final class OperationLog {
 
   /** As {@link #appendOperation}, but never ends the entry. */
   public void bufferOperation(SessionOperation operation) {
+    observer.accept(operation);
     state.apply(operation);
     ClusterVersion version = replica.getVersionGate().getActiveVersion();
     if (buffer.getSize() == 0) {
@@ -116,7 +140,7 @@ public final class OperationLog {
   }
 
   private void flushIfLarge() {
-    if (buffer.getSize() >= TARGET_ENTRY_BYTES) {
+    if (buffer.getSize() >= targetEntryBytes) {
       flush();
     }
   }
@@ -141,7 +165,7 @@ public final class OperationLog {
   }
 
   private void addWaiter(Runnable action) {
-    long index = replica.getLastIndex() + (buffer.getSize() > 0 ? 1 : 0);
+    long index = getLastIndex();
     boolean isCommitted = index <= replica.getCommitIndex();
     if (waiters.isEmpty() && isCommitted && !closed && !workBudget.isExhausted()) {
       action.run();

@@ -133,7 +133,8 @@ public final class SessionAccess {
       }
     }
     return session.isAnonymous()
-        || authorizer.getPermissions(principal, session.getClientId()).canPublish(topic);
+        ? view.getMetadata().findEventStreamForTopic(topic) == null
+        : authorizer.getPermissions(principal, session.getClientId()).canPublish(topic);
   }
 
   /** Returns whether the session's user was deleted, and another user now has its name. */

@@ -32,6 +32,8 @@ public final class SessionMetrics {
   public final Counter unauthorizedMessages;
   public final Counter unauthorizedWills;
   public final Counter credentialChanges;
+  public final Counter forwardedEvents;
+  public final Counter lostEvents;
 
   /** From a record's timestamp to the commit of its reference for a connected device. */
   public final LatencySampler deliveryLatency;
@@ -62,6 +64,8 @@ public final class SessionMetrics {
     endedSessionMessages = createDropCounter(registry, "session-ended");
     unauthorizedMessages = createDropCounter(registry, "not-authorized");
     unauthorizedWills = registry.counter("onelog.session.wills.unauthorized");
+    forwardedEvents = registry.counter("onelog.session.events.forwarded");
+    lostEvents = registry.counter("onelog.session.events.lost");
     credentialChanges = registry.counter("onelog.session.credentials.changed");
     returnedLeases = registry.counter("onelog.session.shared.returned");
     publishedWills = registry.counter("onelog.session.wills.published");

@@ -23,7 +23,8 @@ public record SessionShardContext(
     CommitOffsetConfirmer offsetConfirmer,
     FenceClientFactory fenceClients,
     StateBudget sessionBudget,
-    StateBudget inboxBudget) {
+    StateBudget inboxBudget,
+    int maxEntryBytes) {
 
   /** Creates the {@link FenceClient} of one leader epoch of one session shard. */
   @FunctionalInterface

@@ -1,9 +1,12 @@
 package io.onelog.session.server.source;
 
+import static io.onelog.core.codec.ClusterVersion.V3;
+
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.loop.WorkBudget;
 import io.onelog.core.time.AppendTime;
 import io.onelog.metadata.MetadataView;
@@ -97,6 +100,7 @@ final class LogScanner {
 
   private final int maxReplyBytes;
   private final WorkBudget workBudget;
+  private final VersionGate versionGate;
   private final MetadataView metadataView;
   private final Counter scannedRecords;
   private final Counter skippedRecords;
@@ -118,6 +122,7 @@ final class LogScanner {
     this.maxReplyBytes = config.maxReplyBytes();
     this.metadataView = metadataView;
     workBudget = environment.loop().getWorkBudget();
+    versionGate = environment.getVersionGate();
     smallEntryReader = new RecordReader(decompressor);
     largeEntryReader = new RecordReader(decompressor);
     MeterRegistry metrics = environment.metrics();
@@ -327,7 +332,11 @@ final class LogScanner {
       messages.add(
           budget.admitMessage(
               new SourceMessage(
-                  records.getOffset(), timed.expiryStartMs(), timed.message(), true)));
+                  records.getOffset(),
+                  timed.expiryStartMs(),
+                  timed.message(),
+                  true,
+                  versionGate.isActive(V3) ? records.getTimestamp() : 0)));
     }
   }
 }

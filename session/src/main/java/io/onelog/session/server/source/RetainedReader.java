@@ -333,7 +333,8 @@ final class RetainedReader {
               retained.offset(),
               retained.expiryStartMs(),
               markPublisher(retained.message(), clientKey),
-              true));
+              true,
+              0));
       return hasRoom();
     }
 

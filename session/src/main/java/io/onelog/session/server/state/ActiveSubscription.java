@@ -70,6 +70,18 @@ public final class ActiveSubscription extends IndexEntry {
     return replaced != null && sequence < replaced.endSequence() ? replaced.options() : options;
   }
 
+  /**
+   * Returns whether the subscription keeps its position in its filter's queue without a connection.
+   */
+  public boolean readsQueueOffline() {
+    return options.qos() > 0 || getQueuedOptions(queuePosition).qos() > 0;
+  }
+
+  /** Returns whether a record that is queued now waits for this subscription. */
+  public boolean isReadingQueue() {
+    return queuePosition != NOT_READING;
+  }
+
   /** Returns the filter's queue if it may have records that this subscription has yet to take. */
   @Nullable FilterQueue findUnreadQueue() {
     FilterQueue queue = set == null ? null : set.queue;

@@ -77,7 +77,7 @@ public final class FilterQueue {
     return slowestReader != null && isSlowest(slowestReader) ? slowestReader.getSession() : null;
   }
 
-  SubscriberSet getSubscribers() {
+  public SubscriberSet getSubscribers() {
     return subscribers;
   }
 

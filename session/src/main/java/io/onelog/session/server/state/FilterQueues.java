@@ -6,12 +6,14 @@ import io.onelog.core.ShardId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
@@ -86,6 +88,26 @@ public final class FilterQueues {
         .toList();
   }
 
+  /** Lists the records that a {@link SessionOperation.Dequeue} with {@code maxCount} would take. */
+  public static List<QueuedDelivery> listQueuedDeliveries(Session session, int maxCount) {
+    List<QueuedDelivery> deliveries = new ArrayList<>();
+    Queue<Run> runs = listRuns(session);
+    Set<ShardId> rangeSources = new HashSet<>();
+    for (int count = 0;
+        count < maxCount && !runs.isEmpty();
+        count += deliveries.getLast().filters().size()) {
+      QueuedDelivery next =
+          removeNextRecord(session, runs, range -> rangeSources.add(range.source()));
+      // The cursor that a range becomes also covers the later records of its source.
+      deliveries.add(
+          rangeSources.contains(next.source())
+              ? new QueuedDelivery(
+                  next.source(), next.offset(), next.isRange(), null, false, next.filters())
+              : next);
+    }
+    return deliveries;
+  }
+
   /** Returns the queues by filter. None is empty. */
   public NavigableMap<String, FilterQueue> getQueuesByFilter() {
     return Collections.unmodifiableNavigableMap(queuesByFilter);
@@ -125,9 +147,7 @@ public final class FilterQueues {
       set.removeMember(subscription);
       set.addMember(subscription);
     }
-    if (!subscription.getSession().isConnected()
-        && subscription.getOptions().qos() == 0
-        && subscription.getQueuedOptions(subscription.queuePosition).qos() == 0) {
+    if (!subscription.getSession().isConnected() && !subscription.readsQueueOffline()) {
       movePosition(subscription, ActiveSubscription.NOT_READING);
     } else if (subscription.queuePosition == ActiveSubscription.NOT_READING) {
       movePosition(subscription, nextSequence);
@@ -254,31 +274,52 @@ public final class FilterQueues {
 
   /** Returns the number of queues that had the record. */
   private int takeNextRecord(Session session, Queue<Run> runs) {
+    QueuedDelivery taken =
+        removeNextRecord(
+            session, runs, range -> takeRange(session, range.source(), range.first().offset()));
+    if (taken.options() != null && !taken.isStale()) {
+      shard.addEntry(
+          session, new InboxEntry(taken.source(), taken.offset(), taken.options(), false));
+    }
+    return taken.filters().size();
+  }
+
+  /** Advances each of {@code runs} that has the next record, and changes no state itself. */
+  private static QueuedDelivery removeNextRecord(
+      Session session, Queue<Run> runs, Consumer<Run> rangeConsumer) {
     Run next = runs.element();
     List<ActiveSubscription> matches = new ArrayList<>(1);
-    int queueCount = 0;
+    List<String> filters = new ArrayList<>(1);
+    long rangeOffset = Long.MAX_VALUE;
     while (!runs.isEmpty() && runs.element().getSequence() == next.getSequence()) {
       Run run = runs.remove();
       if (run.first().isRange()) {
-        takeRange(session, run.source(), run.first().offset());
+        rangeOffset = Math.min(rangeOffset, run.first().offset());
+        rangeConsumer.accept(run);
       } else {
         matches.add(run.subscription());
         next = run;
       }
       addRun(runs, run.subscription(), run.source(), run.following());
-      queueCount++;
+      filters.add(run.subscription().getFilter());
     }
     QueuedRecord taken = next.first();
     DeliveryOptions options =
         taken
             .options()
             .mergeSubscriptions(matches, match -> match.getQueuedOptions(taken.sequence()));
-    if (options != null
-        && (options.qos() > 0 || session.getConnectionEpoch() <= taken.connectionEpoch())
-        && !isInBacklog(session, next.source(), taken.offset())) {
-      shard.addEntry(session, new InboxEntry(next.source(), taken.offset(), options, false));
-    }
-    return queueCount;
+    boolean isTaken = options != null && !isInBacklog(session, next.source(), taken.offset());
+    boolean isStale =
+        options != null
+            && options.qos() == 0
+            && (!session.isConnected() || session.getConnectionEpoch() > taken.connectionEpoch());
+    return new QueuedDelivery(
+        next.source(),
+        isTaken ? taken.offset() : Math.min(rangeOffset, taken.offset()),
+        rangeOffset != Long.MAX_VALUE,
+        isTaken ? options : null,
+        isTaken && isStale,
+        filters);
   }
 
   private void takeRange(Session session, ShardId source, long offset) {

@@ -1,6 +1,9 @@
 package io.onelog.session.server.state;
 
+import static io.onelog.core.codec.ClusterVersion.V3;
+
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.Since;
 import io.onelog.core.codec.TypeId;
 import io.onelog.security.Principal;
 import io.onelog.session.Subscription;
@@ -278,4 +281,9 @@ public sealed interface SessionOperation {
 
   @TypeId(1201)
   record RemoveWillReservation(String clientId, long reservationId) implements SessionOperation {}
+
+  /** A change to the outbox, or to what the shard reports. */
+  @Since(V3)
+  @TypeId(1750)
+  record ChangeEvents(EventChange change) implements SessionOperation {}
 }

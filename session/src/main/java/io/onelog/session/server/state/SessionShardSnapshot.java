@@ -1,7 +1,10 @@
 package io.onelog.session.server.state;
 
+import static io.onelog.core.codec.ClusterVersion.V3;
+
 import io.onelog.core.codec.FormatHeader;
 import io.onelog.core.codec.RecordCodec;
+import io.onelog.core.codec.Since;
 import io.onelog.core.codec.VersionGate;
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
@@ -40,7 +43,8 @@ public final class SessionShardSnapshot {
       SessionOperation.@Nullable SetTakeoverBounds takeoverBounds,
       long clockMs,
       List<Drain> drains,
-      Map<Integer, Long> defaultExpiries) {}
+      Map<Integer, Long> defaultExpiries,
+      @Since(V3) EventState.@Nullable Image events) {}
 
   private SessionShardSnapshot() {}
 
@@ -66,7 +70,8 @@ public final class SessionShardSnapshot {
             state.getTakeoverBounds(),
             state.getEndedConnections().getClockMillis(),
             List.copyOf(state.getEndedConnections().getDrains().values()),
-            state.getDefaultExpiries().getSecondsByStreamId()));
+            state.getDefaultExpiries().getSecondsByStreamId(),
+            state.getEvents().takeImage()));
     SlicedTask sessions = state.beginEncodingSessions(writer);
     QueueSnapshot queues = new QueueSnapshot(state.getQueues());
     return sliceBytes -> sessions.runSlice(sliceBytes) && queues.encodeSlice(writer, sliceBytes);

@@ -35,6 +35,7 @@ public final class SessionShardState {
   private final CredentialTable credentials = new CredentialTable();
   private final DefaultExpiries defaultExpiries = new DefaultExpiries();
   private final WillReservationTable willReservations = new WillReservationTable();
+  private final EventState events = new EventState();
   private final FilterQueues queues;
   private final StateSize size = new StateSize();
   private long lastConnectionEpoch;
@@ -80,6 +81,10 @@ public final class SessionShardState {
 
   public WillReservationTable getWillReservations() {
     return willReservations;
+  }
+
+  public EventState getEvents() {
+    return events;
   }
 
   public ShareState getShares() {
@@ -165,6 +170,7 @@ public final class SessionShardState {
           getSession(skip.sessionId()).getInbox().skipUsedPacketIds();
       case SessionOperation.StartRetainedScan start -> startRetainedScan(start);
       case SessionOperation.RefillRetained refill -> refillRetained(refill);
+      case SessionOperation.ChangeEvents change -> events.apply(change.change());
       case SessionOperation.Share share -> shares.apply(share.change());
       case SessionOperation.Connect connect -> applyConnect(connect);
       case SessionOperation.EndConnection end -> endConnection(end);
@@ -251,6 +257,7 @@ public final class SessionShardState {
     queues.restoreNextSequence(header.nextQueueSequence());
     defaultExpiries.restoreImage(header.defaultExpiries());
     shares.restoreImage(header.shares());
+    events.restoreImage(header.events());
     credentials.restoreImage(header.credentials());
     header.dueWills().forEach(endedConnections::addDueWill);
     header.endedSessions().forEach(ended -> endedSessions.put(ended.sessionId(), ended));

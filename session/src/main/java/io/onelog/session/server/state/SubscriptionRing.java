@@ -2,6 +2,7 @@ package io.onelog.session.server.state;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A circular list of subscriptions that uses their own links. Its order is not replicated. */
@@ -29,6 +30,13 @@ public final class SubscriptionRing {
     IndexEntry first = requireNonNull(head);
     head = first.next;
     return (ActiveSubscription) first;
+  }
+
+  /** Visits each subscription. {@code visitor} must not change the ring. */
+  public void forEachMember(Consumer<ActiveSubscription> visitor) {
+    for (int count = size; count > 0; count--) {
+      visitor.accept(rotateFirst());
+    }
   }
 
   /** Returns each subscription in turn, without changing the order of {@link #rotateFirst}. */

@@ -6,6 +6,7 @@ import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.VersionGate;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.BatchConfig;
 import io.onelog.replication.Replica;
 import io.onelog.session.server.state.SessionOperation;
 import io.onelog.session.server.state.SessionShardState;
@@ -51,7 +52,7 @@ class OperationLogTest {
                 (_, method, arguments) -> answerCall(method, arguments));
     SessionClock clock =
         new SessionClock(loop.getClock(), state.getEndedConnections(), Duration.ofSeconds(1), true);
-    return new OperationLog(loop, replica, state, clock, 1);
+    return new OperationLog(loop, replica, state, clock, 1, BatchConfig.MAX_BATCH_BYTES);
   }
 
   private Object answerCall(Method method, Object[] arguments) {

@@ -3,6 +3,7 @@ package io.onelog.stream.server.shard;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.StreamDeletion;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.StreamKind;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.replication.Replica;
 import io.onelog.stream.server.retained.RetainedChange;
@@ -70,7 +71,7 @@ final class RetainedTransfers {
     metadata.getRecentDeletions().forEach(this::logDeletionIfNew);
     for (StreamInfo stream : metadata.getStreams()) {
       TopicTemplate template = stream.config().template();
-      if (stream.id() >= firstUncheckedStreamId
+      if (StreamKind.isCreatedAfter(stream.id(), firstUncheckedStreamId - 1)
           && !stream.isInternal()
           && !template.isCatchAll()
           && state.getRetainedTable().hasTopicOf(template)

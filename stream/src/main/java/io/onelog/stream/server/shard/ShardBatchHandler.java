@@ -2,6 +2,7 @@ package io.onelog.stream.server.shard;
 
 import static io.onelog.stream.protocol.OperationStatus.ACCEPTED;
 
+import io.onelog.metadata.StreamKind;
 import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.replication.Replica;
 import io.onelog.stream.mapping.Publication;
@@ -174,6 +175,10 @@ final class ShardBatchHandler {
     }
     if (isSealed) {
       return OperationStatus.STREAM_DELETED;
+    }
+    if (StreamKind.fromStreamId(batch.getStreamId()).holdsEvents()) {
+      // Only a will that was due before the stream's creation gets here.
+      return OperationStatus.FENCED;
     }
     OperationStatus status = checkClientFence(operation, entry, batch);
     return status == ACCEPTED ? admitPacketId(operation, entry) : status;

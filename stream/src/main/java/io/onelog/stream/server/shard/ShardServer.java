@@ -1,15 +1,20 @@
 package io.onelog.stream.server.shard;
 
+import static io.onelog.core.codec.ClusterVersion.V3;
+
 import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
 import io.onelog.core.ShardMap;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.StreamKind;
 import io.onelog.replication.Replica;
 import io.onelog.replication.ReplicaManager;
 import io.onelog.replication.ShardStateMachine;
 import io.onelog.stream.mapping.TopicResolver;
+import io.onelog.stream.protocol.EventBatch;
 import io.onelog.stream.protocol.InheritanceRequest;
 import io.onelog.stream.protocol.InheritanceResponse;
 import io.onelog.stream.protocol.ShardBatch;
@@ -31,6 +36,7 @@ import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +50,7 @@ public final class ShardServer {
   private final StreamShardContext context;
   private final MetadataView view;
   private final int nodeId;
+  private final VersionGate versionGate;
   private final ReplicaManager replicas;
   private final HeldShardBatches heldShardBatches = new HeldShardBatches();
   private final ShardMap<ShardBatchHandler> handlersOfLedShards = new ShardMap<>();
@@ -84,12 +91,14 @@ public final class ShardServer {
             compactor,
             new ShardBudgets(view, environment));
     this.view = view;
+    this.versionGate = environment.getVersionGate();
     this.nodeId = messenger.getLocalEndpoint().nodeId();
 
     this.replicas = replicas;
     view.addListener(_ -> releaseObsoleteShardBatches());
     view.addListener(_ -> updateRetainedTransfers());
     messenger.register(WriteRequest.class, this::onRequest);
+    messenger.register(EventBatch.class, this::onEventBatch);
     messenger.register(InheritanceRequest.class, this::onInheritanceRequest);
     messenger.register(InheritanceResponse.class, (_, response) -> onInheritanceResponse(response));
     messenger.register(SupersessionQuery.class, this::onSupersessionQuery);
@@ -133,6 +142,13 @@ public final class ShardServer {
     Leadership leadership = findLeadership(batch.shardId());
     if (leadership == null || view.getMetadata().isStreamDeleted(batch.shardId().streamId())) {
       refuseAsNotLeader(batch.shardId(), callback);
+      return;
+    }
+    if (StreamKind.fromStreamId(batch.shardId().streamId()).holdsEvents()) {
+      context.refuseBatch(
+          callback,
+          ProduceError.INVALID_TOPIC_EXCEPTION,
+          "only the broker writes to an event stream");
       return;
     }
     leadership.retainedTransfers().logStreamChanges(view.getMetadata());
@@ -192,6 +208,27 @@ public final class ShardServer {
       if (!mayBecomeLeader(shard) || !heldShardBatches.tryHoldShardBatch(shard, sender, cursor)) {
         context.refuseShardBatch(response, cursor, ShardBatchRefusal.NOT_LEADER);
       }
+    }
+  }
+
+  private void onEventBatch(Endpoint sender, EventBatch batch) {
+    if (!versionGate.isActive(V3)) {
+      // A node with an empty disk has yet to learn the version. The sender repeats the batch.
+      return;
+    }
+    ShardId shard = batch.shard();
+    int sessionShardIndex = batch.sessionShardIndex();
+    LongConsumer replySender =
+        endSequence ->
+            context
+                .messenger()
+                .send(
+                    sender, new EventBatch.Reply(shard.streamId(), sessionShardIndex, endSequence));
+    Leadership leadership = findLeadership(shard);
+    if (leadership == null) {
+      replySender.accept(EventBatch.Reply.REFUSED);
+    } else {
+      leadership.eventBatches().handleBatch(batch, replySender);
     }
   }
 

@@ -51,6 +51,7 @@ final class StreamShard
       EntryAppender appender,
       ShardBatchHandler shardBatches,
       ProducerBatchHandler batches,
+      EventBatchHandler eventBatches,
       RetainedQuota retainedQuota,
       RetainedTransfers retainedTransfers,
       TombstoneCollector tombstoneCollector,
@@ -226,6 +227,8 @@ final class StreamShard
                 quota,
                 new ProducerAdmission(
                     context, state.getProducerPart(), appender, accounts.producers())),
+            new EventBatchHandler(
+                context.loop().getWorkBudget(), replica, state.getWriters(), appender),
             quota,
             transfers,
             new TombstoneCollector(context, replica, state, appender),

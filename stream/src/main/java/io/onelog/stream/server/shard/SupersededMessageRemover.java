@@ -3,6 +3,7 @@ package io.onelog.stream.server.shard;
 import io.onelog.core.ShardId;
 import io.onelog.core.loop.Cancellable;
 import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.StreamKind;
 import io.onelog.replication.Replica;
 import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.protocol.SupersessionQuery;
@@ -85,7 +86,8 @@ final class SupersededMessageRemover {
       byte[] bytes = topic.getBytes(StandardCharsets.UTF_8);
       ShardId shard =
           context.resolver().resolve(publication.setTopic(ByteBuffer.wrap(bytes), 0, bytes.length));
-      if (shard != null && shard.streamId() > replica.getShardId().streamId()) {
+      if (shard != null
+          && StreamKind.isCreatedAfter(shard.streamId(), replica.getShardId().streamId())) {
         topicsByShard.computeIfAbsent(shard, _ -> new ArrayList<>()).add(topic);
       }
       afterTopic = topic;

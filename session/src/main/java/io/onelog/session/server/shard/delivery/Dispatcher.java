@@ -1,20 +1,23 @@
 package io.onelog.session.server.shard.delivery;
 
-import io.micrometer.core.instrument.Counter;
 import io.onelog.core.LatencySampler;
 import io.onelog.core.loop.BudgetedJob;
 import io.onelog.core.time.AgeReference;
 import io.onelog.replication.Replica;
 import io.onelog.session.Delivery;
 import io.onelog.session.protocol.DeliveryDeadline;
+import io.onelog.session.protocol.DeliveryFailure;
+import io.onelog.session.protocol.DeliveryResult;
 import io.onelog.session.protocol.MessageSizes;
 import io.onelog.session.protocol.PacketIds;
 import io.onelog.session.protocol.SessionEvent;
+import io.onelog.session.protocol.SessionRequest;
 import io.onelog.session.server.protocol.SourceMessage;
 import io.onelog.session.server.shard.OperationLog;
 import io.onelog.session.server.shard.SessionShardContext;
 import io.onelog.session.server.shard.connection.Attachment;
 import io.onelog.session.server.shard.connection.GatewayChannel;
+import io.onelog.session.server.shard.outbox.OutcomeRecorder;
 import io.onelog.session.server.state.DeliveryOptions;
 import io.onelog.session.server.state.Inbox;
 import io.onelog.session.server.state.InboxEntry;
@@ -37,7 +40,8 @@ public final class Dispatcher {
   private final ReceiverTable receivers;
   private final OperationLog log;
   private final MessageCache cache;
-  private final Consumer<Session> onEntryCompleted;
+  private final OutcomeRecorder outcomes;
+  private final DeliveryCompleter completer;
   private final DeliveryGuard guard;
   private final ExpiryResolver expiries;
   private final InboxPolicy policy;
@@ -59,17 +63,19 @@ public final class Dispatcher {
       InboxPolicy policy,
       Consumer<Session> onEntryCompleted,
       DeliveryGuard guard,
-      ExpiryResolver expiries) {
+      ExpiryResolver expiries,
+      OutcomeRecorder outcomes) {
     this.window = window;
     this.receivers = receivers;
     this.expiries = expiries;
     this.guard = guard;
     this.policy = policy;
-    this.onEntryCompleted = onEntryCompleted;
+    this.outcomes = outcomes;
     this.context = context;
     this.log = log;
     this.cache = cache;
-    payloads = new PayloadReader(context, log, cache, this::dispatchInbox);
+    completer = new DeliveryCompleter(log, outcomes, onEntryCompleted);
+    payloads = new PayloadReader(context, completer, cache, this::dispatchInbox);
     withholder = new EntryWithholder(context, this::dispatchInbox);
     resumeJob = new BudgetedJob(context.loop(), this::resumeNextConnection);
     queues =
@@ -125,6 +131,11 @@ public final class Dispatcher {
     queues.requestTurn(receiver);
   }
 
+  /** See {@link QueueReader#takeOfflineRecords}. */
+  public boolean takeOfflineRecords(Session session, int maxCount) {
+    return queues.takeOfflineRecords(session, maxCount);
+  }
+
   /** Starts the refills that were scheduled. The shard must be writable. */
   public void resumeRefills() {
     backlogs.resumeRefills();
@@ -134,8 +145,11 @@ public final class Dispatcher {
   }
 
   /** Continues from the position that the gateway replayed, and logs what it has completed. */
-  public void restorePosition(
-      Receiver receiver, long nextSequence, long[] inFlightSequences, long[] withheldSequences) {
+  public void restorePosition(Receiver receiver, SessionRequest.Attach request) {
+    long nextSequence = request.nextSequence();
+    long[] inFlightSequences = request.inFlightSequences();
+    long[] withheldSequences = request.withheldSequences();
+    request.failures().forEach(failure -> completer.addFailure(receiver, failure));
     Inbox inbox = receiver.session.getInbox();
     for (long sequence : withheldSequences) {
       EntryWithholder.reportIfDropped(receiver, sequence);
@@ -149,7 +163,7 @@ public final class Dispatcher {
       } else if (Arrays.binarySearch(withheldSequences, sequence) >= 0) {
         withholder.restoreEntry(receiver, sequence);
       } else {
-        completeEntry(receiver, sequence);
+        completer.completeExchange(receiver, sequence, entry);
       }
     }
     receiver.sendSequence = Math.max(nextSequence, inbox.getHeadSequence());
@@ -159,11 +173,15 @@ public final class Dispatcher {
     queues.requestTurn(receiver);
   }
 
+  public void handleFailure(Receiver receiver, DeliveryFailure failure) {
+    completer.addFailure(receiver, failure);
+  }
+
   public void handleComplete(Receiver receiver, long sequence) {
     InboxEntry entry = receiver.session.getInbox().getEntry(sequence);
     if (entry != null) {
       receiver.addInFlightCount(entry.options().qos(), -1);
-      completeEntry(receiver, sequence);
+      completer.completeExchange(receiver, sequence, entry);
       dispatchInbox(receiver);
     }
   }
@@ -172,8 +190,7 @@ public final class Dispatcher {
   public void handleReceived(Receiver receiver, long sequence) {
     InboxEntry entry = receiver.session.getInbox().getEntry(sequence);
     if (entry != null && !entry.received()) {
-      log.appendOperation(
-          new SessionOperation.MarkReceived(receiver.session.getSessionId(), sequence));
+      completer.releaseExchange(receiver, sequence);
     }
     Runnable releaseSender =
         () ->
@@ -187,7 +204,7 @@ public final class Dispatcher {
     }
   }
 
-  /** Adds an entry that this leader or a gateway drops to the expired count of {@code session}. */
+  /** Adds an entry that a gateway drops to the expired count of {@code session}. */
   public void countExpiredEntry(Session session) {
     log.bufferOperation(new SessionOperation.CountExpiredEntry(session.getSessionId()));
   }
@@ -295,30 +312,31 @@ public final class Dispatcher {
     }
     // A cached message outlives its stream, whose default expiry is then unknown.
     if (context.logReader().isSourceDeleted(entry.source())) {
-      return dropEntry(receiver, sequence, context.metrics().deletedMessages);
+      return dropEntry(receiver, sequence, DeliveryResult.DELETED);
     }
     int sizeBytes = MessageSizes.estimateBytes(message.message());
     if (!window.checkOrAwaitRoom(receiver, sizeBytes, this::dispatchInbox)) {
       cache.offerMessage(receiver, sequence, message);
       return false;
     }
+    outcomes.cacheCommand(entry.source(), message);
     SourceMessage resolved = expiries.resolveExpiry(receiver.session, sequence, entry, message);
     return switch (guard.checkDelivery(receiver, sequence, entry, message.message().topic())) {
       case SEND -> {
         if (isDroppedAsExpired(receiver.session, sequence, resolved)) {
-          yield dropExpiredEntry(receiver, sequence);
+          yield dropEntry(receiver, sequence, DeliveryResult.EXPIRED);
         }
         sendMessage(receiver, sequence, entry.options(), resolved);
         yield true;
       }
-      case DROP -> dropEntry(receiver, sequence, context.metrics().unauthorizedMessages);
+      case DROP -> dropEntry(receiver, sequence, DeliveryResult.NOT_AUTHORIZED);
       case WITHHOLD -> {
         AgeReference now = context.loop().getClock().getDeliveryReference();
         if (!resolved.hasExpired(now)) {
           withholder.withholdEntry(receiver, sequence, resolved.getExpiryMs(now));
           yield true;
         }
-        yield dropExpiredEntry(receiver, sequence);
+        yield dropEntry(receiver, sequence, DeliveryResult.EXPIRED);
       }
       case KEEP -> false;
     };
@@ -332,27 +350,17 @@ public final class Dispatcher {
   }
 
   /**
-   * A QoS 2 exchange that may have started continues with PUBREL after a commit, and the result is
-   * then false. A device that has the message completes it once, and any other only answers
-   * PUBCOMP.
+   * Returns false for a QoS 2 exchange that may have started, whose PUBREL waits for the commit.
    */
-  private boolean dropEntry(Receiver receiver, long sequence, Counter droppedMessages) {
-    droppedMessages.increment();
-    Session session = receiver.session;
-    if (!session.isStartedExchange(sequence)) {
-      completeEntry(receiver, sequence);
-      return true;
+  private boolean dropEntry(Receiver receiver, long sequence, DeliveryResult result) {
+    boolean needsRelease = receiver.session.isStartedExchange(sequence);
+    completer.dropEntry(receiver, sequence, result);
+    if (needsRelease) {
+      dropCachedStartedEntries(receiver, sequence + 1);
+      receiver.committedSequence = sequence;
+      dispatchAfterCommit(receiver);
     }
-    log.appendOperation(new SessionOperation.MarkReceived(session.getSessionId(), sequence));
-    dropCachedStartedEntries(receiver, sequence + 1);
-    receiver.committedSequence = sequence;
-    dispatchAfterCommit(receiver);
-    return false;
-  }
-
-  private boolean dropExpiredEntry(Receiver receiver, long sequence) {
-    countExpiredEntry(receiver.session);
-    return dropEntry(receiver, sequence, context.metrics().expiredMessages);
+    return !needsRelease;
   }
 
   /** Lets the consecutive expired exchanges from {@code fromSequence} on share one commit. */
@@ -369,9 +377,7 @@ public final class Dispatcher {
         return;
       }
       cache.takeMessage(receiver, sequence);
-      context.metrics().expiredMessages.increment();
-      countExpiredEntry(session);
-      log.appendOperation(new SessionOperation.MarkReceived(session.getSessionId(), sequence));
+      completer.dropEntry(receiver, sequence, DeliveryResult.EXPIRED);
     }
   }
 
@@ -421,11 +427,5 @@ public final class Dispatcher {
     return receiver.isHalfFull()
         || policy.getFreeCount(session) <= session.getInbox().getEntryCount()
         || !session.getBacklog().isEmpty();
-  }
-
-  private void completeEntry(Receiver receiver, long sequence) {
-    log.appendOperation(
-        new SessionOperation.CompleteDelivery(receiver.session.getSessionId(), sequence));
-    onEntryCompleted.accept(receiver.session);
   }
 }

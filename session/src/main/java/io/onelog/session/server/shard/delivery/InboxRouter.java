@@ -8,6 +8,7 @@ import io.onelog.session.server.shard.MemoryAdmission;
 import io.onelog.session.server.shard.OperationLog;
 import io.onelog.session.server.shard.SessionMetrics;
 import io.onelog.session.server.shard.SessionShardContext;
+import io.onelog.session.server.shard.outbox.RoutingRecorder;
 import io.onelog.session.server.state.ActiveSubscription;
 import io.onelog.session.server.state.DeliveryOptions;
 import io.onelog.session.server.state.FilterQueues;
@@ -43,6 +44,7 @@ public final class InboxRouter implements RouteTarget {
   private final ReceiverTable receivers;
   private final Dispatcher dispatcher;
   private final Consumer<Session> onRoutedToGroup;
+  private final RoutingRecorder recorder;
 
   // The outcome of the record being routed.
   private final List<ActiveSubscription> matches = new ArrayList<>();
@@ -62,7 +64,9 @@ public final class InboxRouter implements RouteTarget {
       MemoryAdmission memory,
       ReceiverTable receivers,
       Dispatcher dispatcher,
-      Consumer<Session> onRoutedToGroup) {
+      Consumer<Session> onRoutedToGroup,
+      RoutingRecorder recorder) {
+    this.recorder = recorder;
     this.onRoutedToGroup = onRoutedToGroup;
     this.metrics = context.metrics();
     this.replica = replica;
@@ -103,10 +107,12 @@ public final class InboxRouter implements RouteTarget {
 
   @Override
   public void routeMessage(ShardId source, SourceMessage message, List<IndexEntry> entries) {
-    if (collectDirectMatches(source, entries)) {
+    boolean isDirect = collectDirectMatches(source, entries);
+    boolean isReported = recorder.recordRouting(source, message, entries, isDirect);
+    if (isDirect) {
       routeToInboxes(source, message);
     } else {
-      queues.enqueueMessage(source, message, entries);
+      queues.enqueueMessage(source, message, entries, isReported);
     }
     matches.clear();
   }

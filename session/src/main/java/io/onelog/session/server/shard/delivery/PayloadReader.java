@@ -1,15 +1,12 @@
 package io.onelog.session.server.shard.delivery;
 
-import io.micrometer.core.instrument.Counter;
 import io.onelog.core.ShardId;
+import io.onelog.session.protocol.DeliveryResult;
 import io.onelog.session.server.protocol.MessagePage;
 import io.onelog.session.server.protocol.Selection;
 import io.onelog.session.server.protocol.SourceMessage;
-import io.onelog.session.server.shard.OperationLog;
 import io.onelog.session.server.shard.SessionShardContext;
 import io.onelog.session.server.state.InboxEntry;
-import io.onelog.session.server.state.Session;
-import io.onelog.session.server.state.SessionOperation;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
@@ -19,19 +16,19 @@ import java.util.function.Consumer;
 import org.agrona.collections.LongArrayList;
 
 /** Reads the messages of inbox entries that are not in the {@link MessageCache}. */
-public final class PayloadReader {
+final class PayloadReader {
   private final SessionShardContext context;
-  private final OperationLog log;
+  private final DeliveryCompleter completer;
   private final MessageCache cache;
   private final Consumer<Receiver> onRead;
 
   PayloadReader(
       SessionShardContext context,
-      OperationLog log,
+      DeliveryCompleter completer,
       MessageCache cache,
       Consumer<Receiver> onRead) {
     this.context = context;
-    this.log = log;
+    this.completer = completer;
     this.cache = cache;
     this.onRead = onRead;
   }
@@ -85,7 +82,7 @@ public final class PayloadReader {
       if (messageIndex == messages.size()
           || messages.get(messageIndex).offset() != entry.offset()) {
         if (entry.scanOffset() == InboxEntry.NOT_SCANNED) {
-          dropEntry(log, receiver.session, sequence, context.metrics().deletedMessages);
+          completer.dropEntry(receiver, sequence, DeliveryResult.DELETED);
         } else {
           replacedEntries.put(sequence, entry);
         }
@@ -111,9 +108,7 @@ public final class PayloadReader {
     if (searchOffset == Long.MAX_VALUE) {
       entriesBySequence
           .keySet()
-          .forEach(
-              sequence ->
-                  dropEntry(log, receiver.session, sequence, context.metrics().deletedMessages));
+          .forEach(sequence -> completer.dropEntry(receiver, sequence, DeliveryResult.DELETED));
       entriesBySequence.clear();
     }
     if (entriesBySequence.isEmpty()
@@ -151,15 +146,5 @@ public final class PayloadReader {
     } else {
       cache.offerMessage(receiver, sequence, message);
     }
-  }
-
-  /** A started QoS 2 exchange continues with PUBREL, which frees the packet id in the device. */
-  public static void dropEntry(
-      OperationLog log, Session session, long sequence, Counter droppedMessages) {
-    droppedMessages.increment();
-    log.appendOperation(
-        session.isStartedExchange(sequence)
-            ? new SessionOperation.MarkReceived(session.getSessionId(), sequence)
-            : new SessionOperation.CompleteDelivery(session.getSessionId(), sequence));
   }
 }

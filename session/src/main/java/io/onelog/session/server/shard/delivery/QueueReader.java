@@ -99,6 +99,23 @@ final class QueueReader {
     }
   }
 
+  /**
+   * Has a session without a connection take up to {@code maxCount} records, and returns whether it
+   * did.
+   */
+  boolean takeOfflineRecords(Session session, int maxCount) {
+    int dequeueCount =
+        order.limitDequeueCount(session, Math.min(maxCount, policy.getFreeCount(session)));
+    if (dequeueCount <= 0
+        || order.isBlocked(session, FilterQueues.listQueuedSources(session).getFirst())
+        || !policy.getMemoryAdmission().admitQueuedRanges(session)) {
+      return false;
+    }
+    log.appendOperation(new SessionOperation.Dequeue(session.getSessionId(), dequeueCount));
+    context.loop().getWorkBudget().charge(dequeueCount);
+    return true;
+  }
+
   private boolean canTakeRecords(Receiver receiver) {
     return FilterQueues.hasQueuedRecords(receiver.session)
         && receiver.isActive()

@@ -41,11 +41,17 @@ final class QueueWriter {
     notifier = new QueueNotifier(context.loop(), log::isClosed, onRecordQueued);
   }
 
-  void enqueueMessage(ShardId source, SourceMessage message, List<IndexEntry> matches) {
+  /**
+   * A record that {@code isReported} is queued for every reader, whose outcome follows when it
+   * takes the record.
+   */
+  void enqueueMessage(
+      ShardId source, SourceMessage message, List<IndexEntry> matches, boolean isReported) {
     PublishOptions options = PublishOptions.of(message.message());
     List<String> filters = new ArrayList<>();
     for (IndexEntry match : matches) {
-      if (countReceivers(match, source, options.qos()) > 0) {
+      if (countReceivers(match, source, options.qos()) > 0
+          || (isReported && hasReader(match, source))) {
         filters.add(match.getFilter());
       }
     }
@@ -76,6 +82,13 @@ final class QueueWriter {
     int count = session.isConnected() || Math.min(qos, subscription.getOptions().qos()) > 0 ? 1 : 0;
     context.metrics().offlineQos0Messages.increment(1 - count);
     return count;
+  }
+
+  private static boolean hasReader(IndexEntry match, ShardId source) {
+    return match instanceof ActiveSubscription subscription
+        ? subscription.isReadingQueue()
+            && subscription.getSession().findBacklogCursor(source) == null
+        : ((SubscriberSet) match).getReaderCount() > 0;
   }
 
   private void compactQueueIfFull(String filter) {

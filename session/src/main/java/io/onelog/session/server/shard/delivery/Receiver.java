@@ -1,6 +1,7 @@
 package io.onelog.session.server.shard.delivery;
 
 import io.onelog.session.InFlightLimits;
+import io.onelog.session.protocol.DeliveryFailure;
 import io.onelog.session.server.protocol.SourceMessage;
 import io.onelog.session.server.shard.connection.Attachment;
 import io.onelog.session.server.shard.connection.GatewayChannel;
@@ -33,6 +34,9 @@ public final class Receiver extends InboxOwner {
 
   /** Null unless a rule has denied an entry since the last one that a retry sent. */
   @Nullable WithheldEntries withheld;
+
+  /** By sequence, the gateway's reports whose deliveries have yet to end. Null instead of empty. */
+  @Nullable Long2ObjectHashMap<DeliveryFailure> failures;
 
   /** Messages for unsent entries, by sequence. Owned by {@link MessageCache}; null if empty. */
   @Nullable Long2ObjectHashMap<SourceMessage> messages;

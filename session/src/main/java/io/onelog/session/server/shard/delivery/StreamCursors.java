@@ -86,7 +86,7 @@ public final class StreamCursors {
     return skippedSourceWaiter;
   }
 
-  long @Nullable [] getPositions(int streamId) {
+  public long @Nullable [] getPositions(int streamId) {
     return positionsByStreamId.get(streamId);
   }
 
@@ -119,6 +119,37 @@ public final class StreamCursors {
           .registerReadIntent(
               state.getShardIndex(), streamId, () -> requestBarrier(streamId, callback));
     }
+  }
+
+  /**
+   * Starts to read a stream for which the shard has no subscription: all of it if it {@code isNew},
+   * and otherwise from its present end. The stream stays pinned until {@code callback} has run.
+   */
+  public void startReading(StreamInterest stream, boolean isNew, Runnable callback) {
+    int streamId = stream.getStreamId();
+    Runnable finish =
+        () -> {
+          callback.run();
+          pinStream(streamId, -1);
+        };
+    pinStream(streamId, 1);
+    if (!isNew) {
+      awaitBarrier(streamId, _ -> finish.run());
+      return;
+    }
+    context
+        .router()
+        .registerReadIntent(
+            state.getShardIndex(),
+            streamId,
+            () -> {
+              if (!closed
+                  && interests.findInterest(streamId) != null
+                  && getPositions(streamId) == null) {
+                startStream(streamId, new long[stream.getShardCount()]);
+              }
+              finish.run();
+            });
   }
 
   /** Runs the callbacks of the barriers that the positions have passed. */
@@ -340,6 +371,8 @@ public final class StreamCursors {
     StreamInterest interest = interests.findInterest(streamId);
     return interest == null
         ? streamId < interests.getNextStreamId() && !isAwaitingCatchAll(streamId)
-        : !interest.hasSubscribers(state.getShardIndex()) && !isPinned(streamId);
+        : !interest.hasSubscribers(state.getShardIndex())
+            && !isPinned(streamId)
+            && state.getEvents().findStream(streamId) == null;
   }
 }

@@ -25,11 +25,7 @@ record LeaderDeliveryControl(ReceiverTable receivers, Dispatcher dispatcher, Sha
 
   @Override
   public void onReattached(Attachment attachment, SessionRequest.Attach request) {
-    dispatcher.restorePosition(
-        receivers.addReceiver(attachment, request.limits()),
-        request.nextSequence(),
-        request.inFlightSequences(),
-        request.withheldSequences());
+    dispatcher.restorePosition(receivers.addReceiver(attachment, request.limits()), request);
     members.requestReports(attachment.session);
   }
 

@@ -41,6 +41,11 @@ import io.onelog.session.server.shard.delivery.MessageCache;
 import io.onelog.session.server.shard.delivery.ReceiverTable;
 import io.onelog.session.server.shard.delivery.StreamCursors;
 import io.onelog.session.server.shard.delivery.SubscribeHandler;
+import io.onelog.session.server.shard.outbox.Outbox;
+import io.onelog.session.server.shard.outbox.OutcomeRecorder;
+import io.onelog.session.server.shard.outbox.RoutingRecorder;
+import io.onelog.session.server.shard.outcome.DeliveryParts;
+import io.onelog.session.server.shard.outcome.LeaderEvents;
 import io.onelog.session.server.shard.retention.ExpirySweeper;
 import io.onelog.session.server.shard.retention.HoldReporter;
 import io.onelog.session.server.shard.sharing.ShareGroups;
@@ -86,6 +91,7 @@ public final class ShardLeader implements ShareTransport.Leader {
   private final SessionAdministration administration;
   private final ExpirySweeper sweeper;
   private final HoldReporter holds;
+  private final LeaderEvents events;
   private final SilenceTimer silenceTimer;
   private final BudgetedJob deferredRequestJob;
   private final BudgetedJob lifecycleJob;
@@ -106,35 +112,16 @@ public final class ShardLeader implements ShareTransport.Leader {
     this.state = state;
     leaderEpoch = replica.getLeaderEpoch();
     log = createLog(context, replica, state);
+    Outbox outbox = new Outbox(context, services.events(), state, log, memory, leaderEpoch);
+    OutcomeRecorder outcomes =
+        new OutcomeRecorder(context, services.events().commands(), state, log, outbox);
     cache = new MessageCache(services.cacheCapacity());
     receivers = new ReceiverTable(cache);
     InboxPolicy policy = new InboxPolicy(context, state, inboxAccount, memory, receivers);
     cursors = new StreamCursors(context, state, log, policy);
 
-    dispatcher =
-        new Dispatcher(
-            context,
-            services.deliveryWindow(),
-            receivers,
-            replica,
-            log,
-            cache,
-            cursors,
-            policy,
-            this::reportToGroups,
-            new DeliveryGuard(context, state, this::evictConnection),
-            new ExpiryResolver(context.logReader(), state.getDefaultExpiries(), log));
-    members =
-        new ShareMembers(
-            context,
-            services.shareTransport(),
-            state,
-            log,
-            receivers,
-            policy,
-            dispatcher::dispatchAfterCommit,
-            this::evictConnection,
-            leaderEpoch);
+    dispatcher = createDispatcher(policy, outcomes);
+    members = createShareMembers(policy);
     groups =
         new ShareGroups(context, services.shareTransport(), replica, state, log, cursors, policy);
     inboxRouter =
@@ -148,7 +135,8 @@ public final class ShardLeader implements ShareTransport.Leader {
             memory,
             receivers,
             dispatcher,
-            groups::onRouted);
+            groups::onRouted,
+            new RoutingRecorder(context, state.getShardIndex(), log, outbox, outcomes));
     DeliveryControl deliveries = new LeaderDeliveryControl(receivers, dispatcher, members);
     AttachmentTable attachments = new AttachmentTable(deliveries);
     FenceClient fences =
@@ -182,7 +170,17 @@ public final class ShardLeader implements ShareTransport.Leader {
         new SessionAdministration(
             replica, state, log, attachments, receivers, dispatcher, lifecycle, connects);
     subscribes = new SubscribeHandler(context, state, memory, log, cursors, dispatcher, members);
-    sweeper = new ExpirySweeper(context, replica, state, log, cursors);
+    sweeper = new ExpirySweeper(context, replica, state, log, cursors, outcomes);
+    events =
+        new LeaderEvents(
+            context,
+            services.events(),
+            replica,
+            state,
+            log,
+            outbox,
+            outcomes,
+            new DeliveryParts(cursors, dispatcher, sweeper));
     holds = new HoldReporter(context, state, cursors::isPinned, sweeper::startSweeps);
     silenceTimer = new SilenceTimer(context.config().timeouts());
     deferredRequestJob = new BudgetedJob(context.loop(), this::handleDeferredRequests);
@@ -193,6 +191,10 @@ public final class ShardLeader implements ShareTransport.Leader {
     return !closed
         && replica.isWritable()
         && (lifecycle.checkNextSession() || willReserver.checkNextClient());
+  }
+
+  public LeaderEvents getEvents() {
+    return events;
   }
 
   /** Returns the number of sessions in the shard, connected or not. */
@@ -319,6 +321,7 @@ public final class ShardLeader implements ShareTransport.Leader {
         context.router().restartPolls(inboxRouter);
       }
     }
+    events.onTick();
     ownership.answerRequests(replica.isWritable());
     log.onTick();
   }
@@ -339,10 +342,12 @@ public final class ShardLeader implements ShareTransport.Leader {
 
   /** Starts the term, whose log begins with {@code firstOperations}. */
   void start(List<SessionOperation> firstOperations) {
+    events.start();
     firstOperations.forEach(log::appendOperation);
     skipIdsOfLostEntries();
     cursors.reconcileStreams();
     context.router().addTarget(state.getShardIndex(), inboxRouter);
+    events.applySettings();
     usedShards.closeEndedSessions();
     wills.publishDueWills();
   }
@@ -365,6 +370,7 @@ public final class ShardLeader implements ShareTransport.Leader {
     closed = true;
     log.close();
     sweeper.close();
+    events.close();
     channels.values().forEach(GatewayChannel::close);
     context.router().removeTarget(state.getShardIndex());
     cache.close();
@@ -451,6 +457,8 @@ public final class ShardLeader implements ShareTransport.Leader {
           dispatcher.handleComplete(receivers.getReceiver(attachment), complete.sequence());
       case SessionRequest.MarkReceived received ->
           dispatcher.handleReceived(receivers.getReceiver(attachment), received.sequence());
+      case SessionRequest.ReportFailure report ->
+          dispatcher.handleFailure(receivers.getReceiver(attachment), report.failure());
       case SessionRequest.SetWritable change ->
           dispatcher.setWritable(receivers.getReceiver(attachment), change.writable());
       case SessionRequest.Subscribe subscribe ->
@@ -477,6 +485,35 @@ public final class ShardLeader implements ShareTransport.Leader {
     }
   }
 
+  private Dispatcher createDispatcher(InboxPolicy policy, OutcomeRecorder outcomes) {
+    return new Dispatcher(
+        context,
+        services.deliveryWindow(),
+        receivers,
+        replica,
+        log,
+        cache,
+        cursors,
+        policy,
+        this::reportToGroups,
+        new DeliveryGuard(context, state, this::evictConnection),
+        new ExpiryResolver(context.logReader(), state.getDefaultExpiries(), log),
+        outcomes);
+  }
+
+  private ShareMembers createShareMembers(InboxPolicy policy) {
+    return new ShareMembers(
+        context,
+        services.shareTransport(),
+        state,
+        log,
+        receivers,
+        policy,
+        dispatcher::dispatchAfterCommit,
+        this::evictConnection,
+        leaderEpoch);
+  }
+
   private static OperationLog createLog(
       SessionShardContext context, Replica replica, SessionShardState state) {
     SessionClock clock =
@@ -486,6 +523,11 @@ public final class ShardLeader implements ShareTransport.Leader {
             context.config().timeouts().tickInterval(),
             replica.isWritable());
     return new OperationLog(
-        context.loop(), replica, state, clock, context.router().getSessionShardCount());
+        context.loop(),
+        replica,
+        state,
+        clock,
+        context.router().getSessionShardCount(),
+        context.maxEntryBytes());
   }
 }

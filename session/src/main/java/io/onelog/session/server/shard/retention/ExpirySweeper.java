@@ -3,6 +3,7 @@ package io.onelog.session.server.shard.retention;
 import io.onelog.core.ShardId;
 import io.onelog.core.loop.BudgetedJob;
 import io.onelog.replication.Replica;
+import io.onelog.session.protocol.DeliveryResult;
 import io.onelog.session.server.protocol.KeyFilter;
 import io.onelog.session.server.protocol.MessagePage;
 import io.onelog.session.server.protocol.Selection;
@@ -12,8 +13,8 @@ import io.onelog.session.server.routing.StreamInterest;
 import io.onelog.session.server.shard.OperationLog;
 import io.onelog.session.server.shard.SessionShardContext;
 import io.onelog.session.server.shard.delivery.BacklogReader;
-import io.onelog.session.server.shard.delivery.PayloadReader;
 import io.onelog.session.server.shard.delivery.StreamCursors;
+import io.onelog.session.server.shard.outbox.OutcomeRecorder;
 import io.onelog.session.server.state.ActiveSubscription;
 import io.onelog.session.server.state.BacklogCursor;
 import io.onelog.session.server.state.DeliveryOptions;
@@ -71,6 +72,7 @@ public final class ExpirySweeper {
   private final SessionShardState state;
   private final OperationLog log;
   private final StreamCursors cursors;
+  private final OutcomeRecorder outcomes;
   private final BudgetedJob job;
 
   /** They take turns, one read each. */
@@ -88,7 +90,9 @@ public final class ExpirySweeper {
       Replica replica,
       SessionShardState state,
       OperationLog log,
-      StreamCursors cursors) {
+      StreamCursors cursors,
+      OutcomeRecorder outcomes) {
+    this.outcomes = outcomes;
     this.context = context;
     this.replica = replica;
     this.state = state;
@@ -107,6 +111,15 @@ public final class ExpirySweeper {
       reading = false;
     }
     job.scheduleSteps();
+  }
+
+  /** Moves {@code cursor} of a session without a connection past the messages that have expired. */
+  public void sweepBacklog(Session session, BacklogCursor cursor) {
+    StreamInterest stream =
+        context.router().getInterests().findInterest(cursor.source().streamId());
+    if (stream != null) {
+      searchBacklog(new Sweep(cursor.source(), List.of(), Long.MAX_VALUE), session, cursor, stream);
+    }
   }
 
   public void close() {
@@ -194,7 +207,10 @@ public final class ExpirySweeper {
 
   private void examineQueue(Sweep sweep, String filter) {
     List<QueuedRecord> records = getQueuedRecords(filter, sweep.source);
-    if (records.isEmpty() || records.getFirst().offset() >= sweep.endOffset) {
+    // Each subscriber needs its own outcome, so the records of a reported stream expire in inboxes.
+    if (records.isEmpty()
+        || records.getFirst().offset() >= sweep.endOffset
+        || outcomes.isStreamReported(sweep.source.streamId())) {
       return;
     }
     QueuedRecord first = records.getFirst();
@@ -263,10 +279,10 @@ public final class ExpirySweeper {
       }
       SourceMessage message = messagesByOffset.get(entry.offset());
       if (message == null) {
-        PayloadReader.dropEntry(log, session, sequence, context.metrics().deletedMessages);
+        outcomes.dropEntry(session, sequence, DeliveryResult.DELETED);
       } else if (hasExpired(sweep, message) && !session.getInbox().isReportedSent(sequence)) {
-        log.bufferOperation(new SessionOperation.CountExpiredEntry(session.getSessionId()));
-        PayloadReader.dropEntry(log, session, sequence, context.metrics().expiredMessages);
+        outcomes.cacheCommand(sweep.source, message);
+        outcomes.dropEntry(session, sequence, DeliveryResult.EXPIRED);
       } else {
         sweep.endOffset = Math.min(sweep.endOffset, entry.offset());
       }
@@ -287,6 +303,20 @@ public final class ExpirySweeper {
                 }));
     if (nextOffset > cursor.offset()) {
       cursors.checkpointStream(sweep.source.streamId());
+      for (SourceMessage message : page.messages()) {
+        DeliveryOptions options =
+            message.offset() < nextOffset && outcomes.isReported(sweep.source, message.offset())
+                ? BacklogReader.matchSubscriptions(session.getSubscriptions(), cursor, message)
+                : null;
+        if (options != null) {
+          outcomes.cacheCommand(sweep.source, message);
+          outcomes.recordUnsent(
+              session,
+              sweep.source,
+              message.offset(),
+              options.qos() == 0 ? DeliveryResult.OFFLINE : DeliveryResult.EXPIRED);
+        }
+      }
       log.appendOperation(
           new SessionOperation.Refill(session.getSessionId(), sweep.source, List.of(), nextOffset));
     }

@@ -1,0 +1,205 @@
+package io.onelog.session.server.shard.outbox;
+
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.core.ShardId;
+import io.onelog.session.protocol.DeliveryResult;
+import io.onelog.session.server.routing.StreamInterest;
+import io.onelog.session.server.shard.SessionShardContext;
+import io.onelog.session.server.state.ActiveSubscription;
+import io.onelog.session.server.state.BacklogCursor;
+import io.onelog.session.server.state.FilterQueues;
+import io.onelog.session.server.state.QueuedDelivery;
+import io.onelog.session.server.state.Session;
+import io.onelog.session.server.state.SessionOperation;
+import io.onelog.session.server.state.SessionShardState;
+import io.onelog.session.server.state.ShareChange;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Reports the commands that an operation discards without naming them. */
+public final class DiscardRecorder {
+  /** The further queued records of a session are reported as ranges. */
+  private static final int MAX_QUEUED_EVENT_COUNT = 1024;
+
+  private final SessionShardContext context;
+  private final SessionShardState state;
+  private final OutcomeRecorder outcomes;
+  private final IntFunction<long @Nullable []> positionLookup;
+
+  /** {@code positionLookup} gives the next offsets to route in a stream that the shard reads. */
+  public DiscardRecorder(
+      SessionShardContext context,
+      SessionShardState state,
+      OutcomeRecorder outcomes,
+      IntFunction<long @Nullable []> positionLookup) {
+    this.context = context;
+    this.state = state;
+    this.outcomes = outcomes;
+    this.positionLookup = positionLookup;
+  }
+
+  /** Must be called before {@code operation} is applied. */
+  public void observeOperation(SessionOperation operation) {
+    if (!state.getEvents().reportsAnyStream()) {
+      return;
+    }
+    switch (operation) {
+      case SessionOperation.EndConnection end ->
+          recordConnectionEnd(getSession(end.sessionId()), end.startedSequence());
+      case SessionOperation.EndSession end -> {
+        Session session = getSession(end.sessionId());
+        recordInbox(session, DeliveryResult.SESSION_ENDED);
+        recordSubscriptionEnd(session, null, DeliveryResult.SESSION_ENDED);
+      }
+      case SessionOperation.Unsubscribe unsubscribe ->
+          recordSubscriptionEnd(
+              getSession(unsubscribe.sessionId()),
+              unsubscribe.filter(),
+              DeliveryResult.UNSUBSCRIBED);
+      case SessionOperation.Dequeue dequeue ->
+          recordStaleRecords(getSession(dequeue.sessionId()), dequeue.maxCount());
+      case SessionOperation.DropBacklog drop ->
+          recordDeletedBacklog(getSession(drop.sessionId()), drop.streamId());
+      case SessionOperation.Share(ShareChange.DiscardQueue discard) ->
+          recordInbox(getSession(discard.groupSessionId()), DeliveryResult.UNSUBSCRIBED);
+      default -> {}
+    }
+  }
+
+  private void recordConnectionEnd(Session session, long startedSequence) {
+    for (long sequence : session.getInbox().listSequences()) {
+      int qos = requireNonNull(session.getInbox().getEntry(sequence)).options().qos();
+      boolean mayBeSent = sequence < Math.max(startedSequence, session.getStartedSequence());
+      // An entry of a shared subscription goes to another member, unless it is sent at QoS 0 or 2.
+      boolean isLeased = state.getShares().isLeased(session, sequence);
+      if (qos == 0 ? mayBeSent || !isLeased : qos == 1 && mayBeSent && isLeased) {
+        outcomes.recordEntry(
+            session,
+            sequence,
+            qos == 0 && mayBeSent ? DeliveryResult.QOS_0 : DeliveryResult.OFFLINE,
+            0,
+            mayBeSent);
+      }
+    }
+    if (FilterQueues.hasQueuedRecords(session)) {
+      Set<String> endedFilters =
+          session.getSubscriptions().stream()
+              .filter(subscription -> !subscription.readsQueueOffline())
+              .map(ActiveSubscription::getFilter)
+              .collect(Collectors.toSet());
+      if (!endedFilters.isEmpty()) {
+        recordUnread(
+            session, endedFilters::contains, new TreeMap<>(), DeliveryResult.OFFLINE, null);
+      }
+    }
+  }
+
+  private void recordStaleRecords(Session session, int dequeueCount) {
+    for (QueuedDelivery queued : listQueuedDeliveries(session, dequeueCount)) {
+      if (queued.isStale()) {
+        outcomes.recordUnsent(session, queued.source(), queued.offset(), DeliveryResult.OFFLINE);
+      }
+    }
+  }
+
+  private void recordInbox(Session session, DeliveryResult result) {
+    for (long sequence : session.getInbox().listSequences()) {
+      outcomes.recordEntry(session, sequence, result, 0, sequence < session.getStartedSequence());
+    }
+  }
+
+  /**
+   * Reports what is queued or behind a cursor, for {@code filter} alone or else for all filters.
+   */
+  private void recordSubscriptionEnd(
+      Session session, @Nullable String filter, DeliveryResult result) {
+    Map<ShardId, Long> rangeOffsets = new TreeMap<>();
+    for (BacklogCursor cursor : session.getBacklog()) {
+      if (filter == null) {
+        rangeOffsets.put(cursor.source(), cursor.offset());
+      } else if (overlapsStream(session, filter, cursor.source())) {
+        rangeOffsets.put(
+            cursor.source(),
+            Math.max(cursor.offset(), cursor.startOffsets().getOrDefault(filter, 0L)));
+      }
+    }
+    recordUnread(
+        session, each -> filter == null || filter.equals(each), rangeOffsets, result, filter);
+  }
+
+  /**
+   * Reports the records that only the queues of ending filters have, and the ranges from {@code
+   * rangeOffsets} on.
+   */
+  private void recordUnread(
+      Session session,
+      Predicate<String> isEnding,
+      Map<ShardId, Long> rangeOffsets,
+      DeliveryResult result,
+      @Nullable String filter) {
+    int remainingCount = MAX_QUEUED_EVENT_COUNT;
+    for (QueuedDelivery queued : listQueuedDeliveries(session, Integer.MAX_VALUE)) {
+      if (!queued.filters().stream().allMatch(isEnding)) {
+        continue;
+      }
+      if (queued.isRange() || remainingCount-- <= 0) {
+        rangeOffsets.merge(queued.source(), queued.offset(), Math::min);
+      } else if (queued.options() != null
+          && queued.offset() < rangeOffsets.getOrDefault(queued.source(), Long.MAX_VALUE)) {
+        outcomes.recordUnsent(
+            session,
+            queued.source(),
+            queued.offset(),
+            queued.isStale() ? DeliveryResult.OFFLINE : result);
+      }
+    }
+    rangeOffsets.forEach(
+        (source, offset) ->
+            outcomes.recordRange(session, source, offset, getPosition(source), result, filter));
+  }
+
+  /** A backlog in any other unused stream was reported with the last unsubscription. */
+  private void recordDeletedBacklog(Session session, int streamId) {
+    for (BacklogCursor cursor : session.getBacklog()) {
+      ShardId source = cursor.source();
+      if (source.streamId() == streamId && context.logReader().isSourceDeleted(source)) {
+        outcomes.recordRange(
+            session, source, cursor.offset(), getPosition(source), DeliveryResult.DELETED, null);
+      }
+    }
+  }
+
+  private List<QueuedDelivery> listQueuedDeliveries(Session session, int maxCount) {
+    List<QueuedDelivery> deliveries =
+        FilterQueues.hasQueuedRecords(session)
+            ? FilterQueues.listQueuedDeliveries(session, maxCount)
+            : List.of();
+    context.loop().getWorkBudget().charge(deliveries.size() / QueuedDelivery.COUNT_PER_WORK_UNIT);
+    return deliveries;
+  }
+
+  private boolean overlapsStream(Session session, String filter, ShardId source) {
+    StreamInterest interest = context.router().getInterests().findInterest(source.streamId());
+    return interest != null
+        && !interest
+            .selectFilters(List.of(requireNonNull(session.findSubscription(filter))))
+            .topicFilters()
+            .isEmpty();
+  }
+
+  private long getPosition(ShardId source) {
+    long[] positions = positionLookup.apply(source.streamId());
+    return positions == null ? 0 : positions[source.index()];
+  }
+
+  private Session getSession(long sessionId) {
+    return requireNonNull(state.findSession(sessionId));
+  }
+}

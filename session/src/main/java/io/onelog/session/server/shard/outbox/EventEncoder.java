@@ -1,0 +1,188 @@
+package io.onelog.session.server.shard.outbox;
+
+import static io.onelog.core.codec.ClusterVersion.V3;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.onelog.core.codec.Since;
+import io.onelog.core.codec.WireWriter;
+import io.onelog.session.SharedFilter;
+import io.onelog.session.protocol.DeliveryResult;
+import io.onelog.session.server.state.EventQueue;
+import io.onelog.session.server.state.OutboxEvent;
+import io.onelog.stream.record.Slice;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes events as the records that docs/events.md specifies. Users' programs rely on every name.
+ */
+public final class EventEncoder {
+  private static final JsonFactory JSON = new JsonFactory();
+
+  private final ByteArrayOutputStream value = new ByteArrayOutputStream();
+  private final WireWriter body = new WireWriter();
+  private final Slice field = new Slice();
+
+  /** Returns the command whose details belong in {@code event}, if there is one. */
+  static OutboxEvent.@Nullable CommandReference findCommand(OutboxEvent event) {
+    return switch (event) {
+      case OutboxEvent.Outcome outcome -> outcome.command();
+      case OutboxEvent.Unmatched unmatched -> unmatched.command();
+      default -> null;
+    };
+  }
+
+  /** Returns the key, value and headers. {@code details} are those of {@link #findCommand}. */
+  @Since(V3)
+  byte[] encodeBody(
+      EventQueue.Id queue, OutboxEvent event, OutboxEvent.@Nullable CommandDetails details) {
+    value.reset();
+    byte[] key;
+    try (JsonGenerator json = JSON.createGenerator(value)) {
+      json.writeStartObject();
+      if (queue == EventQueue.Id.DELIVERIES && event instanceof OutboxEvent.Gap) {
+        json.writeStringField("outcome", "gap");
+      }
+      key = writeFields(json, event);
+      if (findCommand(event) != null) {
+        writeDetails(json, details == null ? new OutboxEvent.CommandDetails(0, 0, null) : details);
+      }
+      json.writeNumberField("time_ms", event.timeMs());
+      json.writeEndObject();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    (key == null ? field.setNull() : field.wrap(key))
+        .writeFieldTo(body.clear().setClusterVersion(V3));
+    field.wrap(value.toByteArray()).writeFieldTo(body);
+    return body.writeVarint(0).toByteArray();
+  }
+
+  /** Returns the record's key. */
+  private static byte @Nullable [] writeFields(JsonGenerator json, OutboxEvent event)
+      throws IOException {
+    return switch (event) {
+      case OutboxEvent.Connected connected -> {
+        json.writeStringField("event", "connected");
+        json.writeBooleanField("session_present", connected.isSessionPresent());
+        json.writeNumberField("gateway", connected.gatewayNodeId());
+        yield writeConnection(json, connected.clientId(), connected.connectionEpoch());
+      }
+      case OutboxEvent.Disconnected disconnected -> {
+        json.writeStringField("event", "disconnected");
+        json.writeStringField("reason", formatReason(disconnected.reason()));
+        yield writeConnection(json, disconnected.clientId(), disconnected.connectionEpoch());
+      }
+      case OutboxEvent.SessionEnded ended -> {
+        json.writeStringField("event", "session_ended");
+        yield writeConnection(json, ended.clientId(), ended.connectionEpoch());
+      }
+      case OutboxEvent.Outcome outcome -> {
+        writeOutcome(json, outcome.result(), outcome.mayBeSent());
+        if (outcome.result() == DeliveryResult.REJECTED) {
+          json.writeNumberField("reason_code", outcome.reasonCode());
+        }
+        writeCommand(json, outcome.command());
+        yield writeClientId(json, outcome.clientId());
+      }
+      case OutboxEvent.RangeOutcome range -> {
+        writeOutcome(json, range.result(), false);
+        writeCommand(json, range.first());
+        json.writeNumberField("end_offset", range.endOffset());
+        json.writeStringField("filter", range.filter());
+        yield writeClientId(json, range.clientId());
+      }
+      case OutboxEvent.Unmatched unmatched -> {
+        writeOutcome(json, DeliveryResult.NO_SUBSCRIBER, false);
+        writeCommand(json, unmatched.command());
+        json.writeNullField("client_id");
+        yield unmatched.key();
+      }
+      case OutboxEvent.Gap gap -> {
+        json.writeStringField("event", "gap");
+        json.writeNumberField("count", gap.count());
+        json.writeNumberField("first_time_ms", gap.firstTimeMs());
+        yield null;
+      }
+    };
+  }
+
+  private static void writeOutcome(JsonGenerator json, DeliveryResult result, boolean mayBeSent)
+      throws IOException {
+    String outcome =
+        switch (result) {
+          case ACKNOWLEDGED -> "delivered";
+          case NO_SUBSCRIBER -> "no_subscriber";
+          case QOS_0 -> "unconfirmed";
+          case REJECTED -> "dropped";
+          case EXPIRED -> mayBeSent ? "unconfirmed" : "expired";
+          default -> mayBeSent ? "unconfirmed" : "dropped";
+        };
+    json.writeStringField("outcome", outcome);
+    if (outcome.equals("unconfirmed") || outcome.equals("dropped")) {
+      json.writeStringField("reason", formatReason(result));
+    }
+  }
+
+  private static String formatReason(Enum<?> reason) {
+    return reason.name().toLowerCase(Locale.ROOT);
+  }
+
+  private static byte[] writeConnection(JsonGenerator json, String clientId, long connectionEpoch)
+      throws IOException {
+    // An epoch can exceed the integers of a JSON parser.
+    json.writeStringField("connection_id", Long.toString(connectionEpoch));
+    return writeClientId(json, clientId);
+  }
+
+  private static byte[] writeClientId(JsonGenerator json, String clientId) throws IOException {
+    String name =
+        clientId.startsWith(SharedFilter.GROUP_ID_PREFIX)
+            ? clientId.substring(SharedFilter.GROUP_ID_PREFIX.length())
+            : clientId;
+    json.writeStringField("client_id", name);
+    return name.getBytes(UTF_8);
+  }
+
+  private static void writeCommand(JsonGenerator json, OutboxEvent.CommandReference command)
+      throws IOException {
+    json.writeStringField("stream", command.streamName());
+    json.writeNumberField("shard", command.source().index());
+    json.writeNumberField("offset", command.offset());
+  }
+
+  private static void writeDetails(JsonGenerator json, OutboxEvent.CommandDetails details)
+      throws IOException {
+    byte[] correlationData = details.correlationData();
+    json.writeFieldName("correlation_data");
+    if (correlationData == null) {
+      json.writeNull();
+    } else {
+      String text = new String(correlationData, UTF_8);
+      json.writeStartObject();
+      if (Arrays.equals(text.getBytes(UTF_8), correlationData)) {
+        json.writeStringField("text", text);
+      } else {
+        json.writeBinaryField("base64", correlationData);
+      }
+      json.writeEndObject();
+    }
+    writeOptionalTime(json, "published_at_ms", details.publishedAtMs());
+    writeOptionalTime(json, "expires_at_ms", details.expiresAtMs());
+  }
+
+  private static void writeOptionalTime(JsonGenerator json, String name, long timeMs)
+      throws IOException {
+    if (timeMs == 0) {
+      json.writeNullField(name);
+    } else {
+      json.writeNumberField(name, timeMs);
+    }
+  }
+}

@@ -1,0 +1,222 @@
+package io.onelog.session.server.shard.outbox;
+
+import io.onelog.core.ShardId;
+import io.onelog.core.loop.BudgetedJob;
+import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.session.protocol.SessionFrameBatcher;
+import io.onelog.session.server.protocol.SourceMessage;
+import io.onelog.session.server.shard.OperationLog;
+import io.onelog.session.server.shard.SessionShardContext;
+import io.onelog.session.server.state.EventChange;
+import io.onelog.session.server.state.EventQueue;
+import io.onelog.session.server.state.OutboxEvent;
+import io.onelog.session.server.state.SessionOperation;
+import io.onelog.session.server.state.SessionShardState;
+import io.onelog.stream.protocol.EventBatch;
+import io.onelog.transport.Messenger;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies the committed events of one queue to its event stream, with one {@link EventBatch} in
+ * flight. A new leader starts at the head of the queue, and the receiver skips what it has.
+ */
+final class EventForwarder {
+  /** About 250 events, which take a work budget to encode. */
+  private static final int MAX_BATCH_BYTES = 20 << 10;
+
+  private static final int WORK_UNITS_PER_EVENT = 3;
+  private static final long RESEND_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** Forwarded events are removed with the next event, or else after this many ticks. */
+  private static final int MAX_REMOVAL_DELAY_TICKS = 50;
+
+  /** The events of one entry that awaits its commit. */
+  private final class PendingEntry implements Runnable {
+    final long entryIndex = log.getLastIndex();
+    long endIndex;
+
+    @Override
+    public void run() {
+      committedIndex = endIndex;
+      job.scheduleSteps();
+    }
+  }
+
+  private final SessionShardContext context;
+  private final EventServices services;
+  private final OperationLog log;
+  private final int sessionShardIndex;
+  private final EventQueue.Id queueId;
+  private final EventQueue queue;
+  private final int streamId;
+  private final BudgetedJob job;
+
+  // Indexes in the queue.
+  private long forwardedIndex;
+  private long committedIndex;
+
+  private @Nullable PendingEntry lastEntry;
+  private boolean isReading;
+  private @Nullable EventBatch batchInFlight;
+  private int targetEpoch;
+  private long resendNanos;
+  private int removalDelayTicks;
+
+  EventForwarder(
+      SessionShardContext context,
+      EventServices services,
+      SessionShardState state,
+      OperationLog log,
+      EventQueue.Id queueId,
+      int streamId) {
+    this.context = context;
+    this.services = services;
+    this.log = log;
+    this.queueId = queueId;
+    this.streamId = streamId;
+    sessionShardIndex = state.getShardIndex();
+    queue = state.getEvents().getQueue(queueId);
+    forwardedIndex = queue.getStartIndex();
+    committedIndex = forwardedIndex;
+    job = new BudgetedJob(context.loop(), this::startBatch);
+  }
+
+  /** Must precede the first event of this leader. */
+  void forwardInheritedEvents() {
+    if (committedIndex < queue.getEndIndex()) {
+      PendingEntry inherited = new PendingEntry();
+      inherited.endIndex = queue.getEndIndex();
+      log.runAfterCommit(inherited);
+    }
+  }
+
+  /** Forwards the event that has just been buffered, once it is committed. */
+  void forwardAfterCommit() {
+    if (lastEntry == null || lastEntry.entryIndex != log.getLastIndex()) {
+      lastEntry = new PendingEntry();
+      log.runAfterDeferredCommit(lastEntry);
+    }
+    lastEntry.endIndex = queue.getEndIndex();
+  }
+
+  long getBacklogCount() {
+    return queue.getEndIndex() - forwardedIndex;
+  }
+
+  void removeForwardedEvents() {
+    removalDelayTicks = 0;
+    if (forwardedIndex > queue.getStartIndex()) {
+      log.bufferOperation(
+          new SessionOperation.ChangeEvents(
+              new EventChange.Remove(
+                  queueId, Math.toIntExact(forwardedIndex - queue.getStartIndex()))));
+    }
+  }
+
+  void handleReply(long endSequence) {
+    EventBatch batch = batchInFlight;
+    if (batch == null) {
+      return;
+    }
+    if (endSequence > batch.records().getLast().sequence()) {
+      batchInFlight = null;
+      forwardedIndex += batch.records().size();
+      context.metrics().forwardedEvents.increment(batch.records().size());
+      job.scheduleSteps();
+    } else if (endSequence == EventBatch.Reply.REFUSED) {
+      resendNanos = context.loop().getMonotonicNanos();
+    }
+  }
+
+  void onTick(boolean isWritable) {
+    if (batchInFlight != null) {
+      sendIfDue(batchInFlight);
+    } else if (forwardedIndex < committedIndex) {
+      job.scheduleSteps();
+    }
+    if (isWritable
+        && forwardedIndex > queue.getStartIndex()
+        && ++removalDelayTicks >= MAX_REMOVAL_DELAY_TICKS) {
+      removeForwardedEvents();
+    }
+  }
+
+  private boolean startBatch() {
+    StreamInfo stream = context.metadataView().getMetadata().getStream(streamId);
+    if (log.isClosed()
+        || isReading
+        || batchInFlight != null
+        || forwardedIndex == committedIndex
+        || stream == null) {
+      return false;
+    }
+    ShardId target = new ShardId(streamId, sessionShardIndex % stream.getShardCount());
+    List<EventQueue.Element> elements =
+        queue.readElements(forwardedIndex, committedIndex, MAX_BATCH_BYTES);
+    CommandLookup lookup = new CommandLookup(context, services.commands(), () -> !log.isClosed());
+    for (EventQueue.Element element : elements) {
+      OutboxEvent.CommandReference command = EventEncoder.findCommand(element.event());
+      if (command != null && command.details() == null) {
+        lookup.addKey(new CommandCache.Key(command.source(), command.offset()));
+      }
+    }
+    isReading = true;
+    lookup.startReads(
+        () -> {
+          isReading = false;
+          batchInFlight =
+              new EventBatch(target, sessionShardIndex, encodeRecords(elements, lookup));
+          resendNanos = context.loop().getMonotonicNanos();
+          sendIfDue(batchInFlight);
+        });
+    return true;
+  }
+
+  /** Large correlation data ends a batch early. */
+  private List<EventBatch.EventRecord> encodeRecords(
+      List<EventQueue.Element> elements, CommandLookup lookup) {
+    List<EventBatch.EventRecord> records = new ArrayList<>();
+    long sizeBytes = 0;
+    for (EventQueue.Element element : elements) {
+      OutboxEvent event = element.event();
+      byte[] body = services.encoder().encodeBody(queueId, event, findDetails(event, lookup));
+      records.add(new EventBatch.EventRecord(element.sequence(), event.timeMs(), body));
+      sizeBytes += body.length;
+      if (sizeBytes >= SessionFrameBatcher.TARGET_FRAME_BYTES) {
+        break;
+      }
+    }
+    context.loop().getWorkBudget().charge((long) WORK_UNITS_PER_EVENT * records.size());
+    return records;
+  }
+
+  private OutboxEvent.@Nullable CommandDetails findDetails(
+      OutboxEvent event, CommandLookup lookup) {
+    OutboxEvent.CommandReference command = EventEncoder.findCommand(event);
+    if (command == null) {
+      return null;
+    }
+    SourceMessage message =
+        lookup.findCommand(new CommandCache.Key(command.source(), command.offset()));
+    return message == null
+        ? command.details()
+        : CommandCache.describeCommand(context, command.source(), message);
+  }
+
+  private void sendIfDue(EventBatch batch) {
+    ShardInfo shard = context.metadataView().getMetadata().getShard(batch.shard());
+    long nowNanos = context.loop().getMonotonicNanos();
+    if (shard != null
+        && shard.hasLeader()
+        && (nowNanos - resendNanos >= 0 || shard.leaderEpoch() != targetEpoch)) {
+      targetEpoch = shard.leaderEpoch();
+      resendNanos = nowNanos + RESEND_TIMEOUT_NANOS;
+      Messenger messenger = services.messenger();
+      messenger.send(messenger.getShardEndpoint(shard.leaderId(), batch.shard()), batch);
+    }
+  }
+}

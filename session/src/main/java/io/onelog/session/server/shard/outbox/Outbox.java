@@ -1,0 +1,158 @@
+package io.onelog.session.server.shard.outbox;
+
+import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.StreamKind;
+import io.onelog.session.server.shard.MemoryAdmission;
+import io.onelog.session.server.shard.OperationLog;
+import io.onelog.session.server.shard.SessionShardContext;
+import io.onelog.session.server.state.EventChange;
+import io.onelog.session.server.state.EventQueue;
+import io.onelog.session.server.state.EventState;
+import io.onelog.session.server.state.OutboxEvent;
+import io.onelog.session.server.state.SessionOperation;
+import io.onelog.session.server.state.SessionShardState;
+import io.onelog.stream.protocol.EventBatch;
+
+/**
+ * A leader's access to the {@link EventQueue}s. An event is only buffered, so it shares its entry
+ * with the operation that follows. A full queue counts further events in a gap, and never delays or
+ * refuses the change that they report. See journal/2340-event-streams.md.
+ */
+public final class Outbox {
+  /** Each accepted loss starts a new range of sequences. */
+  private static final int SEQUENCE_BITS = 44;
+
+  /** Every queue may have this size, so a forwarder that keeps up needs no look at the budget. */
+  private static final long MIN_QUEUE_LIMIT_BYTES = 32 << 10;
+
+  /** A gap ends below this part of the limit, so that it does not alternate with single events. */
+  private static final int RESUME_PERCENT = 75;
+
+  /** All events of one operation are in its entry, which must stay within the limit of a record. */
+  private static final int MAX_ENTRY_BYTES = 1 << 20;
+
+  private final SessionShardContext context;
+  private final EventState events;
+  private final OperationLog log;
+  private final MemoryAdmission memory;
+  private final long minSequence;
+  private final EventForwarder presenceForwarder;
+  private final EventForwarder deliveryForwarder;
+
+  public Outbox(
+      SessionShardContext context,
+      EventServices services,
+      SessionShardState state,
+      OperationLog log,
+      MemoryAdmission memory,
+      int leaderEpoch) {
+    this.context = context;
+    this.log = log;
+    this.memory = memory;
+    events = state.getEvents();
+    minSequence = (long) (leaderEpoch / ShardInfo.LOSS_EPOCH_STEP) << SEQUENCE_BITS;
+    presenceForwarder =
+        new EventForwarder(
+            context, services, state, log, EventQueue.Id.PRESENCE, StreamKind.PRESENCE_EVENTS_ID);
+    deliveryForwarder =
+        new EventForwarder(
+            context, services, state, log, EventQueue.Id.DELIVERIES, StreamKind.DELIVERY_EVENTS_ID);
+  }
+
+  /** Forwards what earlier leaders have left. */
+  public void start() {
+    presenceForwarder.forwardInheritedEvents();
+    deliveryForwarder.forwardInheritedEvents();
+  }
+
+  /** Returns whether the event stream {@code streamId} exists and is switched on. */
+  public boolean isEnabled(int streamId) {
+    StreamInfo stream = context.metadataView().getMetadata().getStream(streamId);
+    return stream != null && stream.areEventsEnabled();
+  }
+
+  public long getTimeMillis() {
+    return context.loop().getClock().getTimeMillis();
+  }
+
+  /** Returns the number of events that their streams have yet to confirm. */
+  public long getBacklogCount() {
+    return presenceForwarder.getBacklogCount() + deliveryForwarder.getBacklogCount();
+  }
+
+  public void addEvent(EventQueue.Id queueId, OutboxEvent event) {
+    if (queueId != EventQueue.Id.UNMATCHED) {
+      getForwarder(queueId).removeForwardedEvents();
+      closeGapIfPossible(queueId);
+    }
+    if (events.getQueue(queueId).getOpenGap() == null && hasRoom(queueId, 100)) {
+      bufferEvent(queueId, event);
+    } else {
+      countLostEvents(queueId == EventQueue.Id.UNMATCHED ? EventQueue.Id.DELIVERIES : queueId, 1);
+    }
+  }
+
+  void countLostEvents(EventQueue.Id queueId, long count) {
+    context.metrics().lostEvents.increment((double) count);
+    bufferChange(new EventChange.CountLost(queueId, count, getTimeMillis()));
+  }
+
+  public void bufferChange(EventChange change) {
+    log.bufferOperation(new SessionOperation.ChangeEvents(change));
+  }
+
+  public void handleReply(EventBatch.Reply reply) {
+    (reply.streamId() == StreamKind.PRESENCE_EVENTS_ID ? presenceForwarder : deliveryForwarder)
+        .handleReply(reply.endSequence());
+  }
+
+  public void onTick(boolean isWritable) {
+    presenceForwarder.onTick(isWritable);
+    deliveryForwarder.onTick(isWritable);
+    if (isWritable) {
+      closeGapIfPossible(EventQueue.Id.PRESENCE);
+      closeGapIfPossible(EventQueue.Id.DELIVERIES);
+    }
+  }
+
+  private void closeGapIfPossible(EventQueue.Id queueId) {
+    OutboxEvent.Gap gap = events.getQueue(queueId).getOpenGap();
+    if (gap != null) {
+      getForwarder(queueId).removeForwardedEvents();
+      if (hasRoom(queueId, RESUME_PERCENT)) {
+        bufferEvent(queueId, gap);
+      }
+    }
+  }
+
+  private void bufferEvent(EventQueue.Id queueId, OutboxEvent event) {
+    if (events.getNextSequence() < minSequence) {
+      bufferChange(new EventChange.SkipSequences(minSequence));
+    }
+    bufferChange(new EventChange.Add(queueId, event));
+    if (queueId != EventQueue.Id.UNMATCHED) {
+      getForwarder(queueId).forwardAfterCommit();
+    }
+  }
+
+  /**
+   * The queues have separate parts of the memory, so that an outage of one stream spares the other.
+   */
+  private boolean hasRoom(EventQueue.Id queueId, int percent) {
+    long sizeBytes = events.getQueue(queueId).getSizeBytes() * 100 / percent;
+    int eighths =
+        switch (queueId) {
+          case PRESENCE -> 3;
+          case DELIVERIES -> 4;
+          case UNMATCHED -> 1;
+        };
+    return log.getBufferedBytes() < Math.min(MAX_ENTRY_BYTES, context.maxEntryBytes() / 4 * 3)
+        && (sizeBytes < MIN_QUEUE_LIMIT_BYTES
+            || sizeBytes < memory.getOutboxLimitBytes() * eighths / 8);
+  }
+
+  private EventForwarder getForwarder(EventQueue.Id queueId) {
+    return queueId == EventQueue.Id.PRESENCE ? presenceForwarder : deliveryForwarder;
+  }
+}

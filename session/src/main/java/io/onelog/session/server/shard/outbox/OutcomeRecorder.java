@@ -1,0 +1,174 @@
+package io.onelog.session.server.shard.outbox;
+
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.core.ShardId;
+import io.onelog.session.protocol.DeliveryResult;
+import io.onelog.session.server.protocol.SourceMessage;
+import io.onelog.session.server.shard.OperationLog;
+import io.onelog.session.server.shard.SessionMetrics;
+import io.onelog.session.server.shard.SessionShardContext;
+import io.onelog.session.server.state.EventQueue;
+import io.onelog.session.server.state.EventState;
+import io.onelog.session.server.state.InboxEntry;
+import io.onelog.session.server.state.OutboxEvent;
+import io.onelog.session.server.state.ReportedStream;
+import io.onelog.session.server.state.Session;
+import io.onelog.session.server.state.SessionOperation;
+import io.onelog.session.server.state.SessionShardState;
+import org.jspecify.annotations.Nullable;
+
+/** Creates every outcome event, and logs each end of a single delivery together with its event. */
+public final class OutcomeRecorder {
+  /** Larger correlation data is read when its event is forwarded, instead of filling the outbox. */
+  private static final int MAX_STORED_CORRELATION_BYTES = 256;
+
+  private final SessionShardContext context;
+  private final CommandCache commands;
+  private final EventState events;
+  private final OperationLog log;
+  private final Outbox outbox;
+
+  public OutcomeRecorder(
+      SessionShardContext context,
+      CommandCache commands,
+      SessionShardState state,
+      OperationLog log,
+      Outbox outbox) {
+    this.context = context;
+    this.commands = commands;
+    this.log = log;
+    this.outbox = outbox;
+    events = state.getEvents();
+  }
+
+  public boolean isStreamReported(int streamId) {
+    return events.findStream(streamId) != null;
+  }
+
+  public boolean isReported(ShardId source, long offset) {
+    ReportedStream stream = events.findStream(source.streamId());
+    return stream != null && offset >= stream.getStartOffset(source);
+  }
+
+  /** Keeps what the events of {@code message} repeat of it. */
+  public void cacheCommand(ShardId source, SourceMessage message) {
+    if (message.hasContent() && isReported(source, message.offset())) {
+      commands.putCommand(new CommandCache.Key(source, message.offset()), message);
+    }
+  }
+
+  /** Removes the inbox entry at {@code sequence}. */
+  public void completeEntry(Session session, long sequence, DeliveryResult result, int reasonCode) {
+    recordEntry(session, sequence, result, reasonCode, sequence < session.getStartedSequence());
+    log.appendOperation(new SessionOperation.CompleteDelivery(session.getSessionId(), sequence));
+  }
+
+  /** Leaves only the PUBREL of the QoS 2 entry at {@code sequence} to be sent. */
+  public void releaseEntry(Session session, long sequence, DeliveryResult result) {
+    recordEntry(session, sequence, result, 0, sequence < session.getStartedSequence());
+    log.appendOperation(new SessionOperation.MarkReceived(session.getSessionId(), sequence));
+  }
+
+  /**
+   * Gives up the entry at {@code sequence}. A QoS 2 exchange that may have started continues with
+   * PUBREL: a device that has the message completes it once, and any other only answers PUBCOMP.
+   */
+  public void dropEntry(Session session, long sequence, DeliveryResult result) {
+    SessionMetrics metrics = context.metrics();
+    switch (result) {
+      case EXPIRED -> {
+        metrics.expiredMessages.increment();
+        log.bufferOperation(new SessionOperation.CountExpiredEntry(session.getSessionId()));
+      }
+      case DELETED -> metrics.deletedMessages.increment();
+      case NOT_AUTHORIZED -> metrics.unauthorizedMessages.increment();
+      default ->
+          throw new IllegalArgumentException("result=" + result + " is no drop by the leader");
+    }
+    if (session.isStartedExchange(sequence)) {
+      releaseEntry(session, sequence, result);
+    } else {
+      completeEntry(session, sequence, result, 0);
+    }
+  }
+
+  /** Precedes the operation by which {@code session} loses a record that was never in its inbox. */
+  public void recordUnsent(Session session, ShardId source, long offset, DeliveryResult result) {
+    recordOutcome(session, source, offset, result, 0, false);
+  }
+
+  /**
+   * Precedes the operation that removes the entry at {@code sequence}. A PUBREC has had its event.
+   */
+  void recordEntry(
+      Session session, long sequence, DeliveryResult result, int reasonCode, boolean mayBeSent) {
+    InboxEntry entry = session.getInbox().getEntry(sequence);
+    if (entry != null && !entry.received()) {
+      recordOutcome(session, entry.source(), entry.offset(), result, reasonCode, mayBeSent);
+    }
+  }
+
+  void recordRange(
+      Session session,
+      ShardId source,
+      long offset,
+      long endOffset,
+      DeliveryResult result,
+      @Nullable String filter) {
+    ReportedStream stream = events.findStream(source.streamId());
+    long startOffset = stream == null ? endOffset : Math.max(offset, stream.getStartOffset(source));
+    if (stream != null && startOffset < endOffset) {
+      outbox.addEvent(
+          EventQueue.Id.DELIVERIES,
+          new OutboxEvent.RangeOutcome(
+              outbox.getTimeMillis(),
+              session.getClientId(),
+              result,
+              new OutboxEvent.CommandReference(stream.getName(), source, startOffset, null),
+              endOffset,
+              filter));
+    }
+  }
+
+  void recordUnmatched(byte @Nullable [] key, ShardId source, long offset) {
+    outbox.addEvent(
+        EventQueue.Id.UNMATCHED,
+        new OutboxEvent.Unmatched(outbox.getTimeMillis(), key, createReference(source, offset)));
+  }
+
+  private void recordOutcome(
+      Session session,
+      ShardId source,
+      long offset,
+      DeliveryResult result,
+      int reasonCode,
+      boolean mayBeSent) {
+    if (isReported(source, offset)) {
+      outbox.addEvent(
+          EventQueue.Id.DELIVERIES,
+          new OutboxEvent.Outcome(
+              outbox.getTimeMillis(),
+              session.getClientId(),
+              result,
+              mayBeSent,
+              reasonCode,
+              createReference(source, offset)));
+    }
+  }
+
+  private OutboxEvent.CommandReference createReference(ShardId source, long offset) {
+    SourceMessage command = commands.findCommand(new CommandCache.Key(source, offset));
+    byte[] correlationData =
+        command == null ? null : command.message().properties().correlationData();
+    boolean isStored =
+        correlationData == null || correlationData.length <= MAX_STORED_CORRELATION_BYTES;
+    return new OutboxEvent.CommandReference(
+        requireNonNull(events.findStream(source.streamId())).getName(),
+        source,
+        offset,
+        command != null && isStored
+            ? CommandCache.describeCommand(context, source, command)
+            : null);
+  }
+}

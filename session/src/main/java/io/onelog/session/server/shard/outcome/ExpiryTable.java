@@ -1,0 +1,90 @@
+package io.onelog.session.server.shard.outcome;
+
+import io.onelog.core.ShardId;
+import io.onelog.core.time.AgeReference;
+import io.onelog.metadata.StreamConfig;
+import io.onelog.session.protocol.DeliveryResult;
+import io.onelog.session.server.protocol.SourceMessage;
+import io.onelog.session.server.shard.SessionShardContext;
+import io.onelog.stream.mapping.MessageProperties;
+import java.util.HashMap;
+import java.util.Map;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The expiry of the records that sessions without a connection refer to, so that each is read once.
+ * It forgets a record that a whole pass has not asked for.
+ */
+final class ExpiryTable {
+  /** {@code seconds} is the record's own interval, so a change of its stream's default applies. */
+  private record Expiry(long startMs, long seconds) {}
+
+  private static final Expiry DELETED = new Expiry(Long.MIN_VALUE, 0);
+
+  private final SessionShardContext context;
+  private Map<ShardId, Long2ObjectHashMap<Expiry>> current = new HashMap<>();
+  private Map<ShardId, Long2ObjectHashMap<Expiry>> previous = new HashMap<>();
+
+  ExpiryTable(SessionShardContext context) {
+    this.context = context;
+  }
+
+  void finishPass() {
+    previous = current;
+    current = new HashMap<>();
+  }
+
+  boolean containsRecord(ShardId source, long offset) {
+    return findExpiry(source, offset) != null;
+  }
+
+  /** {@code command} is null if the record is deleted. */
+  void putRecord(ShardId source, long offset, @Nullable SourceMessage command) {
+    putExpiry(
+        source,
+        offset,
+        command == null
+            ? DELETED
+            : new Expiry(command.expiryStartMs(), command.message().properties().expirySeconds()));
+  }
+
+  /**
+   * Returns why the record can no longer be delivered, or null if it can or is not in the table.
+   */
+  @Nullable DeliveryResult findResult(ShardId source, long offset) {
+    Expiry expiry = findExpiry(source, offset);
+    if (DELETED.equals(expiry) || context.logReader().isSourceDeleted(source)) {
+      return DeliveryResult.DELETED;
+    }
+    if (expiry == null) {
+      return null;
+    }
+    long seconds =
+        expiry.seconds() == MessageProperties.NO_EXPIRY
+            ? context.logReader().getDefaultExpirySeconds(source.streamId())
+            : expiry.seconds();
+    AgeReference now = context.loop().getClock().getMessageRemovalReference();
+    return seconds != StreamConfig.UNLIMITED
+            && now.nowMillis() > SourceMessage.computeExpiryMs(expiry.startMs(), seconds, now)
+        ? DeliveryResult.EXPIRED
+        : null;
+  }
+
+  private @Nullable Expiry findExpiry(ShardId source, long offset) {
+    Long2ObjectHashMap<Expiry> known = current.get(source);
+    Expiry expiry = known == null ? null : known.get(offset);
+    if (expiry == null) {
+      known = previous.get(source);
+      expiry = known == null ? null : known.get(offset);
+      if (expiry != null) {
+        putExpiry(source, offset, expiry);
+      }
+    }
+    return expiry;
+  }
+
+  private void putExpiry(ShardId source, long offset, Expiry expiry) {
+    current.computeIfAbsent(source, _ -> new Long2ObjectHashMap<>()).put(offset, expiry);
+  }
+}

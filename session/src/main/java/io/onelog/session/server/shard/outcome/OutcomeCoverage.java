@@ -1,0 +1,129 @@
+package io.onelog.session.server.shard.outcome;
+
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.StreamKind;
+import io.onelog.metadata.TopicTemplate;
+import io.onelog.session.server.routing.StreamInterest;
+import io.onelog.session.server.routing.StreamInterests;
+import io.onelog.session.server.shard.OperationLog;
+import io.onelog.session.server.shard.SessionShardContext;
+import io.onelog.session.server.shard.delivery.StreamCursors;
+import io.onelog.session.server.shard.outbox.Outbox;
+import io.onelog.session.server.state.EventChange;
+import io.onelog.session.server.state.SessionShardState;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Makes the logged set of reported streams follow their settings. A shard reads each of them, and
+ * gets every record whose key has its home there.
+ */
+final class OutcomeCoverage {
+  private final SessionShardContext context;
+  private final SessionShardState state;
+  private final OperationLog log;
+  private final Outbox outbox;
+  private final StreamCursors cursors;
+  private final Set<Integer> startingStreamIds = new HashSet<>();
+  private ClusterMetadata appliedImage = ClusterMetadata.EMPTY;
+
+  /** A stream from this id on has no record that is older than this leader. */
+  private int firstNewStreamId;
+
+  OutcomeCoverage(
+      SessionShardContext context,
+      SessionShardState state,
+      OperationLog log,
+      Outbox outbox,
+      StreamCursors cursors,
+      boolean isFirstLeader) {
+    this.context = context;
+    this.state = state;
+    this.log = log;
+    this.outbox = outbox;
+    this.cursors = cursors;
+    firstNewStreamId = isFirstLeader ? 0 : context.router().getInterests().getNextStreamId();
+  }
+
+  /** Registers the home keys of the reported streams. */
+  void registerKeys() {
+    for (int streamId : state.getEvents().listStreamIds()) {
+      setReporting(streamId, true);
+    }
+  }
+
+  void close() {
+    state.getEvents().listStreamIds().forEach(streamId -> setReporting(streamId, false));
+  }
+
+  /** Logs the changes of the settings. */
+  void applySettings() {
+    // The new image may have replaced an interest.
+    registerKeys();
+    ClusterMetadata metadata = context.metadataView().getMetadata();
+    StreamInterests interests = context.router().getInterests();
+    if (metadata.equals(appliedImage)
+        || metadata.getNextStreamId() != interests.getNextStreamId()) {
+      return;
+    }
+    boolean hasSwitchChanged = isSwitchedOn(metadata) != isSwitchedOn(appliedImage);
+    List<Integer> streamIds =
+        hasSwitchChanged || appliedImage.equals(ClusterMetadata.EMPTY)
+            ? metadata.getStreams().stream().map(StreamInfo::id).toList()
+            : metadata.listChangedStreamIds(appliedImage);
+    appliedImage = metadata;
+    streamIds.forEach(this::applySetting);
+    firstNewStreamId = metadata.getNextStreamId();
+  }
+
+  /** A deleted stream stays reported until its references are gone. */
+  private void applySetting(int streamId) {
+    StreamInfo stream = appliedImage.getStream(streamId);
+    StreamInterest interest = context.router().getInterests().findInterest(streamId);
+    if (stream == null || interest == null || log.isClosed()) {
+      return;
+    }
+    boolean isRequested =
+        isSwitchedOn(appliedImage)
+            && stream.getKind() == StreamKind.CLIENT
+            && stream.areEventsEnabled()
+            && !stream.config().template().equals(TopicTemplate.NONE);
+    long[] positions = cursors.getPositions(streamId);
+    if (isRequested == (state.getEvents().findStream(streamId) != null)) {
+      return;
+    }
+    if (!isRequested) {
+      setReporting(streamId, false);
+      outbox.bufferChange(new EventChange.StopOutcomes(streamId));
+    } else if (positions != null) {
+      cursors.checkpointStream(streamId);
+      outbox.bufferChange(
+          new EventChange.StartOutcomes(streamId, stream.name(), positions.clone()));
+      setReporting(streamId, true);
+    } else if (startingStreamIds.add(streamId)) {
+      cursors.startReading(
+          interest,
+          streamId >= firstNewStreamId,
+          () -> {
+            startingStreamIds.remove(streamId);
+            applySetting(streamId);
+          });
+    }
+  }
+
+  private static boolean isSwitchedOn(ClusterMetadata metadata) {
+    StreamInfo deliveries = metadata.getStream(StreamKind.DELIVERY_EVENTS_ID);
+    return deliveries != null && deliveries.areEventsEnabled();
+  }
+
+  private void setReporting(int streamId, boolean isReporting) {
+    StreamInterest interest = context.router().getInterests().findInterest(streamId);
+    if (interest != null
+        && interest.setReporting(state.getShardIndex(), isReporting)
+        && isReporting) {
+      context.router().restartPolls(streamId);
+    }
+  }
+}

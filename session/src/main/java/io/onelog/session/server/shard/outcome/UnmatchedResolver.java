@@ -1,0 +1,199 @@
+package io.onelog.session.server.shard.outcome;
+
+import io.onelog.core.ShardId;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.session.protocol.ClientIdPartitioner;
+import io.onelog.session.server.protocol.MatchQuery;
+import io.onelog.session.server.shard.OperationLog;
+import io.onelog.session.server.shard.SessionShardContext;
+import io.onelog.session.server.shard.delivery.StreamCursors;
+import io.onelog.session.server.shard.outbox.Outbox;
+import io.onelog.session.server.shard.retention.HoldScan;
+import io.onelog.session.server.state.EventChange;
+import io.onelog.session.server.state.EventQueue;
+import io.onelog.session.server.state.OutboxEvent;
+import io.onelog.session.server.state.ReportedStream;
+import io.onelog.session.server.state.SessionOperation;
+import io.onelog.session.server.state.SessionShardState;
+import io.onelog.transport.Endpoint;
+import io.onelog.transport.Messenger;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which commands had no subscriber. The home shard of a key queues each command that
+ * matches nothing there, and then asks all other shards, which have logged their matches of foreign
+ * keys.
+ */
+public final class UnmatchedResolver {
+  private static final int MAX_QUERY_BYTES = 64 << 10;
+  private static final int TICKS_PER_QUERY = 3;
+
+  /** The oldest unmatched commands, and the answers so far. */
+  private record Round(
+      long queryId,
+      List<OutboxEvent.Unmatched> commands,
+      BitSet unansweredShards,
+      BitSet matchedCommands) {}
+
+  private final SessionShardContext context;
+  private final Messenger messenger;
+  private final SessionShardState state;
+  private final OperationLog log;
+  private final Outbox outbox;
+  private final StreamCursors cursors;
+  private @Nullable Round round;
+  private int waitTickCount;
+
+  UnmatchedResolver(
+      SessionShardContext context,
+      Messenger messenger,
+      SessionShardState state,
+      OperationLog log,
+      Outbox outbox,
+      StreamCursors cursors) {
+    this.context = context;
+    this.messenger = messenger;
+    this.state = state;
+    this.log = log;
+    this.outbox = outbox;
+    this.cursors = cursors;
+  }
+
+  /** Answers {@code query}, unless this shard has yet to route one of its records. */
+  public void handleQuery(Endpoint sender, MatchQuery query) {
+    BitSet matched = new BitSet();
+    context.loop().getWorkBudget().charge(query.offsets().length / HoldScan.ENTRIES_PER_WORK_UNIT);
+    for (int index = 0; index < query.offsets().length; index++) {
+      ShardId source = query.sources().get(index);
+      ReportedStream stream = state.getEvents().findStream(source.streamId());
+      long[] positions = cursors.getPositions(source.streamId());
+      if (stream == null
+          || positions == null
+          || positions[source.index()] <= query.offsets()[index]) {
+        return;
+      }
+      matched.set(index, stream.mayHaveMatched(source, query.offsets()[index]));
+    }
+    // A new leader could otherwise route the records again, to other subscriptions.
+    query.sources().stream().map(ShardId::streamId).distinct().forEach(cursors::checkpointStream);
+    MatchQuery.Reply reply =
+        new MatchQuery.Reply(
+            query.queryId(),
+            query.senderShardIndex(),
+            state.getShardIndex(),
+            matched.toLongArray());
+    log.runAfterDeferredCommit(() -> messenger.send(sender, reply));
+  }
+
+  public void handleReply(MatchQuery.Reply reply) {
+    if (round != null && round.queryId() == reply.queryId()) {
+      round.unansweredShards().clear(reply.shardIndex());
+      round.matchedCommands().or(BitSet.valueOf(reply.matchedBits()));
+    }
+  }
+
+  /** The shard must be writable. */
+  void onTick() {
+    if (round != null
+        && (round.unansweredShards().isEmpty()
+            || round.matchedCommands().cardinality() == round.commands().size())) {
+      finishRound(round);
+      round = null;
+    }
+    if (round == null) {
+      round = startRound();
+      waitTickCount = 0;
+    }
+    if (round != null && waitTickCount++ % TICKS_PER_QUERY == 0) {
+      sendQueries(round);
+    }
+  }
+
+  private @Nullable Round startRound() {
+    EventQueue queue = state.getEvents().getQueue(EventQueue.Id.UNMATCHED);
+    if (queue.getSizeBytes() == 0) {
+      return null;
+    }
+    List<OutboxEvent.Unmatched> commands =
+        queue
+            .readElements(
+                queue.getStartIndex(),
+                queue.getEndIndex(),
+                Math.min(MAX_QUERY_BYTES, context.maxEntryBytes() / 4))
+            .stream()
+            .map(element -> (OutboxEvent.Unmatched) element.event())
+            .toList();
+    BitSet unansweredShards = new BitSet();
+    unansweredShards.set(0, context.router().getSessionShardCount());
+    unansweredShards.clear(state.getShardIndex());
+    return new Round(
+        context.loop().getRandom().nextLong(), commands, unansweredShards, new BitSet());
+  }
+
+  private void sendQueries(Round current) {
+    List<OutboxEvent.CommandReference> commands =
+        current.commands().stream().map(OutboxEvent.Unmatched::command).toList();
+    if (commands.stream().anyMatch(command -> isUndecidable(command.source()))) {
+      removeUndecidableCommands(current);
+      return;
+    }
+    List<ShardId> sources = commands.stream().map(OutboxEvent.CommandReference::source).toList();
+    long[] offsets = commands.stream().mapToLong(OutboxEvent.CommandReference::offset).toArray();
+    ClusterMetadata metadata = context.metadataView().getMetadata();
+    Map<Endpoint, IntArrayList> shardsByLeader = new TreeMap<>();
+    for (int shardIndex : current.unansweredShards().stream().toArray()) {
+      int leaderId = metadata.getLeaderId(new ShardId(StreamInfo.SESSION_STREAM_ID, shardIndex));
+      if (leaderId != ShardInfo.NO_NODE) {
+        shardsByLeader
+            .computeIfAbsent(
+                ClientIdPartitioner.getShardEndpoint(messenger, leaderId, shardIndex),
+                _ -> new IntArrayList())
+            .addInt(shardIndex);
+      }
+    }
+    shardsByLeader.forEach(
+        (leader, indexes) ->
+            messenger.send(
+                leader,
+                new MatchQuery(
+                    current.queryId(),
+                    state.getShardIndex(),
+                    indexes.toIntArray(),
+                    sources,
+                    offsets)));
+  }
+
+  /** The other shards answer for no stream that is deleted or no longer reported. */
+  private boolean isUndecidable(ShardId source) {
+    return state.getEvents().findStream(source.streamId()) == null
+        || context.logReader().isSourceDeleted(source);
+  }
+
+  private void removeUndecidableCommands(Round current) {
+    outbox.bufferChange(new EventChange.Remove(EventQueue.Id.UNMATCHED, current.commands().size()));
+    for (OutboxEvent.Unmatched unmatched : current.commands()) {
+      if (!isUndecidable(unmatched.command().source())) {
+        outbox.addEvent(EventQueue.Id.UNMATCHED, unmatched);
+      }
+    }
+    round = null;
+  }
+
+  private void finishRound(Round finished) {
+    for (int index = 0; index < finished.commands().size(); index++) {
+      if (!finished.matchedCommands().get(index)) {
+        outbox.addEvent(EventQueue.Id.DELIVERIES, finished.commands().get(index));
+      }
+    }
+    log.appendOperation(
+        new SessionOperation.ChangeEvents(
+            new EventChange.Remove(EventQueue.Id.UNMATCHED, finished.commands().size())));
+  }
+}

@@ -1,0 +1,49 @@
+package io.onelog.session.server.state;
+
+import static io.onelog.core.codec.ClusterVersion.V3;
+
+import io.onelog.core.ShardId;
+import io.onelog.core.codec.Since;
+import io.onelog.core.codec.TypeId;
+
+/** The content of a {@link SessionOperation.ChangeEvents}. */
+public sealed interface EventChange {
+  /**
+   * Adds {@code event} with the next sequence. A {@link OutboxEvent.Gap} ends the queue's open gap.
+   */
+  @Since(V3)
+  @TypeId(1)
+  record Add(EventQueue.Id queue, OutboxEvent event) implements EventChange {}
+
+  /** Removes the oldest {@code count} events. */
+  @Since(V3)
+  @TypeId(2)
+  record Remove(EventQueue.Id queue, int count) implements EventChange {}
+
+  /** Adds {@code count} events to the queue's open gap. */
+  @Since(V3)
+  @TypeId(3)
+  record CountLost(EventQueue.Id queue, long count, long timeMs) implements EventChange {}
+
+  /**
+   * Continues at {@code nextSequence}, which no entry that an accepted loss has removed can have.
+   */
+  @Since(V3)
+  @TypeId(4)
+  record SkipSequences(long nextSequence) implements EventChange {}
+
+  /** Reports the outcomes of a stream's records from {@code startOffsets} on, by shard index. */
+  @Since(V3)
+  @TypeId(5)
+  record StartOutcomes(int streamId, String streamName, long[] startOffsets)
+      implements EventChange {}
+
+  @Since(V3)
+  @TypeId(6)
+  record StopOutcomes(int streamId) implements EventChange {}
+
+  /** Records that a subscription has matched a record whose key has another home shard. */
+  @Since(V3)
+  @TypeId(7)
+  record MarkMatched(ShardId source, long offset) implements EventChange {}
+}

@@ -1,0 +1,93 @@
+package io.onelog.session.server.state;
+
+import static io.onelog.core.codec.ClusterVersion.V3;
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.core.codec.Since;
+import io.onelog.core.codec.WireWriter;
+import java.util.List;
+import java.util.stream.Stream;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The outbox of a session shard, and the streams whose outcomes it reports. */
+public final class EventState {
+  /** The state in a snapshot, with the queues by the ordinal of their ids. */
+  public record Image(
+      long nextSequence, List<EventQueue.Image> queues, List<ReportedStream.Image> streams) {}
+
+  private final List<EventQueue> queues =
+      Stream.generate(EventQueue::new).limit(EventQueue.Id.values().length).toList();
+  private final Int2ObjectHashMap<ReportedStream> streamsById = new Int2ObjectHashMap<>();
+  private final WireWriter scratch = new WireWriter();
+  private long nextSequence;
+
+  @SuppressWarnings("EnumOrdinal") // The snapshot has the same order.
+  public EventQueue getQueue(EventQueue.Id id) {
+    return queues.get(id.ordinal());
+  }
+
+  public long getNextSequence() {
+    return nextSequence;
+  }
+
+  public @Nullable ReportedStream findStream(int streamId) {
+    return streamsById.get(streamId);
+  }
+
+  public boolean reportsAnyStream() {
+    return !streamsById.isEmpty();
+  }
+
+  /** Returns the ascending ids of the reported streams. */
+  public List<Integer> listStreamIds() {
+    return streamsById.keySet().stream().sorted().toList();
+  }
+
+  @Since(V3)
+  void apply(EventChange change) {
+    switch (change) {
+      case EventChange.Add add ->
+          getQueue(add.queue())
+              .addElement(
+                  new EventQueue.Element(nextSequence++, add.event()),
+                  scratch.setClusterVersion(V3));
+      case EventChange.Remove remove -> getQueue(remove.queue()).removeElements(remove.count());
+      case EventChange.CountLost lost ->
+          getQueue(lost.queue()).countLostEvents(lost.count(), lost.timeMs());
+      case EventChange.SkipSequences skip -> nextSequence = skip.nextSequence();
+      case EventChange.StartOutcomes start ->
+          streamsById.put(start.streamId(), new ReportedStream(start));
+      case EventChange.StopOutcomes stop -> streamsById.remove(stop.streamId());
+      case EventChange.MarkMatched mark ->
+          requireNonNull(findStream(mark.source().streamId()))
+              .markMatched(mark.source(), mark.offset());
+    }
+  }
+
+  /** Returns null in the initial state, which is the only one before cluster version 3. */
+  @Nullable Image takeImage() {
+    if (nextSequence == 0
+        && streamsById.isEmpty()
+        && queues.stream().allMatch(queue -> queue.getOpenGap() == null)) {
+      return null;
+    }
+    return new Image(
+        nextSequence,
+        queues.stream().map(EventQueue::takeImage).toList(),
+        listStreamIds().stream().map(id -> requireNonNull(findStream(id)).takeImage()).toList());
+  }
+
+  void restoreImage(@Nullable Image image) {
+    if (image != null) {
+      nextSequence = image.nextSequence();
+      for (int index = 0; index < queues.size(); index++) {
+        queues.get(index).restoreImage(image.queues().get(index));
+      }
+      image
+          .streams()
+          .forEach(
+              stream -> streamsById.put(stream.start().streamId(), new ReportedStream(stream)));
+    }
+  }
+}
