@@ -7,6 +7,7 @@ import io.onelog.simulation.client.ClientContext;
 import io.onelog.simulation.client.Workload;
 import io.onelog.simulation.client.kafka.StandaloneConsumer;
 import io.onelog.simulation.client.mqtt.CredentialOperator;
+import io.onelog.simulation.client.mqtt.OutcomeProbe;
 import io.onelog.simulation.cluster.Draws;
 import io.onelog.simulation.cluster.SimulatedCluster;
 import io.onelog.simulation.cluster.SimulatedNode;
@@ -79,6 +80,12 @@ final class RandomScenario {
     workload.setLoadEnabled(true);
     if (needsUpgrade) {
       new UpgradePhase(simulation, random).run();
+      simulation.recover();
+    }
+    history.recordEvent(new Event.EventsEnabled());
+    if (Draws.drawChance(random, 40)) {
+      workload.addClient(
+          Event.ProbeCommandSeen.CLIENT_ID, context -> new OutcomeProbe(context, cluster));
     }
     for (int remaining = random.nextInt(1, 4); remaining > 0; remaining--) {
       switch (random.nextInt(15)) {

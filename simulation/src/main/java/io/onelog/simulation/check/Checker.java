@@ -32,6 +32,8 @@ public abstract class Checker {
         new SubscriptionStartChecker(),
         new ResumptionChecker(history),
         new SessionLifetimeChecker(cluster, coverage),
+        new PresenceChecker(cluster, coverage),
+        new OutcomeChecker(history, cluster, coverage),
         new SavedGroupChecker(),
         new DeletionChecker(cluster, coverage),
         new QuorumChecker(history, coverage),

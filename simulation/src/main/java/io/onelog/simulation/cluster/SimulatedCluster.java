@@ -322,7 +322,7 @@ public final class SimulatedCluster {
           MemoryRecords records = MemoryRecords.readableRecords(entry.sliceRecords());
           if (ClusterShape.TOPICS.contains(stream.name())) {
             Records.readRecords(history, node.getHost().getName(), partition, records);
-          } else {
+          } else if (!stream.holdsEvents()) {
             Records.readResentMessages(history, shardId, records);
           }
           return true;

@@ -86,6 +86,26 @@ public sealed interface Event {
   /** A group member has been told to join again. */
   record RebalanceStarted(String member, Errors cause) implements Event {}
 
+  /** The cluster has been healthy with its event streams, so all that follows has its events. */
+  record EventsEnabled() implements Event {}
+
+  /** A device has sent CONNECT. */
+  record ConnectSent(String device) implements Event {}
+
+  /** The command that has {@code number} as its correlation data has reached {@code stage}. */
+  record ProbeCommandSeen(int number, Stage stage) implements Event {
+    public static final String CLIENT_ID = "outcomes";
+    public static final int REJECTION_CODE = 0x87;
+
+    /** What the probe has seen or done. */
+    public enum Stage {
+      STORED,
+      RECEIVED,
+      ACKNOWLEDGED,
+      REJECTED
+    }
+  }
+
   /** A successful CONNACK has arrived. */
   record Connected(String device, int nodeId, boolean isPersistent, boolean isSessionPresent)
       implements Event {}

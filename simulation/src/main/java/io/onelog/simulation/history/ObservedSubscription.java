@@ -30,6 +30,10 @@ public final class ObservedSubscription {
     this.requestedNanos = requestedNanos;
   }
 
+  public String getDevice() {
+    return device;
+  }
+
   public boolean isShared() {
     return filter.isShared();
   }

@@ -91,6 +91,7 @@ record FaultRun(
       load.start(gateways, deviceCount, seed);
       schedule.injectFaults(load, history);
       load.drain();
+      load.scanEvents();
     } catch (RuntimeException | AssertionError e) {
       history.record(new Stalled(e.toString()));
     }

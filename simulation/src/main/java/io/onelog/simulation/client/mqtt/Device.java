@@ -212,6 +212,7 @@ public final class Device implements Client {
                       nodeId,
                       socket,
                       profile.responseTimeout());
+              context.recordEvent(new Event.ConnectSent(context.name()));
               connection.sendPacket(Packets.encodeConnect(context.name(), profile));
               return connection;
             },

@@ -82,6 +82,18 @@ public sealed interface Event {
   record LoginAnswered(String device, int passwordVersion, int nodeId, boolean isAccepted)
       implements Event {}
 
+  /**
+   * The final reader starts on the event streams, which must then account for the whole history.
+   */
+  record EventScanStarted() implements Event {}
+
+  /** A record of {@code onelog.deliveries}. */
+  record OutcomeRead(String device, String outcome, TopicPartition shard, long offset)
+      implements Event {}
+
+  /** A record of {@code onelog.presence}. {@code nodeId} is that of a {@code connected} event. */
+  record PresenceRead(String device, String name, long connectionId, int nodeId) implements Event {}
+
   /** An MQTT packet, for diagnosis. */
   record Packet(String device, boolean isFromDevice, String type, int packetId) implements Event {}
 

@@ -30,6 +30,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -135,6 +136,13 @@ public final class Load implements AutoCloseable {
     isWriting = false;
     history.record(new LoadStopped());
     progress.awaitObservers(0);
+  }
+
+  /** Follows {@link #drain}, while the devices can still acknowledge their last commands. */
+  public void scanEvents() {
+    new EventScanner(
+            settings, history, devices.stream().map(LoadDevice::getId).collect(Collectors.toSet()))
+        .scanEvents();
   }
 
   /** Reads the streams from offset 0 to their current end. */
