@@ -2,6 +2,7 @@ package io.onelog.bench;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.onelog.bench.workload.EventMode;
 import io.onelog.bench.workload.GeneratorMode;
 import io.onelog.bench.workload.PayloadFormat;
 import io.onelog.bench.workload.Workload;
@@ -146,6 +147,13 @@ public final class WorkloadOptions {
       names = "--broadcast",
       description = "Each command is one message on a topic to which every device subscribes.")
   private boolean broadcast;
+
+  @Option(
+      names = "--events",
+      paramLabel = "MODE",
+      description =
+          "on or off: sets the event streams. keep: audits the outcomes if the broker reports them. Default: ${DEFAULT-VALUE}.")
+  private EventMode events = EventMode.KEEP;
 
   @Option(
       names = "--mqtt-subscriber",
@@ -306,6 +314,7 @@ public final class WorkloadOptions {
         requireNonNullElse(commandRate, defaults.commandRate()),
         commandBytes,
         broadcast,
+        events,
         mqttSubscriber,
         groupCount,
         consumersPerGroup,

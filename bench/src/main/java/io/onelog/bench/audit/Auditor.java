@@ -103,11 +103,34 @@ public final class Auditor {
       Flow commands = new Flow(commandsSent, this::getCommandDuplicateLimit, _ -> false);
       readers.add(checkReader(Findings.COMMANDS, commands, ledgers.commandsReceived()));
     }
+    if (!ledgers.outcomesRead().isEmpty()) {
+      readers.add(
+          checkReader(
+              Findings.OUTCOMES,
+              new Flow(commandsSent, _ -> 0, offlineDevices::get),
+              ledgers.outcomesRead()));
+      checkOutcomes(ledgers.outcomesRead().getFirst(), ledgers.commandsReceived());
+    }
     Totals readingTotals =
         checkSender(Findings.READINGS, plan.createReadingSchedule(), readingsSent);
     Totals commandTotals =
         checkSender(Findings.COMMANDS, plan.createCommandSchedule(), commandsSent);
     return new AuditResult(readingTotals, commandTotals, readers, findings.toList());
+  }
+
+  /** Reports the commands that count as delivered although their device has not received them. */
+  private void checkOutcomes(ReceiveLedger outcomes, List<ReceiveLedger> received) {
+    for (ReceiveLedger ledger : received) {
+      for (int index = 0; index < ledger.devices().getSize(); index++) {
+        int device = ledger.devices().start() + index;
+        reportRange(
+            Findings.OUTCOMES,
+            FindingKind.WRONG_OUTCOME,
+            device,
+            ledger.nextSequences()[index],
+            outcomes.nextSequences()[device]);
+      }
+    }
   }
 
   /** Each QoS 1 retransmission may add one copy; nothing else may. */

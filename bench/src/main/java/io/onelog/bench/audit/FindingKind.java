@@ -24,6 +24,8 @@ public enum FindingKind {
   OFFSET_RESET,
   /** Two groups read different records from the same partition. */
   GROUP_DISAGREEMENT,
+  /** An outcome contradicts what the device has received, or stands for lost ones. */
+  WRONG_OUTCOME,
   /** A reconnecting device received Session Present = 0. */
   SESSION_LOST,
   /** The broker sent a malformed or unsolicited packet, or made a Kafka client throw. */

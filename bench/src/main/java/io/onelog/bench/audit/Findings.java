@@ -8,6 +8,7 @@ import java.util.Map;
 public final class Findings {
   public static final String READINGS = "readings";
   public static final String COMMANDS = "commands";
+  public static final String OUTCOMES = "outcomes";
   public static final String DEVICES = "devices";
   public static final String SUBSCRIBER = "subscriber";
   public static final String RUN = "run";

@@ -12,6 +12,7 @@ public record Ledgers(
     List<SendLedger> readingsSent,
     List<SendLedger> commandsSent,
     List<ReceiveLedger> commandsReceived,
+    List<ReceiveLedger> outcomesRead,
     List<ReceiveLedger> subscriberReadings,
     List<GroupLedger> groups,
     List<Integer> offlineDevices) {
@@ -69,6 +70,7 @@ public record Ledgers(
         new ArrayList<>(),
         new ArrayList<>(),
         new ArrayList<>(),
+        new ArrayList<>(),
         new ArrayList<>());
   }
 
@@ -77,6 +79,7 @@ public record Ledgers(
     readingsSent.addAll(other.readingsSent);
     commandsSent.addAll(other.commandsSent);
     commandsReceived.addAll(other.commandsReceived);
+    outcomesRead.addAll(other.outcomesRead);
     subscriberReadings.addAll(other.subscriberReadings);
     groups.addAll(other.groups);
     offlineDevices.addAll(other.offlineDevices);

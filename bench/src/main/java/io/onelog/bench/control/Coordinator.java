@@ -9,6 +9,7 @@ import io.onelog.bench.control.Messages.Directive;
 import io.onelog.bench.control.Messages.Phase;
 import io.onelog.bench.control.Messages.Result;
 import io.onelog.bench.control.Messages.Status;
+import io.onelog.bench.kafka.EventSettings;
 import io.onelog.bench.kafka.KafkaClients;
 import io.onelog.bench.metrics.Counter;
 import io.onelog.bench.metrics.Histograms;
@@ -45,7 +46,8 @@ public final class Coordinator {
           Counter.READINGS_ACKNOWLEDGED,
           Counter.READINGS_CONSUMED,
           Counter.COMMANDS_ACKNOWLEDGED,
-          Counter.COMMANDS_RECEIVED);
+          Counter.COMMANDS_RECEIVED,
+          Counter.OUTCOMES_READ);
 
   private final RunPlan plan;
   private final Workload workload;
@@ -91,6 +93,7 @@ public final class Coordinator {
   private Timeline prepareWorkers(WorkerPool pool) throws IOException, InterruptedException {
     fetchEndOffsets(); // Reports an unreachable broker before any worker is awaited.
     KafkaClients.applyTopicSettings(plan, deployment.timeout());
+    EventSettings.applyMode(plan, deployment.timeout());
     startWorkers(pool);
     long[] startOffsets = fetchEndOffsets();
     List<Assignment> assignments =

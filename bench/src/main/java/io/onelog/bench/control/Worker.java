@@ -10,6 +10,7 @@ import io.onelog.bench.control.Messages.Status;
 import io.onelog.bench.device.DeviceTask;
 import io.onelog.bench.device.SubscriberTask;
 import io.onelog.bench.kafka.ConsumerGroupTask;
+import io.onelog.bench.kafka.OutcomeTask;
 import io.onelog.bench.kafka.ProducerTask;
 import io.onelog.bench.kafka.ScanTask;
 import io.onelog.bench.metrics.Metrics;
@@ -149,6 +150,7 @@ public final class Worker {
     }
     if (assignment.dispatchesCommands()) {
       tasks.add(ProducerTask.createDispatcher(context));
+      tasks.add(new OutcomeTask(context));
     }
     if (assignment.devices().getSize() == 0) {
       return;

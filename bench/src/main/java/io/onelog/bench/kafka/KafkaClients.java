@@ -93,8 +93,8 @@ public final class KafkaClients {
     }
   }
 
-  static Consumer<byte[], byte[]> createScanner(RunPlan plan, int scanner) {
-    Map<String, Object> config = createConfig(plan, "scanner-" + scanner);
+  static Consumer<byte[], byte[]> createScanner(RunPlan plan, String name) {
+    Map<String, Object> config = createConfig(plan, name);
     config.put(ConsumerConfig.CLIENT_RACK_CONFIG, plan.kafkaSettings().rack());
     config.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
     config.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, MAX_POLL_RECORDS);

@@ -64,8 +64,7 @@ public final class ProducerTask implements LoadTask {
     this.context = context;
     this.sendsCommands = sendsCommands;
     this.broadcasts = sendsCommands && plan.workload().broadcast();
-    String commandsTopic = broadcasts ? RunPlan.BROADCASTS_TOPIC : RunPlan.COMMANDS_TOPIC;
-    this.topic = sendsCommands ? commandsTopic : RunPlan.READINGS_TOPIC;
+    this.topic = sendsCommands ? plan.getCommandStream() : RunPlan.READINGS_TOPIC;
     this.codec = sendsCommands ? plan.createCommandCodec() : plan.createReadingCodec();
     this.arrivals =
         new ArrivalQueue(

@@ -74,7 +74,8 @@ public final class ScanTask implements LoadTask {
         IntStream.range(0, endOffsets.length)
             .mapToObj(partition -> new TopicPartition(RunPlan.READINGS_TOPIC, partition))
             .toList();
-    try (Consumer<byte[], byte[]> consumer = KafkaClients.createScanner(context.plan(), scanner)) {
+    try (Consumer<byte[], byte[]> consumer =
+        KafkaClients.createScanner(context.plan(), "scanner-" + scanner)) {
       Map<TopicPartition, Long> startOffsets = consumer.beginningOffsets(partitions);
       consumer.assign(partitions);
       partitions.forEach(partition -> rewindPartition(consumer, partition, startOffsets));

@@ -24,6 +24,8 @@ public enum Counter {
   COMMANDS_ACKNOWLEDGED,
   /** Distinct commands received by devices. */
   COMMANDS_RECEIVED,
+  /** Outcomes of this run's commands that the dispatcher has read. */
+  OUTCOMES_READ,
   /** Partition assignments that a consumer received after its first. */
   REBALANCES,
   /** Offset commits that failed; the next commit supersedes them. */

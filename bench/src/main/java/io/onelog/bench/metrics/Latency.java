@@ -6,6 +6,11 @@ public enum Latency {
   ACKNOWLEDGMENT("acknowledgment", 50),
   /** Ends when a device receives a command. */
   COMMAND("command", 200),
+  /**
+   * Ends when the dispatcher reads that a command was delivered. It has 200 ms after {@link
+   * #COMMAND}.
+   */
+  OUTCOME("command outcome", 400),
   /** Ends when a consumer's poll returns a reading. */
   CONSUMER("publish-to-consumer", 1_000),
   /**

@@ -52,7 +52,9 @@ public record Report(
         (latency, summary) -> {
           boolean includesReconnects =
               workload.timesByConnection()
-                  && (latency == Latency.ACKNOWLEDGMENT || latency == Latency.COMMAND);
+                  && (latency == Latency.ACKNOWLEDGMENT
+                      || latency == Latency.COMMAND
+                      || latency == Latency.OUTCOME);
           if (!includesReconnects && summary.p99Ms() > latency.getGateMs(workload.spansSites())) {
             failedGates.add(latency.getLabel());
           }

@@ -61,6 +61,11 @@ public record RunPlan(
     return new Schedule(workload, workload.rate(), workload.zipfExponent(), phaseLimitNanos, runId);
   }
 
+  /** Returns the Kafka topic to which the dispatcher writes. */
+  public String getCommandStream() {
+    return workload.broadcast() ? BROADCASTS_TOPIC : COMMANDS_TOPIC;
+  }
+
   /** Returns the MQTT topic on which {@code device} receives commands. */
   public String getCommandTopic(int device) {
     return workload.broadcast()

@@ -33,6 +33,7 @@ public record Workload(
     int commandRate,
     int commandBytes,
     boolean broadcast,
+    EventMode events,
     boolean mqttSubscriber,
     int groupCount,
     int consumersPerGroup,
