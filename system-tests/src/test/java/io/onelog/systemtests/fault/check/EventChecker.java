@@ -24,6 +24,9 @@ final class EventChecker {
   private final Map<String, Event.PresenceRead> lastPresence = new HashMap<>();
   private final Set<MessageId> deliveredMessages = new HashSet<>();
 
+  /** The event of a later connection may follow the end of the scan. */
+  private boolean isLoadStopped;
+
   EventChecker(List<Entry> entries, FinalLog log, Violations violations) {
     this.log = log;
     this.violations = violations;
@@ -44,7 +47,8 @@ final class EventChecker {
     switch (entry.event()) {
       case Event.Packet packet when packet.isFromDevice() && packet.type().equals("CONNECT") ->
           unreportedConnectCounts.merge(packet.device(), 1, Integer::sum);
-      case Event.Connected connected when hasScan -> checkConnection(entry, connected);
+      case Event.Connected connected when hasScan && !isLoadStopped ->
+          checkConnection(entry, connected);
       case Event.Delivered delivered -> deliveredMessages.add(delivered.message());
       case Event.Produced produced when hasScan && produced.shard().topic().equals(Load.COMMANDS) ->
           violations.require(
@@ -52,6 +56,7 @@ final class EventChecker {
               Rule.EVENTS_OUTCOMES_MATCH_DELIVERIES,
               entry,
               "has no outcome");
+      case Event.LoadStopped _ -> isLoadStopped = true;
       case Event.OutcomeRead read -> checkOutcome(entry, read);
       case Event.PresenceRead read -> checkPresence(entry, read);
       default -> {}

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -34,22 +35,30 @@ record EventScanner(KafkaSettings settings, History history, Set<String> deviceI
               .toList();
       consumer.assign(shards);
       shards.forEach(shard -> consumer.seek(shard, 0));
-      await("the events of the load")
-          .atMost(LocalCluster.TIMEOUT)
-          .pollInSameThread()
-          .until(
-              () -> {
-                boolean hasOutcomes = hasAllOutcomes();
-                Map<TopicPartition, Long> endOffsets = consumer.endOffsets(shards);
-                for (ConsumerRecord<String, byte[]> record :
-                    consumer.poll(KafkaSettings.POLL_TIMEOUT)) {
-                  recordEvent(record);
-                }
-                return hasOutcomes
-                    && shards.stream()
-                        .allMatch(shard -> consumer.position(shard) >= endOffsets.get(shard));
-              });
+      readUntil(consumer, "an outcome for each command", this::hasAllOutcomes);
+      // The probes keep connecting, so the end of the presence stream moves.
+      Map<TopicPartition, Long> endOffsets = consumer.endOffsets(shards);
+      readUntil(
+          consumer,
+          "the end offsets " + endOffsets,
+          () ->
+              shards.stream().allMatch(shard -> consumer.position(shard) >= endOffsets.get(shard)));
     }
+  }
+
+  private void readUntil(
+      KafkaConsumer<String, byte[]> consumer, String description, BooleanSupplier isComplete) {
+    await(description)
+        .atMost(LocalCluster.TIMEOUT)
+        .pollInSameThread()
+        .until(
+            () -> {
+              for (ConsumerRecord<String, byte[]> record :
+                  consumer.poll(KafkaSettings.POLL_TIMEOUT)) {
+                recordEvent(record);
+              }
+              return isComplete.getAsBoolean();
+            });
   }
 
   private boolean hasAllOutcomes() {
