@@ -2,7 +2,6 @@ package io.onelog.replication;
 
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
-import io.onelog.metadata.StreamConfig;
 import io.onelog.storage.Entry;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -75,87 +74,12 @@ public interface ShardStateMachine {
   /** {@link Replica#isWritable} is true again after a call to it returned false on this leader. */
   default void onWritable() {}
 
-  /**
-   * Runs at each retention check on the ready leader of a compacted stream. Returns the offset
-   * below which the state machine has logged a copy of every record that must be kept.
-   */
-  default long compactLog(StreamConfig config) {
-    return 0;
+  default RetentionPolicy getRetentionPolicy() {
+    return RetentionPolicy.DEFAULT;
   }
 
-  /**
-   * Runs at each retention check on a ready leader, which may then delete below {@code
-   * expiredOffset}. Returns the least position, at least that offset, from which a reader needs
-   * none of those entries.
-   */
-  default long prepareDeletion(long expiredOffset) {
-    return expiredOffset;
-  }
-
-  /** Returns the first offset that a reader at {@code readOffset} may need. */
-  default long findFirstNeededOffset(long readOffset) {
-    return readOffset;
-  }
-
-  /** Returns the compacted records that stop being served when the log start next advances. */
-  default RemovedRecords getRecordsAwaitingRemoval() {
-    return RemovedRecords.NONE;
-  }
-
-  /**
-   * Returns the first offset that may have been appended at or after {@code timeMillis} although
-   * its timestamp is earlier, or {@link Long#MAX_VALUE}. Retention by age keeps it and all later
-   * ones.
-   */
-  default long findOffsetAppendedSince(long timeMillis) {
-    return Long.MAX_VALUE;
-  }
-
-  /**
-   * Runs at each retention check on the ready leader of a stream that is not compacted. Returns the
-   * greatest log start that keeps the copies which an earlier compaction made and which have yet to
-   * expire by age. It does not limit deletion by size.
-   */
-  default long findLogStartLimit(StreamConfig config) {
-    return Long.MAX_VALUE;
-  }
-
-  /**
-   * Returns the record bytes of an entry that covers {@code offsetCount} offsets with no record.
-   */
-  default ByteBuffer encodeEmptyBatch(long baseOffset, int offsetCount, int leaderEpoch) {
-    return ByteBuffer.allocate(0);
-  }
-
-  /**
-   * Returns whether {@link #apply} accepts an entry although earlier ones have been lost. If not,
-   * an accepted loss of one entry or of the snapshot discards the effect of all later entries.
-   */
-  default boolean toleratesLostEntries() {
-    return false;
-  }
-
-  /**
-   * Runs before the snapshot that follows an accepted loss of entries or of a snapshot. A state
-   * machine that has acquired leadership must log any change.
-   */
-  default void onEntriesLost() {}
-
-  /** Returns whether the state may hold the only references to records below the log start. */
-  default boolean keepsCompactedRecords() {
-    return false;
-  }
-
-  /** Returns the index of the last entry that has changed which copies are served, or 0. */
-  default long getCompactionIndex() {
-    return 0;
-  }
-
-  /**
-   * Returns the greatest log start below which the state refers to all the records that are kept.
-   */
-  default long getCompactedEndOffset() {
-    return 0;
+  default LossRecovery getLossRecovery() {
+    return LossRecovery.DEFAULT;
   }
 
   /** Returns the records of {@code log}, preceded by the copies that compaction has kept. */

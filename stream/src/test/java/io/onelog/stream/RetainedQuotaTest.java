@@ -87,7 +87,7 @@ class RetainedQuotaTest {
     assertThat(publish("a", 1, NO_PACKET_ID)).isEqualTo(COMMITTED);
     int leaderId = cluster.waitForLeader();
     Replica replica = cluster.getReplica(leaderId);
-    replica.getStateMachine().prepareDeletion(replica.getEndOffset());
+    replica.getStateMachine().getRetentionPolicy().prepareDeletion(replica.getEndOffset());
     long copyIndex = replica.getLastIndex() + 1;
     Header[] headers = {new RecordHeader("mqtt.retain", "1".getBytes(UTF_8))};
     SimpleRecord record = new SimpleRecord(0, new byte[] {'a'}, new byte[1], headers);

@@ -27,7 +27,7 @@ final class AcceptedSpans {
   void addSpans(List<EntrySpan> newSpans, List<Integer> newLostNodeIds) {
     lostNodeIds = newLostNodeIds;
     if (spans.isEmpty()) {
-      log.getStateMachine().onEntriesLost();
+      log.getStateMachine().getLossRecovery().onEntriesLost();
       minSnapshotIndex = log.getLastIndex();
     }
     spans.addAll(newSpans);

@@ -216,7 +216,9 @@ public final class LeaderState {
     while (storedLog.getEndOffset() < endOffset) {
       int offsetCount = (int) Math.min(endOffset - storedLog.getEndOffset(), Integer.MAX_VALUE);
       ByteBuffer batch =
-          stateMachine.encodeEmptyBatch(storedLog.getEndOffset(), offsetCount, epoch);
+          stateMachine
+              .getLossRecovery()
+              .encodeEmptyBatch(storedLog.getEndOffset(), offsetCount, epoch);
       log.appendAndApply(
           encodeEntry(
               EntryType.DATA, NO_BYTES, batch, offsetCount, Entry.NO_TIMESTAMP, AppendTime.NONE));

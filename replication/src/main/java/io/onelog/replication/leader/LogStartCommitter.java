@@ -136,7 +136,7 @@ final class LogStartCommitter {
 
   /** A later leader must have the copies of the records that a log start deletes. */
   private boolean isCompactionCommitted() {
-    return log.getStateMachine().getCompactionIndex() <= log.getCommitIndex();
+    return log.getStateMachine().getRetentionPolicy().getCompactionIndex() <= log.getCommitIndex();
   }
 
   private void submitCommand(
@@ -169,7 +169,8 @@ final class LogStartCommitter {
     StreamInfo stream = context.getMetadata().getStream(log.getShardId().streamId());
     List<GroupInfo> readers =
         stream == null ? List.of() : context.getMetadataClient().getGroups().listReaders(stream);
-    RemovedRecords compacted = log.getStateMachine().getRecordsAwaitingRemoval();
+    RemovedRecords compacted =
+        log.getStateMachine().getRetentionPolicy().getRecordsAwaitingRemoval();
     return readers.stream()
         .map(
             group -> {

@@ -8,6 +8,7 @@ import io.onelog.metadata.UnreadPosition;
 import io.onelog.metadata.UnreadRecords;
 import io.onelog.replication.RetentionGuard;
 import io.onelog.replication.RetentionHold;
+import io.onelog.replication.RetentionPolicy;
 import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.log.ReplicaLog;
 import io.onelog.replication.log.SegmentExpiry;
@@ -39,6 +40,7 @@ public final class RetentionEnforcer {
   private final ReplicationContext context;
   private final LeaderState leaderState;
   private final ReplicaLog log;
+  private final RetentionPolicy policy;
   private final RetentionGuard guard;
   private final LogStartCommitter committer;
   private List<RetentionHold> holds = List.of();
@@ -51,6 +53,7 @@ public final class RetentionEnforcer {
     this.context = context;
     this.leaderState = leaderState;
     this.log = leaderState.getLog();
+    this.policy = log.getStateMachine().getRetentionPolicy();
     this.guard = guard;
     this.committer = leaderState.getLogStartCommitter();
   }
@@ -75,10 +78,8 @@ public final class RetentionEnforcer {
       return;
     }
     long expiredOffset =
-        config.cleanup().isCompacted()
-            ? log.getStateMachine().compactLog(config)
-            : findDeletableOffset(config);
-    long requiredReadOffset = log.getStateMachine().prepareDeletion(expiredOffset);
+        config.cleanup().isCompacted() ? policy.compactLog(config) : findDeletableOffset(config);
+    long requiredReadOffset = policy.prepareDeletion(expiredOffset);
     if (expiredOffset <= log.getLogStartOffset()) {
       holds = List.of();
       awaitsGuard = false;
@@ -102,9 +103,7 @@ public final class RetentionEnforcer {
         offset -> {
           // Later entries may refer to the retained messages that they have replaced.
           long neededOffset =
-              offset < requiredReadOffset
-                  ? log.getStateMachine().findFirstNeededOffset(offset)
-                  : expiredOffset;
+              offset < requiredReadOffset ? policy.findFirstNeededOffset(offset) : expiredOffset;
           awaitsGuard = false;
           prepareDeletion(
               new Limits(
@@ -222,7 +221,7 @@ public final class RetentionEnforcer {
   /** Only the size limit may move the log start beyond compacted records that are still recent. */
   private long findDeletableOffset(StreamConfig config) {
     long expiredOffset = findExpiredOffset(config.retentionMs(), config.retentionBytes());
-    long limitOffset = log.getStateMachine().findLogStartLimit(config);
+    long limitOffset = policy.findLogStartLimit(config);
     return expiredOffset <= limitOffset
         ? expiredOffset
         : Math.max(limitOffset, findExpiredOffset(StreamConfig.UNLIMITED, config.retentionBytes()));
@@ -232,7 +231,7 @@ public final class RetentionEnforcer {
   private long findExpiredOffset(long maxAgeMs, long maxBytes) {
     long oldestKeptMillis =
         SegmentExpiry.computeOldestKeptMillis(context.getLoop().getClock(), maxAgeMs);
-    long recentOffset = log.getStateMachine().findOffsetAppendedSince(oldestKeptMillis);
+    long recentOffset = policy.findOffsetAppendedSince(oldestKeptMillis);
     long expiredOffset =
         SegmentExpiry.findExpiredOffset(
             leaderState.getUploads().listSegmentsOfBothTiers(),

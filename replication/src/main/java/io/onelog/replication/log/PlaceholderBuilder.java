@@ -113,7 +113,9 @@ public final class PlaceholderBuilder {
           (int) Math.max(0, endOffset - offset - (lastIndex - index) * Integer.MAX_VALUE);
       int epoch = log.getEpochAt(index);
       ByteBuffer batch =
-          offsetCount == 0 ? NO_BYTES : stateMachine.encodeEmptyBatch(offset, offsetCount, epoch);
+          offsetCount == 0
+              ? NO_BYTES
+              : stateMachine.getLossRecovery().encodeEmptyBatch(offset, offsetCount, epoch);
       new Entry()
           .encode(
               entries.reserve(Entry.computeLength(0, batch.remaining())),

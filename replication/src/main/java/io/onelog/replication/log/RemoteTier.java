@@ -68,7 +68,7 @@ public final class RemoteTier {
         && stream != null
         && !stream.isInternal()
         && stream.config().getTiering().isEnabled()
-        && !stateMachine.keepsCompactedRecords();
+        && !stateMachine.getRetentionPolicy().keepsCompactedRecords();
   }
 
   /**

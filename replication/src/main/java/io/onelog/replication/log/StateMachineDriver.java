@@ -126,7 +126,7 @@ public final class StateMachineDriver {
    * copies.
    */
   long getDeletableEndOffset() {
-    return phase == Phase.FOLLOWING_LOG && stateMachine.keepsCompactedRecords()
+    return phase == Phase.FOLLOWING_LOG && stateMachine.getRetentionPolicy().keepsCompactedRecords()
         ? snapshotLogStartOffset
         : Long.MAX_VALUE;
   }
@@ -136,9 +136,12 @@ public final class StateMachineDriver {
    * follower with a full disk needs the space before it can receive the log-start entry.
    */
   void adoptLogStart(long offset) {
-    if (isCurrent() && stateMachine.getCompactionIndex() <= log.getCommitIndex()) {
+    if (isCurrent()
+        && stateMachine.getRetentionPolicy().getCompactionIndex() <= log.getCommitIndex()) {
       logStartOffset =
-          Math.max(logStartOffset, Math.min(offset, stateMachine.getCompactedEndOffset()));
+          Math.max(
+              logStartOffset,
+              Math.min(offset, stateMachine.getRetentionPolicy().getCompactedEndOffset()));
     }
   }
 
@@ -229,7 +232,7 @@ public final class StateMachineDriver {
         ShardSnapshot.beginEncoding(
             log.getEpochAt(index), endOffset, logStartOffset, remoteTier.getIndex());
     log.setCommitPoint(index, endOffset);
-    stateMachine.onEntriesLost();
+    stateMachine.getLossRecovery().onEntriesLost();
     int startedAttempt = attempt;
     log.writeSnapshot(
         new Snapshot(index, output.writeRaw(stateMachine.takeSnapshot()).toByteArray()),
@@ -392,7 +395,9 @@ public final class StateMachineDriver {
     markApplied(entry);
     hasSkippedChanges |= entry.getType() == EntryType.LOST;
     if (entry.getType() == EntryType.DATA) {
-      if (!isRebuilding() || !hasSkippedChanges || stateMachine.toleratesLostEntries()) {
+      if (!isRebuilding()
+          || !hasSkippedChanges
+          || stateMachine.getLossRecovery().toleratesLostEntries()) {
         stateMachine.apply(entry);
       }
     } else if (entry.getType() == EntryType.REMOTE_INDEX) {
@@ -409,7 +414,7 @@ public final class StateMachineDriver {
     return isRebuilding()
         && hasSkippedChanges
         && logStartEntry.getIndex() > log.getSnapshotIndex()
-        && stateMachine.keepsCompactedRecords();
+        && stateMachine.getRetentionPolicy().keepsCompactedRecords();
   }
 
   private void continueReplay() {

@@ -2,17 +2,16 @@ package io.onelog.stream.server.shard;
 
 import io.onelog.core.codec.WireWriter;
 import io.onelog.core.time.AppendTime;
-import io.onelog.core.time.ClusterClock;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
+import io.onelog.replication.LossRecovery;
 import io.onelog.replication.RecordSource;
-import io.onelog.replication.RemovedRecords;
 import io.onelog.replication.Replica;
+import io.onelog.replication.RetentionPolicy;
 import io.onelog.replication.ShardStateMachine;
 import io.onelog.replication.SlicedTask;
 import io.onelog.storage.Entry;
-import io.onelog.stream.record.RecordBatch;
 import io.onelog.stream.server.compaction.CompactedChunkIndex;
 import io.onelog.stream.server.compaction.CompactedRecords;
 import io.onelog.stream.server.compaction.CompactionState;
@@ -40,11 +39,11 @@ final class StreamShard
 
   private final ShardBudgets.Accounts accounts;
   private final DeferredChanges deferredChanges = new DeferredChanges();
+  private final StreamRetention retention;
   private StreamConfig config;
 
   private StreamShardState state;
   private @Nullable Leadership leadership;
-  private long compactionIndex;
 
   /** The parts that exist only while this replica is a ready leader. */
   record Leadership(
@@ -83,6 +82,13 @@ final class StreamShard
     config = stream.config();
     state = new StreamShardState(template);
     accounts = context.budgets().openAccounts(replica.getShardId());
+    retention =
+        new StreamRetention(
+            context,
+            replica,
+            () -> state,
+            () -> leadership == null ? null : leadership.appender(),
+            this::getConfig);
   }
 
   @Nullable Leadership getLeadership() {
@@ -128,7 +134,7 @@ final class StreamShard
     CompactionState compaction = state.getCompaction();
     state.apply(changes);
     if (!state.getCompaction().equals(compaction)) {
-      compactionIndex = entry.getIndex();
+      retention.setCompactionIndex(entry.getIndex());
     }
     state = state.reduceIfSealed(template);
     if (state.getRetainedPart().hasRetainedRecords()) {
@@ -160,7 +166,7 @@ final class StreamShard
   @Override
   public SlicedTask beginRestore(@Nullable ByteBuffer snapshot) {
     deferredChanges.clear();
-    compactionIndex = 0;
+    retention.setCompactionIndex(0);
     state = new StreamShardState(template);
     SlicedTask restore = snapshot == null ? SlicedTask.COMPLETE : state.beginRestore(snapshot);
     return sliceBytes -> {
@@ -273,88 +279,13 @@ final class StreamShard
   }
 
   @Override
-  public long compactLog(StreamConfig config) {
-    return leadership == null
-        ? state.getCompaction().getCoveredEndOffset(config)
-        : context.compactor().compactLog(replica, createChunkAppender(leadership), config);
-  }
-
-  private ChunkAppender createChunkAppender(Leadership current) {
-    return new ChunkAppender(
-        replica, state, current.appender(), this::getConfig, index -> compactionIndex = index);
+  public RetentionPolicy getRetentionPolicy() {
+    return retention;
   }
 
   @Override
-  public long getCompactionIndex() {
-    return compactionIndex;
-  }
-
-  @Override
-  public long getCompactedEndOffset() {
-    return state.getCompaction().getCoveredEndOffset(getConfig());
-  }
-
-  @Override
-  public ByteBuffer encodeEmptyBatch(long baseOffset, int offsetCount, int leaderEpoch) {
-    return RecordBatch.encodeEmptyBatch(baseOffset, offsetCount, leaderEpoch);
-  }
-
-  @Override
-  public boolean toleratesLostEntries() {
-    return true;
-  }
-
-  @Override
-  public void onEntriesLost() {
-    if (leadership == null) {
-      state.getCompactionPart().recordLostEntries(replica.getLogStartOffset(), new WireWriter());
-    } else {
-      createChunkAppender(leadership).appendLossRecord();
-    }
-  }
-
-  @Override
-  public boolean keepsCompactedRecords() {
-    return getConfig().cleanup().isCompacted()
-        || state.getCompaction().getLatestIndex().coversLogStart(replica.getLogStartOffset());
-  }
-
-  @Override
-  public long prepareDeletion(long expiredOffset) {
-    if (leadership != null) {
-      leadership.appender().prepareDeletion(expiredOffset);
-    }
-    return state.getRetainedPart().getSpans().findRequiredReadOffset(expiredOffset);
-  }
-
-  @Override
-  public long findFirstNeededOffset(long readOffset) {
-    return state.getRetainedPart().getSpans().findFirstNeededOffset(readOffset);
-  }
-
-  @Override
-  public RemovedRecords getRecordsAwaitingRemoval() {
-    return state.getCompaction().getRecordsAwaitingRemoval(replica.getLogStartOffset());
-  }
-
-  @Override
-  public long findOffsetAppendedSince(long timeMillis) {
-    return state.findOffsetAppendedSince(timeMillis, replica);
-  }
-
-  @Override
-  public long findLogStartLimit(StreamConfig config) {
-    CompactedChunkIndex compacted = state.getCompaction().getLatestIndex();
-    // The segments after the chunks were appended later, so only a chunk's timestamp can keep it.
-    ClusterClock clock = context.loop().getClock();
-    long oldestKeptMillis =
-        clock.getRetentionReference().subtractAge(config.retentionMs())
-            + clock.getStepOffsetMillis();
-    boolean isKept =
-        compacted.coversLogStart(replica.getLogStartOffset())
-            && compacted.chunks().stream()
-                .anyMatch(chunk -> chunk.maxTimestamp() >= oldestKeptMillis);
-    return isKept ? compacted.endOffset() : Long.MAX_VALUE;
+  public LossRecovery getLossRecovery() {
+    return retention;
   }
 
   /**

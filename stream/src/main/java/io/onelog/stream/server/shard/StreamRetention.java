@@ -1,0 +1,136 @@
+package io.onelog.stream.server.shard;
+
+import io.onelog.core.codec.WireWriter;
+import io.onelog.core.time.ClusterClock;
+import io.onelog.metadata.StreamConfig;
+import io.onelog.replication.LossRecovery;
+import io.onelog.replication.RemovedRecords;
+import io.onelog.replication.Replica;
+import io.onelog.replication.RetentionPolicy;
+import io.onelog.stream.record.RecordBatch;
+import io.onelog.stream.server.compaction.CompactedChunkIndex;
+import java.nio.ByteBuffer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What compaction and retained messages require of a stream shard's retention, and of its recovery
+ * from an accepted loss, which may take the copies that compaction has made.
+ */
+final class StreamRetention implements RetentionPolicy, LossRecovery {
+  private final StreamShardContext context;
+  private final Replica replica;
+  private final Supplier<StreamShardState> state;
+  private final Supplier<@Nullable EntryAppender> appender;
+  private final Supplier<StreamConfig> config;
+  private long compactionIndex;
+
+  /** {@code appender} supplies null unless the replica is a ready leader. */
+  StreamRetention(
+      StreamShardContext context,
+      Replica replica,
+      Supplier<StreamShardState> state,
+      Supplier<@Nullable EntryAppender> appender,
+      Supplier<StreamConfig> config) {
+    this.context = context;
+    this.replica = replica;
+    this.state = state;
+    this.appender = appender;
+    this.config = config;
+  }
+
+  void setCompactionIndex(long index) {
+    compactionIndex = index;
+  }
+
+  @Override
+  public long compactLog(StreamConfig stream) {
+    EntryAppender current = appender.get();
+    return current == null
+        ? state.get().getCompaction().getCoveredEndOffset(stream)
+        : context.compactor().compactLog(replica, createChunkAppender(current), stream);
+  }
+
+  private ChunkAppender createChunkAppender(EntryAppender current) {
+    return new ChunkAppender(
+        replica, state.get(), current, config, index -> compactionIndex = index);
+  }
+
+  @Override
+  public long getCompactionIndex() {
+    return compactionIndex;
+  }
+
+  @Override
+  public long getCompactedEndOffset() {
+    return state.get().getCompaction().getCoveredEndOffset(config.get());
+  }
+
+  @Override
+  public ByteBuffer encodeEmptyBatch(long baseOffset, int offsetCount, int leaderEpoch) {
+    return RecordBatch.encodeEmptyBatch(baseOffset, offsetCount, leaderEpoch);
+  }
+
+  @Override
+  public boolean toleratesLostEntries() {
+    return true;
+  }
+
+  @Override
+  public void onEntriesLost() {
+    EntryAppender current = appender.get();
+    if (current == null) {
+      state
+          .get()
+          .getCompactionPart()
+          .recordLostEntries(replica.getLogStartOffset(), new WireWriter());
+    } else {
+      createChunkAppender(current).appendLossRecord();
+    }
+  }
+
+  @Override
+  public boolean keepsCompactedRecords() {
+    return config.get().cleanup().isCompacted()
+        || state.get().getCompaction().getLatestIndex().coversLogStart(replica.getLogStartOffset());
+  }
+
+  @Override
+  public long prepareDeletion(long expiredOffset) {
+    EntryAppender current = appender.get();
+    if (current != null) {
+      current.prepareDeletion(expiredOffset);
+    }
+    return state.get().getRetainedPart().getSpans().findRequiredReadOffset(expiredOffset);
+  }
+
+  @Override
+  public long findFirstNeededOffset(long readOffset) {
+    return state.get().getRetainedPart().getSpans().findFirstNeededOffset(readOffset);
+  }
+
+  @Override
+  public RemovedRecords getRecordsAwaitingRemoval() {
+    return state.get().getCompaction().getRecordsAwaitingRemoval(replica.getLogStartOffset());
+  }
+
+  @Override
+  public long findOffsetAppendedSince(long timeMillis) {
+    return state.get().findOffsetAppendedSince(timeMillis, replica);
+  }
+
+  @Override
+  public long findLogStartLimit(StreamConfig stream) {
+    CompactedChunkIndex compacted = state.get().getCompaction().getLatestIndex();
+    // The segments after the chunks were appended later, so only a chunk's timestamp can keep it.
+    ClusterClock clock = context.loop().getClock();
+    long oldestKeptMillis =
+        clock.getRetentionReference().subtractAge(stream.retentionMs())
+            + clock.getStepOffsetMillis();
+    boolean isKept =
+        compacted.coversLogStart(replica.getLogStartOffset())
+            && compacted.chunks().stream()
+                .anyMatch(chunk -> chunk.maxTimestamp() >= oldestKeptMillis);
+    return isKept ? compacted.endOffset() : Long.MAX_VALUE;
+  }
+}
