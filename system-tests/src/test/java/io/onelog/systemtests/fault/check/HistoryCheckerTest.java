@@ -18,6 +18,8 @@ import io.onelog.systemtests.fault.history.Event.OffsetReported;
 import io.onelog.systemtests.fault.history.Event.OffsetsRequested;
 import io.onelog.systemtests.fault.history.Event.OutageEnded;
 import io.onelog.systemtests.fault.history.Event.OutageStarted;
+import io.onelog.systemtests.fault.history.Event.OutcomeRead;
+import io.onelog.systemtests.fault.history.Event.PresenceRead;
 import io.onelog.systemtests.fault.history.Event.Produced;
 import io.onelog.systemtests.fault.history.Event.Read;
 import io.onelog.systemtests.fault.history.Event.Rebalanced;
@@ -54,6 +56,7 @@ class HistoryCheckerTest {
   private final List<Event> events =
       new ArrayList<>(
           List.of(
+              new Event.Packet(DEVICE, true, "CONNECT", 0),
               new Connected(DEVICE, 0, false),
               new Subscribed(DEVICE, COMMAND_0.series()),
               new Assigned("a", GROUP),
@@ -77,6 +80,7 @@ class HistoryCheckerTest {
               new Read("kcat", "kcat", COMMANDS, 1, COMMAND_1),
               new ScanEnded("kcat", "commands"),
               new OutageEnded(),
+              new Event.Packet(DEVICE, true, "CONNECT", 0),
               new Connected(DEVICE, 1, true),
               new Sent(READING_0, true),
               new Sent(READING_1, false),
@@ -102,7 +106,13 @@ class HistoryCheckerTest {
               createFinalRead(READINGS, 1, READING_1),
               createFinalRead(READINGS, 2, READING_1),
               createFinalRead(COMMANDS, 0, COMMAND_0),
-              createFinalRead(COMMANDS, 1, COMMAND_1)));
+              createFinalRead(COMMANDS, 1, COMMAND_1),
+              new Event.EventScanStarted(),
+              new OutcomeRead(DEVICE, "delivered", COMMANDS, 0),
+              new OutcomeRead(DEVICE, "delivered", COMMANDS, 1),
+              new PresenceRead(DEVICE, "connected", 1, 0),
+              new PresenceRead(DEVICE, "disconnected", 1, 0),
+              new PresenceRead(DEVICE, "connected", 2, 1)));
 
   @Test
   void shouldAcceptValidHistory() {
@@ -136,7 +146,9 @@ class HistoryCheckerTest {
   void shouldRejectMissingLastDelivery() {
     events.removeIf(new Delivered(DEVICE, COMMAND_1, 1)::equals);
 
-    assertThat(findViolatedRules()).containsExactly(Rule.P3_EVERY_MESSAGE_REACHES_EVERY_READER);
+    assertThat(findViolatedRules())
+        .containsExactly(
+            Rule.P3_EVERY_MESSAGE_REACHES_EVERY_READER, Rule.EVENTS_OUTCOMES_MATCH_DELIVERIES);
   }
 
   @Test
@@ -214,6 +226,10 @@ class HistoryCheckerTest {
           insertBefore(new LoadStopped(), new LoginAnswered(DEVICE, 2, 0, true));
       case P6_CONNECTION_GETS_NO_DUPLICATE ->
           insertBefore(new FaultEnded(), new Delivered(DEVICE, COMMAND_1, 1));
+      case EVENTS_OUTCOMES_MATCH_DELIVERIES ->
+          events.add(new OutcomeRead(DEVICE, "delivered", COMMANDS, 1));
+      case EVENTS_PRESENCE_MATCHES_CONNECTIONS ->
+          events.remove(new PresenceRead(DEVICE, "disconnected", 1, 0));
     }
   }
 
