@@ -1,5 +1,6 @@
 package io.onelog.replication;
 
+import io.onelog.replication.remote.PrefetchStatus;
 import io.onelog.storage.IoClass;
 import java.util.function.LongConsumer;
 
@@ -36,6 +37,17 @@ public interface RecordSource {
    * is repaired from a peer and never served. The listener never runs during the call.
    */
   void readRecords(long offset, int maxBytes, IoClass ioClass, ReadListener listener);
+
+  /**
+   * Starts to load what {@link #readRecords} would need from the object store. A reader that must
+   * not wait for the store reads only after {@link PrefetchStatus#READY}.
+   *
+   * @param onChange after any other result, it runs once when another call is worthwhile. Equal
+   *     listeners of one offset run once together.
+   */
+  default PrefetchStatus prefetchRecords(long offset, int maxBytes, Runnable onChange) {
+    return PrefetchStatus.READY;
+  }
 
   /**
    * Gives {@code callback} the base offset of the first retained, committed entry with a record at

@@ -3,6 +3,8 @@ package io.onelog.replication;
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.VersionGate;
 import io.onelog.core.time.AppendTime;
+import io.onelog.replication.remote.CandidateSpans;
+import io.onelog.replication.remote.RecordQuery;
 import io.onelog.replication.remote.RemoteIndex;
 import io.onelog.storage.Entry;
 import io.onelog.storage.SegmentSummary;
@@ -165,6 +167,15 @@ public interface Replica extends RecordSource {
   /** As {@link #getSegments}, preceded on a leader by the ranges that only the store holds. */
   default List<SegmentSummary> listSegmentsOfBothTiers() {
     return getSegments();
+  }
+
+  /**
+   * Searches the indexes of the objects from {@code fromOffset}, which must be below {@link
+   * #getLocalStartOffset}. {@code callback} gets null if the store cannot be read at present.
+   */
+  default void findRemoteSpans(
+      RecordQuery query, long fromOffset, Consumer<@Nullable CandidateSpans> callback) {
+    callback.accept(CandidateSpans.ofUnindexed(fromOffset, getLocalStartOffset()));
   }
 
   /** Returns this replica's segments, oldest first. Other replicas divide the log differently. */

@@ -1,5 +1,6 @@
 package io.onelog.replication;
 
+import io.onelog.replication.remote.PrefetchStatus;
 import io.onelog.storage.IoClass;
 import java.util.function.LongConsumer;
 
@@ -59,6 +60,11 @@ public final class VisibleRecords {
     } else {
       listener.onReadCompleted(nextOffset);
     }
+  }
+
+  /** See {@link RecordSource#prefetchRecords}. */
+  public PrefetchStatus prefetchRecords(long offset, int maxBytes, Runnable onChange) {
+    return source.prefetchRecords(offset, maxBytes, onChange);
   }
 
   /** See {@link RecordSource#findOffsetByTimestamp}. */

@@ -10,6 +10,14 @@ import java.util.Set;
 
 /** The fetches that found no records, indexed by shard so that a commit visits only its own. */
 final class FetchWaiters {
+  /** Equal for one shard, so that repeated fetches add one listener to a load. */
+  private record ShardWaker(FetchWaiters waiters, ShardId shardId) implements Runnable {
+    @Override
+    public void run() {
+      List.copyOf(waiters.fetchesByShard.getOrDefault(shardId, Set.of())).forEach(LoopFetch::wake);
+    }
+  }
+
   private final Set<LoopFetch> fetches = new LinkedHashSet<>();
   private final Map<ShardId, Set<LoopFetch>> fetchesByShard = new HashMap<>();
 
@@ -43,6 +51,11 @@ final class FetchWaiters {
       }
     }
     woken.forEach(LoopFetch::wake);
+  }
+
+  /** Returns a task that wakes the fetches of {@code shardId}. */
+  Runnable createWaker(ShardId shardId) {
+    return new ShardWaker(this, shardId);
   }
 
   void wakeAll() {

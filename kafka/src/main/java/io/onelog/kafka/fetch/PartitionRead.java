@@ -17,6 +17,7 @@ import io.onelog.replication.ReadListener;
 import io.onelog.replication.RecordSource;
 import io.onelog.replication.Replica;
 import io.onelog.replication.VisibleRecords;
+import io.onelog.replication.remote.PrefetchStatus;
 import io.onelog.storage.Entry;
 import io.onelog.storage.IoClass;
 import io.onelog.stream.record.RecordBatch;
@@ -37,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 final class PartitionRead implements StreamedRecords {
   /** The result of the latest {@link #inspectLog}. */
   enum Status {
-    /** Nothing to send yet. It may carry an error, which an election is about to change. */
+    /** Nothing to send yet. It may carry an error, which an election or a retry may change. */
     WAITING,
     /** An error to send now. */
     FAILED,
@@ -46,7 +47,7 @@ final class PartitionRead implements StreamedRecords {
 
     /** The offset exceeds the log end, which is an error only if this node still leads. */
     BEYOND_END,
-    /** The records are on disk only. */
+    /** The records are on disk, or loaded from the object store but still compressed. */
     COLD,
     /** Records exist, and as many as fit the limits are selected. */
     AVAILABLE
@@ -239,6 +240,9 @@ final class PartitionRead implements StreamedRecords {
             inspectReplica(granted, reader.sharedReads(), remainingBytes, isResponseEmpty);
           }
         } while (startOffset > inspectedOffset);
+        if (status == Status.COLD) {
+          awaitObjectStore(reader.waiters());
+        }
       }
     }
   }
@@ -286,6 +290,17 @@ final class PartitionRead implements StreamedRecords {
       skippedBatch =
           new EmptyBatch(RecordBatch.encodeEmptyBatch(baseOffset - 1, 1, replica.getLeaderEpoch()));
     }
+  }
+
+  /**
+   * Records that are still in the object store count as absent, so that they hold neither a permit
+   * for cold reads nor the response of the other partitions.
+   */
+  private void awaitObjectStore(FetchWaiters waiters) {
+    PrefetchStatus prefetch =
+        getRecords().prefetchRecords(startOffset, getMaxBytes(), waiters.createWaker(shardId));
+    status = prefetch == PrefetchStatus.READY ? Status.COLD : Status.WAITING;
+    error = prefetch == PrefetchStatus.FAILED ? Errors.KAFKA_STORAGE_ERROR : Errors.NONE;
   }
 
   /** Settles {@link Status#BEYOND_END}. A deposed leader's log may merely be short. */

@@ -4,6 +4,7 @@ import io.onelog.core.loop.EventLoop;
 import io.onelog.replication.EntryVisitor;
 import io.onelog.replication.ReadListener;
 import io.onelog.replication.Replica;
+import io.onelog.replication.remote.PrefetchStatus;
 import io.onelog.storage.Entry;
 import io.onelog.storage.IoClass;
 import io.onelog.storage.ReadCallback;
@@ -87,6 +88,13 @@ public final class CommittedLogReader {
             callback -> log.readByOffset(offset, maxBytes, ioClass, callback),
             new ReadHandlers(entriesHandler, notFoundHandler, listener::onReadFailed))
         .startRead();
+  }
+
+  /** See {@link Replica#prefetchRecords}. */
+  public PrefetchStatus prefetchRecords(long offset, int maxBytes, Runnable onChange) {
+    return isEvicted(offset)
+        ? remoteTier.prefetch(offset, maxBytes, onChange)
+        : PrefetchStatus.READY;
   }
 
   /** Returns whether only the object store holds the record at {@code offset}. */

@@ -6,6 +6,9 @@ import io.onelog.metadata.TieringConfig;
 import io.onelog.replication.ShardStateMachine;
 import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.protocol.SnapshotChunk.LogOrigin;
+import io.onelog.replication.remote.CandidateSpans;
+import io.onelog.replication.remote.PrefetchStatus;
+import io.onelog.replication.remote.RecordQuery;
 import io.onelog.replication.remote.RemoteIndex;
 import io.onelog.replication.remote.RemoteLogReader;
 import io.onelog.replication.remote.RemoteStore;
@@ -17,6 +20,7 @@ import io.onelog.storage.SegmentSummary;
 import io.onelog.storage.ShardLog;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's view of its uploaded entries, and the choice of the local copies that it can spare.
@@ -177,16 +181,39 @@ public final class RemoteTier {
    * As {@link RemoteLogReader#findByTimestamp}, in the ranges that the disk does not hold whole.
    */
   void findByTimestamp(long timestamp, long minOffset, ReadCallback callback) {
-    RemoteIndex evicted =
-        new RemoteIndex(
-            appliedIndex.startOffset(),
-            appliedIndex.ranges().stream()
-                .filter(range -> range.entries().baseOffset() < log.getStartOffset())
-                .toList());
+    RemoteIndex evicted = getEvictedIndex();
     startRead(
         callback,
         reader ->
             reader.findByTimestamp(log.getShardId(), evicted, timestamp, minOffset, callback));
+  }
+
+  /** As {@link RemoteLogReader#prefetch}. */
+  PrefetchStatus prefetch(long offset, int maxBytes, Runnable onChange) {
+    RemoteStore store = context.getRemoteStore();
+    return store == null
+        ? PrefetchStatus.FAILED
+        : store.reader().prefetch(log.getShardId(), appliedIndex, offset, maxBytes, onChange);
+  }
+
+  /** As {@link RemoteLogReader#findSpans}, in the ranges that the disk does not hold whole. */
+  public void findSpans(
+      RecordQuery query, long fromOffset, Consumer<@Nullable CandidateSpans> callback) {
+    RemoteStore store = context.getRemoteStore();
+    RemoteIndex evicted = getEvictedIndex();
+    if (store == null || fromOffset >= evicted.getEndOffset()) {
+      context.getLoop().execute(() -> callback.accept(null));
+    } else {
+      store.reader().findSpans(log.getShardId(), evicted, query, fromOffset, callback);
+    }
+  }
+
+  private RemoteIndex getEvictedIndex() {
+    return new RemoteIndex(
+        appliedIndex.startOffset(),
+        appliedIndex.ranges().stream()
+            .filter(range -> range.entries().baseOffset() < log.getStartOffset())
+            .toList());
   }
 
   private void startRead(ReadCallback callback, Consumer<RemoteLogReader> read) {

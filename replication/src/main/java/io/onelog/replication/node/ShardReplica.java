@@ -20,6 +20,9 @@ import io.onelog.replication.leader.LeaderState;
 import io.onelog.replication.log.CommittedLogReader;
 import io.onelog.replication.log.EpochHistories;
 import io.onelog.replication.log.ReplicaLog;
+import io.onelog.replication.remote.CandidateSpans;
+import io.onelog.replication.remote.PrefetchStatus;
+import io.onelog.replication.remote.RecordQuery;
 import io.onelog.replication.remote.RemoteIndex;
 import io.onelog.storage.IoClass;
 import io.onelog.storage.SegmentSummary;
@@ -301,6 +304,17 @@ final class ShardReplica implements Replica {
   @Override
   public void readRecords(long offset, int maxBytes, IoClass ioClass, ReadListener listener) {
     reader.readRecords(offset, maxBytes, ioClass, listener);
+  }
+
+  @Override
+  public PrefetchStatus prefetchRecords(long offset, int maxBytes, Runnable onChange) {
+    return reader.prefetchRecords(offset, maxBytes, onChange);
+  }
+
+  @Override
+  public void findRemoteSpans(
+      RecordQuery query, long fromOffset, Consumer<@Nullable CandidateSpans> callback) {
+    log.getRemoteTier().findSpans(query, fromOffset, callback);
   }
 
   @Override

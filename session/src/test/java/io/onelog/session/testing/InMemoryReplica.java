@@ -207,13 +207,21 @@ final class InMemoryReplica implements Replica {
 
   @Override
   public long readCachedRecords(long offset, int maxBytes, EntryVisitor visitor) {
-    return shard.cached ? visitEntries(offset, maxBytes, visitor) : CACHE_MISS;
+    return shard.cached && offset >= shard.localStartOffset
+        ? visitEntries(offset, maxBytes, visitor)
+        : CACHE_MISS;
   }
 
   @Override
   public void readRecords(long offset, int maxBytes, IoClass ioClass, ReadListener listener) {
     owner.loop.schedule(
-        IO_DELAY, () -> listener.onReadCompleted(visitEntries(offset, maxBytes, listener)));
+        offset < shard.localStartOffset ? shard.storeDelay : IO_DELAY,
+        () -> listener.onReadCompleted(visitEntries(offset, maxBytes, listener)));
+  }
+
+  @Override
+  public long getLocalStartOffset() {
+    return Math.max(shard.logStartOffset, shard.localStartOffset);
   }
 
   @Override

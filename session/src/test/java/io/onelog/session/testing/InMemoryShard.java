@@ -38,6 +38,8 @@ public final class InMemoryShard {
   int leaderEpoch = 1;
   int commitIndex;
   long logStartOffset;
+  long localStartOffset;
+  Duration storeDelay = Duration.ZERO;
   boolean cached = true;
   boolean writable = true;
   boolean leaderAvailable = true;
@@ -221,5 +223,15 @@ public final class InMemoryShard {
             replicas.values().forEach(InMemoryReplica::notifyCommit);
           }
         });
+  }
+
+  /** Moves the committed records to an object store. */
+  public void evictRecords() {
+    localStartOffset = getEndOffset(commitIndex);
+  }
+
+  /** Sets how long each later read of an evicted record takes. */
+  public void setStoreDelay(Duration delay) {
+    storeDelay = delay;
   }
 }

@@ -126,6 +126,18 @@ public final class SessionCluster {
     return new MqttMessage(topic, qos, false, payload.getBytes(UTF_8), MessageProperties.NONE);
   }
 
+  /** Lets the running processes use the newest formats. */
+  public void activateNewestVersion() {
+    Stream.concat(nodes.stream(), gateways.stream())
+        .forEach(
+            member ->
+                member
+                    .getProcess()
+                    .getEnvironment()
+                    .getVersionGate()
+                    .markActive(ClusterVersion.NEWEST));
+  }
+
   public Simulator getSimulator() {
     return simulator;
   }

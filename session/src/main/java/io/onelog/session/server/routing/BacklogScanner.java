@@ -24,9 +24,10 @@ final class BacklogScanner {
 
   /**
    * Searches share a scan only with those of a similar cost. A session that is slightly behind
-   * therefore never waits for a pass over a long log.
+   * therefore never waits for a pass over a long log, nor one with local records for the object
+   * store.
    */
-  private record ScanKey(ShardId source, boolean readsAllKeys, int lengthClass) {}
+  private record ScanKey(ShardId source, boolean readsAllKeys, int lengthClass, boolean isRemote) {}
 
   private final EventLoop loop;
   private final SubscriptionIndex index;
@@ -50,7 +51,12 @@ final class BacklogScanner {
     long relativeLength = (search.endOffset - search.fromOffset) / SHORT_SEARCH_LENGTH;
     int lengthClass =
         Math.ceilDiv(Long.SIZE - Long.numberOfLeadingZeros(relativeLength), BITS_PER_LENGTH_CLASS);
-    ScanKey key = new ScanKey(source, search.filters.keyHashes() == null, lengthClass);
+    ScanKey key =
+        new ScanKey(
+            source,
+            search.filters.keyHashes() == null,
+            lengthClass,
+            reader.isRemote(source, search.fromOffset));
     scans.computeIfAbsent(key, this::startScan).addSearch(search);
   }
 
@@ -61,7 +67,13 @@ final class BacklogScanner {
 
   private SharedScan startScan(ScanKey key) {
     scheduleScan(key);
-    return new SharedScan(loop, index, reader, key.source(), () -> scheduleScan(key));
+    return new SharedScan(
+        loop,
+        index,
+        reader,
+        key.source(),
+        () -> scheduleScan(key),
+        key.isRemote() ? null : search -> addSearch(key.source(), search));
   }
 
   private void scheduleScan(ScanKey key) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
@@ -40,7 +41,13 @@ final class LogReadQueue {
           Comparator.comparing((Request request) -> request.task().source())
               .thenComparingLong(request -> request.getOffsets()[0])
               .thenComparingLong(Request::sequence));
+  private final Consumer<ReadTask> taskRouter;
   private long nextSequence;
+
+  /** {@code taskRouter} queues the parts of a merged task that is split again. */
+  LogReadQueue(Consumer<ReadTask> taskRouter) {
+    this.taskRouter = taskRouter;
+  }
 
   boolean isEmpty() {
     return requests.isEmpty();
@@ -73,8 +80,10 @@ final class LogReadQueue {
         () -> merged.stream().anyMatch(request -> request.task().isNeeded().getAsBoolean()),
         page -> distributePage(page, merged),
         null,
+        () -> merged.forEach(request -> taskRouter.accept(request.task())),
         0,
-        false);
+        false,
+        oldest.task().isRemote());
   }
 
   private void addRequest(Request request) {

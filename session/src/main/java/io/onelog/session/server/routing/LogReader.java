@@ -23,6 +23,7 @@ import io.onelog.transport.Messenger;
 import io.onelog.transport.PeerListener;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,12 +31,13 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads committed records from stream shards on any node, with a limit on reads in flight. The
  * reads of backlog scans have their own queue, and at most half of that limit. A read is retried
  * until it succeeds; retries also try the followers, so that inboxes are delivered while a shard
- * has no leader.
+ * has no leader. Reads that need the object store have a queue and a limit of their own.
  */
 public final class LogReader {
   private record Attempt(ReadTask task, Endpoint replica, long deadlineNanos) {}
@@ -58,8 +60,8 @@ public final class LogReader {
   private final CoalescingTimer frameTimer;
   private final Counter reads;
   private final Counter retries;
-  private final LogReadQueue waiting = new LogReadQueue();
-  private final LogReadQueue waitingScans = new LogReadQueue();
+  private final LogReadQueue waiting = new LogReadQueue(this::addTask);
+  private final LogReadQueue waitingScans = new LogReadQueue(this::addTask);
   private final List<ReadTask> failed = new ArrayList<>();
   private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
   private final ReadCache cache;
@@ -67,7 +69,12 @@ public final class LogReader {
   private final SupersededMessageFilter supersededFilter;
 
   /** The reads that have met a large message. One of them at a time continues. */
-  private final LogReadQueue waitingLarge = new LogReadQueue();
+  private final LogReadQueue waitingLarge = new LogReadQueue(this::addTask);
+
+  private final LogReadQueue waitingRemote = new LogReadQueue(this::addTask);
+
+  /** By source, an offset below which a replica has reported that it needs the object store. */
+  private final Map<ShardId, Long> localStartOffsets = new HashMap<>();
 
   private final BudgetedJob sendJob;
   private final LargeReadPermit largeReadPermit;
@@ -114,6 +121,9 @@ public final class LogReader {
         metadata -> {
           // A stream may have been deleted, or have lost records.
           cache.clear();
+          localStartOffsets
+              .keySet()
+              .removeIf(source -> metadata.isStreamDeleted(source.streamId()));
           failAttempts(attempt -> !metadata.isAlive(attempt.replica().nodeId()));
         });
   }
@@ -152,8 +162,7 @@ public final class LogReader {
       BooleanSupplier isNeeded,
       Consumer<MessagePage> callback) {
 
-    waiting.addTask(new ReadTask(source, selection, isNeeded, callback, null, 0, false));
-    sendTimer.request();
+    addTask(new ReadTask(source, selection, isNeeded, callback, null, null, 0, false, false));
   }
 
   /** Answers {@code search} from reads that it shares with other sessions, after this call. */
@@ -161,15 +170,36 @@ public final class LogReader {
     scanner.addSearch(source, search);
   }
 
-  /** As {@link #readRecords}, and calls {@code onFailure} before each retry. */
+  /**
+   * Returns whether a read of {@code source} at {@code offset} is known to need the object store.
+   */
+  boolean isRemote(ShardId source, long offset) {
+    return offset < localStartOffsets.getOrDefault(source, 0L);
+  }
+
+  /**
+   * As {@link #readRecords}, and calls {@code onFailure} before each retry.
+   *
+   * @param splitter if not null, it replaces a read that turns out to need the object store
+   */
   void readScanPage(
       ShardId source,
       Selection selection,
       BooleanSupplier isNeeded,
       Consumer<MessagePage> callback,
-      Runnable onFailure) {
-    waitingScans.addTask(new ReadTask(source, selection, isNeeded, callback, onFailure, 0, false));
-    sendTimer.request();
+      Runnable onFailure,
+      @Nullable Runnable splitter) {
+    addTask(
+        new ReadTask(
+            source,
+            selection,
+            isNeeded,
+            callback,
+            onFailure,
+            splitter,
+            0,
+            false,
+            splitter == null));
   }
 
   /** Repeats the reads that have failed or timed out. */
@@ -177,17 +207,39 @@ public final class LogReader {
     long nowNanos = loop.getMonotonicNanos();
     failAttempts(attempt -> nowNanos >= attempt.deadlineNanos());
     if (!failed.isEmpty()) {
-      failed.forEach(task -> getQueue(task).addTask(task));
+      List<ReadTask> tasks = List.copyOf(failed);
       failed.clear();
-      sendTimer.request();
+      tasks.forEach(this::addTask);
     }
+  }
+
+  /** A task for several sessions is split, so that those with local records do not wait for it. */
+  private void addTask(ReadTask task) {
+    Runnable splitter = task.splitter();
+    if (task.isRemote()
+        || !isRemote(task.source(), task.selection().fromOffset())
+        || !task.selection().selectsLogMessages()) {
+      getQueue(task).addTask(task);
+    } else if (splitter == null) {
+      waitingRemote.addTask(task.asRemote());
+    } else if (task.isNeeded().getAsBoolean()) {
+      splitter.run();
+    }
+    sendTimer.request();
   }
 
   private LogReadQueue getQueue(ReadTask task) {
     if (task.isLarge()) {
       return waitingLarge;
     }
+    if (task.isRemote()) {
+      return waitingRemote;
+    }
     return task.isScan() ? waitingScans : waiting;
+  }
+
+  private long countAttempts(Predicate<ReadTask> filter) {
+    return attempts.values().stream().map(Attempt::task).filter(filter).count();
   }
 
   /** Scans and other reads alternate. No scan reads while the pages of others await processing. */
@@ -199,8 +251,7 @@ public final class LogReader {
         !waitingScans.isEmpty()
             && (waiting.isEmpty() || !wasLastReadScan)
             && scanner.isIdle()
-            && 2 * attempts.values().stream().filter(attempt -> attempt.task().isScan()).count()
-                < maxReadsInFlight;
+            && 2 * countAttempts(task -> task.isScan() && !task.isRemote()) < maxReadsInFlight;
     return isScanNext ? waitingScans : waiting;
   }
 
@@ -215,8 +266,12 @@ public final class LogReader {
           });
     }
     LogReadQueue queue = selectNextQueue();
-    if (queue.isEmpty() || attempts.size() >= maxReadsInFlight) {
-      return false;
+    long remoteAttemptCount = localStartOffsets.isEmpty() ? 0 : countAttempts(ReadTask::isRemote);
+    if (queue.isEmpty() || attempts.size() - remoteAttemptCount >= maxReadsInFlight) {
+      if (waitingRemote.isEmpty() || remoteAttemptCount >= maxReadsInFlight || !scanner.isIdle()) {
+        return false;
+      }
+      queue = waitingRemote;
     }
     ReadTask task = queue.removeTask();
     wasLastReadScan = task.isScan();
@@ -268,7 +323,7 @@ public final class LogReader {
     int wordCount = selection.offsets().length + selection.filter().words().length;
     batcher.addItem(
         replica,
-        new ReadFrame.Read(lastReadId, task.source(), selection, task.isLarge()),
+        new ReadFrame.Read(lastReadId, task.source(), selection, task.isLarge(), task.isRemote()),
         READ_OVERHEAD_BYTES + (long) wordCount * Long.BYTES);
     frameTimer.request();
   }
@@ -290,6 +345,9 @@ public final class LogReader {
     MessagePage page = result.page();
     if (result.hasLargeMessage()) {
       waitingLarge.addTask(task.withAttempt(task.attemptCount(), true));
+    } else if (result.localStartOffset() > 0) {
+      localStartOffsets.merge(task.source(), result.localStartOffset(), Math::max);
+      addTask(task);
     } else if (page == null) {
       retryLater(attempt.task());
     } else if (attempt.task().isNeeded().getAsBoolean()) {
@@ -311,7 +369,8 @@ public final class LogReader {
 
   private void retryLater(ReadTask task) {
     retries.increment();
-    failed.add(task.withAttempt(task.attemptCount() + 1, task.isLarge()));
+    // The permit for large messages must not wait for a store that has just failed.
+    failed.add(task.withAttempt(task.attemptCount() + 1, task.isLarge() && !task.isRemote()));
     if (task.onScanFailure() != null) {
       task.onScanFailure().run();
     }

@@ -10,6 +10,8 @@ import io.onelog.session.server.protocol.Selection;
 import io.onelog.session.server.state.SubscriptionIndex;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +63,7 @@ final class SharedScan {
   private final LogReader reader;
   private final ShardId source;
   private final Runnable onRunnable;
+  private final @Nullable Consumer<BacklogSearch> regrouper;
 
   /** The searches that the reads are for, in order of joining. */
   private final Set<BacklogSearch> joined = new LinkedHashSet<>();
@@ -85,13 +89,20 @@ final class SharedScan {
   private int purgeThreshold;
   private @Nullable MatchedPage page;
 
-  /** Creates a scan that calls {@code onRunnable} whenever it leaves {@link State#READING}. */
+  /**
+   * Creates a scan that calls {@code onRunnable} whenever it leaves {@link State#READING}.
+   *
+   * @param regrouper null if the scan may wait for the object store. Otherwise it gets back all
+   *     searches when a read would.
+   */
   SharedScan(
       EventLoop loop,
       SubscriptionIndex index,
       LogReader reader,
       ShardId source,
-      Runnable onRunnable) {
+      Runnable onRunnable,
+      @Nullable Consumer<BacklogSearch> regrouper) {
+    this.regrouper = regrouper;
     this.loop = loop;
     this.index = index;
     this.reader = reader;
@@ -208,7 +219,21 @@ final class SharedScan {
         Selection.ofRange(nextOffset, endOffset, createKeyFilter(), (int) messageLimit),
         () -> readNumber == finishedReadCount,
         this::finishRead,
-        this::endPassIfBlocking);
+        this::endPassIfBlocking,
+        regrouper == null ? null : () -> loop.execute(this::regroupSearches));
+  }
+
+  private void regroupSearches() {
+    List<BacklogSearch> searches = new ArrayList<>(joined);
+    searches.addAll(currentPass);
+    searches.addAll(nextPass);
+    List.of(joined, currentPass, nextPass).forEach(Collection::clear);
+    joinedByFilter.clear();
+    passEndOffset = 0;
+    finishedReadCount++;
+    loop.getWorkBudget().charge(searches.size() / SEARCHES_PER_WORK_UNIT);
+    searches.forEach(requireNonNull(regrouper));
+    onRunnable.run();
   }
 
   private KeyFilter createKeyFilter() {

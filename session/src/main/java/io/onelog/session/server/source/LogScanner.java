@@ -16,6 +16,7 @@ import io.onelog.metadata.TopicTemplate;
 import io.onelog.replication.ReadListener;
 import io.onelog.replication.Replica;
 import io.onelog.replication.VisibleRecords;
+import io.onelog.replication.remote.PrefetchStatus;
 import io.onelog.session.SessionConfig;
 import io.onelog.session.protocol.MessageSizes;
 import io.onelog.session.server.protocol.KeyFilter;
@@ -170,14 +171,24 @@ final class LogScanner {
     startScan(replica, selection, selector, candidates, budget, callback);
   }
 
-  /** As {@link #scanLog}, for the records of a range that {@code selector} accepts. */
+  /**
+   * As {@link #scanLog}, for the records of a range that {@code selector} accepts. It does not wait
+   * for the object store: the page is then null, and {@code onLoaded} runs when to try again.
+   */
   void scanRange(
       Replica replica,
       long fromOffset,
       long endOffset,
       RecordSelector selector,
       Budget budget,
+      Runnable onLoaded,
       Consumer<@Nullable MessagePage> callback) {
+    VisibleRecords records = VisibleRecords.ofOriginals(replica);
+    long startOffset = Math.max(fromOffset, records.getStartOffset());
+    if (records.prefetchRecords(startOffset, maxReplyBytes, onLoaded) != PrefetchStatus.READY) {
+      callback.accept(null);
+      return;
+    }
     Selection range =
         Selection.ofRange(fromOffset, endOffset, KeyFilter.ALL_KEYS, Integer.MAX_VALUE);
     startScan(replica, range, selector, CandidateFinder.ALL_OFFSETS, budget, callback);

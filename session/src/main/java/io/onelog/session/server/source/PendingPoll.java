@@ -2,6 +2,7 @@ package io.onelog.session.server.source;
 
 import io.onelog.core.ShardId;
 import io.onelog.replication.Replica;
+import io.onelog.replication.VisibleRecords;
 import io.onelog.session.server.protocol.KeyFilter;
 import io.onelog.session.server.protocol.KeyHashes;
 import io.onelog.session.server.protocol.MessagePage;
@@ -194,6 +195,7 @@ final class PendingPoll {
                 getScanEndOffset(slot),
                 createSelector(poll.shardIndexes()[slot]),
                 budget,
+                source.getResumeTask(),
                 page -> finishScan(slot, page));
       }
     }
@@ -242,7 +244,7 @@ final class PendingPoll {
       return;
     }
     // The earliest offset that is correct lets a subscription see the publishes that race with it.
-    long commitOffset = replica.getCommitOffset();
+    long commitOffset = VisibleRecords.ofOriginals(replica).getEndOffset();
     confirmingSlots.set(slot);
     replica.confirmLeadership(
         confirmed -> {
@@ -354,7 +356,8 @@ final class PendingPoll {
   private @Nullable Replica findReadableReplica(int slot) {
     Replica replica = positions[slot] == Poll.NO_OFFSET ? null : findReplica(slot);
     return replica != null
-            && Math.min(replica.getCommitOffset(), getScanEndOffset(slot)) > positions[slot]
+            && Math.min(VisibleRecords.ofOriginals(replica).getEndOffset(), getScanEndOffset(slot))
+                > positions[slot]
             && replica.canServeReads()
         ? replica
         : null;

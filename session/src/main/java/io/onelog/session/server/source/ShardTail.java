@@ -24,6 +24,7 @@ final class ShardTail {
   private final PollIndex index;
 
   private final List<PendingPoll> matchingPolls = new ArrayList<>();
+  private final Runnable scanTask = this::scanNewRecords;
 
   /** The selected records of the running scan, in log order. */
   private final List<Match> matches = new ArrayList<>();
@@ -79,6 +80,7 @@ final class ShardTail {
         scanEndOffset,
         (record, _) -> matchRecord(record),
         scanner.createBudget(),
+        scanTask,
         this::finishScan);
   }
 

@@ -12,6 +12,7 @@ import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataView;
 import io.onelog.replication.Replica;
 import io.onelog.replication.ReplicaManager;
+import io.onelog.replication.VisibleRecords;
 import io.onelog.session.SessionConfig;
 import io.onelog.session.protocol.MessageSizes;
 import io.onelog.session.protocol.SessionFrameBatcher;
@@ -159,12 +160,21 @@ public final class SourceService {
       readRetained(peer, read, replica);
     } else if (replica == null
         || !replica.canServeReads()
-        || replica.getCommitOffset() <= read.selection().fromOffset()) {
+        || VisibleRecords.ofOriginals(replica).getEndOffset() <= read.selection().fromOffset()) {
       sendResult(peer, read, null);
+    } else if (!read.allowsRemoteRead() && needsObjectStore(replica, read.selection())) {
+      results.addItem(
+          peer, new ReadFrame.Result(read.readId(), null, false, replica.getLocalStartOffset()), 0);
+      resultTimer.request();
     } else {
       scanner.scanLog(
           replica, read.selection(), scanner.createBudget(), page -> sendResult(peer, read, page));
     }
+  }
+
+  private static boolean needsObjectStore(Replica replica, Selection selection) {
+    return Math.max(selection.fromOffset(), VisibleRecords.ofOriginals(replica).getStartOffset())
+        < replica.getLocalStartOffset();
   }
 
   private void readRetained(Endpoint peer, ReadFrame.Read read, Replica replica) {
@@ -211,9 +221,9 @@ public final class SourceService {
       loop.getWorkBudget().exhaust();
     }
     if (isLarge && !read.allowsLargeMessage()) {
-      results.addItem(peer, new ReadFrame.Result(read.readId(), null, true), 0);
+      results.addItem(peer, new ReadFrame.Result(read.readId(), null, true, 0), 0);
     } else {
-      results.addItem(peer, new ReadFrame.Result(read.readId(), page, false), sizes.getSum());
+      results.addItem(peer, new ReadFrame.Result(read.readId(), page, false, 0), sizes.getSum());
     }
     resultTimer.request();
   }

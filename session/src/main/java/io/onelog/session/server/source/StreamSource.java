@@ -53,6 +53,7 @@ final class StreamSource {
   private final Int2ObjectHashMap<ShardTail> tailsByShardIndex = new Int2ObjectHashMap<>();
   private final Queue<PendingPoll> pollsWithMessages = new ArrayDeque<>();
   private final CoalescingTimer replyTimer;
+  private final Runnable resumeTask = this::resumeScans;
 
   StreamSource(int streamId, Context context) {
     this.streamId = streamId;
@@ -116,6 +117,11 @@ final class StreamSource {
     if (!scanningPolls.isEmpty()) {
       List.copyOf(scanningPolls).forEach(PendingPoll::scanShards);
     }
+  }
+
+  /** Returns the one task that calls {@link #resumeScans}. */
+  Runnable getResumeTask() {
+    return resumeTask;
   }
 
   /** Has the tails of its shards serve {@code poll} from its {@code positions} on. */

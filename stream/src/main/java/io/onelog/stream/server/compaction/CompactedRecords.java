@@ -5,6 +5,7 @@ import io.onelog.replication.EntryVisitor;
 import io.onelog.replication.ReadListener;
 import io.onelog.replication.RecordSource;
 import io.onelog.replication.Replica;
+import io.onelog.replication.remote.PrefetchStatus;
 import io.onelog.storage.IoClass;
 import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.record.SparseBatchWriter;
@@ -117,6 +118,11 @@ public final class CompactedRecords implements RecordSource {
         new ChunkContents(times, writer.finish()),
         listener);
     return true;
+  }
+
+  @Override
+  public PrefetchStatus prefetchRecords(long offset, int maxBytes, Runnable onChange) {
+    return log.prefetchRecords(offset, maxBytes, onChange);
   }
 
   @Override
