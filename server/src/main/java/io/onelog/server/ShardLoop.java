@@ -10,11 +10,15 @@ import io.onelog.metadata.MetadataClient;
 import io.onelog.replication.Replica;
 import io.onelog.replication.RetentionGuard;
 import io.onelog.replication.node.ReplicationService;
+import io.onelog.server.admin.ShardLoopAccess;
 import io.onelog.server.config.ModuleConfigs;
 import io.onelog.session.server.SessionService;
 import io.onelog.storage.LogStore;
 import io.onelog.stream.record.Decompressor;
 import io.onelog.stream.server.StreamService;
+import io.onelog.tiering.keys.KeyIndexConfig;
+import io.onelog.tiering.keys.KeyIndexFiles;
+import io.onelog.tiering.keys.KeyIndexer;
 import io.onelog.transport.Messenger;
 import java.util.List;
 
@@ -68,6 +72,13 @@ record ShardLoop(
             new GatewayLeaseGranter(environment.loop(), messenger, metadata, replication))
         .start();
     return new ShardLoop(environment, messenger, metadata, replication, streams);
+  }
+
+  /** Starts the index by key, and returns the parts that queries use. */
+  ShardLoopAccess startQueryAccess(KeyIndexConfig config, KeyIndexFiles files) {
+    KeyIndexer indexer =
+        new KeyIndexer(environment, config, files, replication, metadata, KafkaDecompressor::new);
+    return new ShardLoopAccess(getLoop(), replication, streams, indexer);
   }
 
   EventLoop getLoop() {

@@ -24,6 +24,7 @@ import io.onelog.session.server.source.UnreadRecordGuard;
 import io.onelog.storage.log.SharedStore;
 import io.onelog.storage.log.WalMark;
 import io.onelog.tiering.TieringService;
+import io.onelog.tiering.keys.KeyIndexFiles;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.NetworkMessenger;
 import java.io.IOException;
@@ -101,6 +102,9 @@ final class StorageRole {
                 config.nodeId(),
                 fileSystem::createExecutor,
                 config.objectStore().isReadOnly());
+    KeyIndexFiles keyIndexFiles =
+        new KeyIndexFiles(mainLoop, fileSystem, metadata.getClient(), config.nodeId());
+    List<ShardLoopAccess> loopAccesses = new ArrayList<>();
     List<Endpoint> endpoints = messenger.listShardEndpoints(config.nodeId());
     for (int index = 0; index < endpoints.size(); index++) {
       Endpoint endpoint = endpoints.get(index);
@@ -124,16 +128,12 @@ final class StorageRole {
         tiering.addLoop(loopEnvironment, shardLoop.replication(), KafkaDecompressor::new);
       }
       shardLoops.add(shardLoop);
+      loopAccesses.add(shardLoop.startQueryAccess(modules.tiering().keys(), keyIndexFiles));
     }
     access =
         new StorageAccess(
             mainLoop,
-            shardLoops.stream()
-                .map(
-                    shards ->
-                        new ShardLoopAccess(
-                            shards.getLoop(), shards.replication(), shards.streams()))
-                .toList(),
+            List.copyOf(loopAccesses),
             messenger::getShardLoopIndex,
             new LogProbe(mainLoop, store));
     retentionMonitor =

@@ -1,6 +1,7 @@
 package io.onelog.tiering;
 
 import io.onelog.tiering.format.ObjectWriter;
+import io.onelog.tiering.keys.KeyIndexConfig;
 import io.onelog.tiering.read.RemoteReadConfig;
 import java.time.Duration;
 
@@ -18,6 +19,7 @@ import java.time.Duration;
  * @param collectionInterval the time between two searches for a shard's obsolete objects
  * @param requestTimeout how long a request to the store may take, with its retries
  * @param deletedStreamRetention how long the objects of a deleted stream remain
+ * @param keys the local index by key, which a node without a store has too
  */
 public record TieringServiceConfig(
     int rangeBytes,
@@ -29,7 +31,8 @@ public record TieringServiceConfig(
     Duration collectionInterval,
     Duration requestTimeout,
     Duration deletedStreamRetention,
-    RemoteReadConfig reads) {
+    RemoteReadConfig reads,
+    KeyIndexConfig keys) {
   public static final TieringServiceConfig DEFAULT =
       new TieringServiceConfig(
           32 << 20,
@@ -41,5 +44,6 @@ public record TieringServiceConfig(
           Duration.ofMinutes(10),
           Duration.ofMinutes(1),
           Duration.ofDays(1),
-          RemoteReadConfig.DEFAULT);
+          RemoteReadConfig.DEFAULT,
+          KeyIndexConfig.DEFAULT);
 }

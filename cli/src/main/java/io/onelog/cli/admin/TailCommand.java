@@ -55,6 +55,21 @@ public final class TailCommand extends ApiCommand {
   @Option(names = "--key", paramLabel = "KEY", description = "Prints only records with this key.")
   private @Nullable String key;
 
+  @Option(
+      names = "--since",
+      paramLabel = "TIME",
+      converter = Quantities.TimeConverter.class,
+      description =
+          "Prints only records from this time on: 2027-01-09T14:00Z, or 2h for two hours ago.")
+  private @Nullable Long sinceMillis;
+
+  @Option(
+      names = "--until",
+      paramLabel = "TIME",
+      converter = Quantities.TimeConverter.class,
+      description = "Prints only records before this time, and exits at the end of the shards.")
+  private @Nullable Long untilMillis;
+
   @Option(names = "--count", paramLabel = "N", description = "Exits after N records.")
   private long maxCount = Long.MAX_VALUE;
 
@@ -76,7 +91,9 @@ public final class TailCommand extends ApiCommand {
           output.printResult(record, formatRecord(record));
         }
       }
-      if (remainingCount <= 0 || (exitsAtEnd && page.isAtEnd()) || output.isClosed()) {
+      if (remainingCount <= 0
+          || ((exitsAtEnd || untilMillis != null) && page.isAtEnd())
+          || output.isClosed()) {
         return ExitCodes.OK;
       }
       boolean isUnavailable = !page.unavailableShards().isEmpty();
@@ -114,10 +131,14 @@ public final class TailCommand extends ApiCommand {
       throw new CommandException(
           ExitCodes.USAGE, "--offset, --last and --count must not be negative");
     }
+    if (sinceMillis != null && untilMillis != null && sinceMillis > untilMillis) {
+      throw new CommandException(ExitCodes.USAGE, "--since must not be later than --until");
+    }
     if (offset != null) {
       return offset;
     }
-    return isFromStart ? 0 : -1 - requireNonNullElse(lastCount, 0L);
+    boolean selectsByTime = lastCount == null && (sinceMillis != null || untilMillis != null);
+    return isFromStart || selectsByTime ? 0 : -1 - requireNonNullElse(lastCount, 0L);
   }
 
   private Page readPage(
@@ -128,7 +149,12 @@ public final class TailCommand extends ApiCommand {
     return client.sendQuery(
         ApiClient.formatPath("/v1/streams/%s/read", stream),
         new ReadRequest(
-            offsets, startOffset, topicFilter, key == null ? null : new Bytes(key, null)),
+            offsets,
+            startOffset,
+            topicFilter,
+            key == null ? null : new Bytes(key, null),
+            sinceMillis,
+            untilMillis),
         Page.class);
   }
 

@@ -1,8 +1,10 @@
 package io.onelog.cli.client;
 
 import java.time.Instant;
+import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.IntToLongFunction;
@@ -76,6 +78,25 @@ public final class Quantities {
     @Override
     public Long convert(String text) {
       return parseQuantity(text, TIME_UNITS, unit -> TIME_UNIT_MILLIS[unit]);
+    }
+  }
+
+  /**
+   * Parses an ISO 8601 time with its offset, or an age such as {@code 2h}, to epoch milliseconds.
+   */
+  public static final class TimeConverter implements ITypeConverter<Long> {
+    @Override
+    public Long convert(String text) {
+      if (QUANTITY.matcher(text).matches()) {
+        return System.currentTimeMillis() - new MillisConverter().convert(text);
+      }
+      try {
+        return OffsetDateTime.parse(text).toInstant().toEpochMilli();
+      } catch (DateTimeParseException | ArithmeticException _) {
+        throw new TypeConversionException(
+            "expected a time such as 2027-01-09T14:00Z or an age such as 2h, got '%s'"
+                .formatted(text));
+      }
     }
   }
 

@@ -1,6 +1,8 @@
 package io.onelog.server.admin;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.ClusterVersion;
+import io.onelog.core.codec.Since;
 import io.onelog.core.codec.TypeId;
 import io.onelog.replication.EntrySpan;
 import io.onelog.session.server.shard.leader.SessionAdministration;
@@ -42,6 +44,7 @@ public sealed interface Query {
    * @param offsets by shard index, where to start
    * @param topicFilter an MQTT filter that the records must match
    * @param key the key that the records must have
+   * @param timeRange the timestamps that the records must have
    */
   @TypeId(4)
   record ReadRecords(
@@ -49,7 +52,8 @@ public sealed interface Query {
       Map<Integer, ReadPosition> offsets,
       @Nullable String topicFilter,
       byte @Nullable [] key,
-      int maxRecordCount)
+      int maxRecordCount,
+      @Since(ClusterVersion.V3) @Nullable TimeRange timeRange)
       implements Query {}
 
   /** Answered with {@link QueryResult.Appended} by the shard's leader. */

@@ -5,16 +5,15 @@ import static java.util.Objects.requireNonNull;
 import io.onelog.core.ShardId;
 import io.onelog.kafka.compression.KafkaDecompressor;
 import io.onelog.metadata.StreamInfo;
-import io.onelog.metadata.TopicTemplate;
 import io.onelog.replication.ReadListener;
 import io.onelog.replication.Replica;
 import io.onelog.replication.VisibleRecords;
+import io.onelog.replication.remote.RecordQuery;
 import io.onelog.storage.Entry;
 import io.onelog.storage.IoClass;
-import io.onelog.stream.mapping.RecordDecoder;
-import io.onelog.stream.mapping.TopicFilter;
 import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.record.Slice;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -30,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * and calls its callback on any of them. The result omits a shard that it can neither read nor
  * report the end of.
  */
-final class RecordScan implements ReadListener {
+final class RecordScan implements ReadListener, IndexedScan.Page {
   /** Bounds both the bytes read and the bytes returned, each but for its last item. */
   private static final int MAX_BYTES = 512 << 10;
 
@@ -42,6 +41,9 @@ final class RecordScan implements ReadListener {
    */
   private static final int MAX_SEARCH_READ_COUNT = 256;
 
+  /** A search by key or time continues in the next page after this time. */
+  private static final Duration MAX_SEARCH_TIME = Duration.ofSeconds(2);
+
   // A compressed record may be far larger than any request, so it is truncated.
   private static final int MAX_RECORD_BYTES = 2 << 20;
   private static final int MAX_HEADER_COUNT = 1024;
@@ -50,6 +52,8 @@ final class RecordScan implements ReadListener {
   private final StreamInfo stream;
   private final Query.ReadRecords query;
   private final Consumer<QueryResult> callback;
+  private final RecordSelector selector;
+  private final long deadlineNanos;
   private final RecordReader reader = new RecordReader(new KafkaDecompressor());
   private final Iterator<Integer> remainingShards;
   private final Map<Integer, ReadPosition> nextOffsets = new TreeMap<>();
@@ -80,6 +84,8 @@ final class RecordScan implements ReadListener {
     this.stream = stream;
     this.query = query;
     this.callback = callback;
+    selector = new RecordSelector(query, stream.config().template());
+    deadlineNanos = storage.mainLoop().getMonotonicNanos() + MAX_SEARCH_TIME.toNanos();
     List<Integer> shardIndexes = new ArrayList<>(query.offsets().keySet());
     Collections.shuffle(shardIndexes, storage.mainLoop().getRandom());
     remainingShards = shardIndexes.iterator();
@@ -127,8 +133,14 @@ final class RecordScan implements ReadListener {
 
     VisibleRecords source = VisibleRecords.of(replica);
     commitOffset = source.getEndOffset();
+    RecordQuery indexQuery = selector.createIndexQuery();
     if (needsSearch) {
       searchStartOffset(source, position);
+    } else if (indexQuery != null && requested >= 0 && !isOverdue()) {
+      new IndexedScan(owner, replica, selector, indexQuery, reader, commitOffset, this)
+          .startScan(requested);
+    } else if (indexQuery != null && requested >= 0) {
+      finishShard(requested, false);
     } else {
       readFromOffset(source, requested == -1 ? commitOffset : requested);
     }
@@ -177,7 +189,10 @@ final class RecordScan implements ReadListener {
       }
       nextOffset = reader.getOffset() + 1;
       scannedBytes += reader.getBody().getLength();
-      collectRecord();
+      QueryResult.StoredRecord record = selector.selectRecord(reader, shardIndex);
+      if (record != null) {
+        addRecord(record, reader.getBody().getLength());
+      }
     }
     return true;
   }
@@ -185,10 +200,7 @@ final class RecordScan implements ReadListener {
   /** In a compacted shard {@code endOffset} may lie beyond the last visited record. */
   @Override
   public void onReadCompleted(long endOffset) {
-    long resumeOffset = isStoppedEarly ? nextOffset : Math.max(nextOffset, endOffset);
-    nextOffsets.put(shardIndex, ReadPosition.ofOffset(resumeOffset));
-    isAtEnd &= resumeOffset >= commitOffset;
-    readNextShard();
+    finishShard(isStoppedEarly ? nextOffset : Math.max(nextOffset, endOffset), false);
   }
 
   @Override
@@ -204,20 +216,30 @@ final class RecordScan implements ReadListener {
         || scannedBytes >= MAX_SCANNED_BYTES;
   }
 
-  private void collectRecord() {
-    byte[] key = query.key();
-    if (key != null && (reader.getKey().isNull() || !reader.getKey().hasContent(key))) {
-      return;
+  @Override
+  public boolean hasRoom() {
+    return !isResultFull();
+  }
+
+  @Override
+  public boolean isOverdue() {
+    return storage.mainLoop().getMonotonicNanos() >= deadlineNanos;
+  }
+
+  @Override
+  public void addRecord(QueryResult.StoredRecord record, int sizeBytes) {
+    returnedBytes += sizeBytes;
+    records.add(record);
+  }
+
+  /** A shard that fails without a record is omitted, so that another replica is asked. */
+  @Override
+  public void finishShard(long resumeOffset, boolean hasFailed) {
+    if (!hasFailed || (!records.isEmpty() && records.getLast().shardIndex() == shardIndex)) {
+      nextOffsets.put(shardIndex, ReadPosition.ofOffset(resumeOffset));
     }
-    TopicTemplate template = stream.config().template();
-    String topic =
-        template.equals(TopicTemplate.NONE) ? null : RecordDecoder.decodeTopic(template, reader);
-    String filter = query.topicFilter();
-    if (filter != null && (topic == null || !TopicFilter.matches(filter, topic))) {
-      return;
-    }
-    returnedBytes += reader.getBody().getLength();
-    records.add(copyRecord(reader, shardIndex, topic));
+    isAtEnd &= resumeOffset >= commitOffset;
+    readNextShard();
   }
 
   /** Copies the current record of {@code reader}, up to the limits on size and header count. */

@@ -7,11 +7,13 @@ import io.onelog.replication.VisibleRecords;
 import io.onelog.replication.node.ReplicationService;
 import io.onelog.storage.SegmentSummary;
 import io.onelog.stream.server.BatchProducer;
+import io.onelog.tiering.keys.KeyIndexer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of one shard loop that queries use. They are confined to {@code loop}. */
-public record ShardLoopAccess(EventLoop loop, ReplicationService replicas, BatchProducer producer) {
+public record ShardLoopAccess(
+    EventLoop loop, ReplicationService replicas, BatchProducer producer, KeyIndexer keyIndexer) {
   /** Returns the replica of {@code shardId} if it is a ready leader, otherwise null. */
   @Nullable Replica findLeader(ShardId shardId) {
     Replica replica = replicas.getReplica(shardId);

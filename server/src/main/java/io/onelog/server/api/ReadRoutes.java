@@ -1,10 +1,12 @@
 package io.onelog.server.api;
 
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.server.admin.Query;
 import io.onelog.server.admin.QueryResult;
 import io.onelog.server.admin.ReadPosition;
+import io.onelog.server.admin.TimeRange;
 import io.onelog.server.http.ApiException;
 import io.onelog.server.http.ApiException.Code;
 import io.onelog.server.http.ApiRequest;
@@ -41,12 +43,16 @@ public final class ReadRoutes {
    *     If null, every shard starts at {@code defaultOffset}.
    * @param topicFilter an MQTT filter that the records must match
    * @param key the key that the records must have
+   * @param sinceMs the least timestamp of the records
+   * @param untilMs the exclusive upper bound of their timestamps
    */
   public record ReadRequest(
       @Nullable Map<Integer, ReadPosition> offsets,
       long defaultOffset,
       @Nullable String topicFilter,
-      @Nullable Bytes key) {
+      @Nullable Bytes key,
+      @Nullable Long sinceMs,
+      @Nullable Long untilMs) {
     public ReadRequest {
       if (topicFilter != null && !TopicFilter.isValid(topicFilter)) {
         throw new IllegalArgumentException("topic_filter is not an MQTT topic filter");
@@ -54,6 +60,18 @@ public final class ReadRoutes {
       if (offsets != null && offsets.values().stream().anyMatch(Objects::isNull)) {
         throw new IllegalArgumentException("offsets must not contain null");
       }
+      if (sinceMs != null && untilMs != null && sinceMs > untilMs) {
+        throw new IllegalArgumentException(
+            "since_ms=%d exceeds until_ms=%d".formatted(sinceMs, untilMs));
+      }
+    }
+
+    private @Nullable TimeRange createTimeRange() {
+      return sinceMs == null && untilMs == null
+          ? null
+          : new TimeRange(
+              Objects.requireNonNullElse(sinceMs, Long.MIN_VALUE),
+              Objects.requireNonNullElse(untilMs, Long.MAX_VALUE));
     }
   }
 
@@ -89,6 +107,9 @@ public final class ReadRoutes {
   private Page readPage(ApiRequest request) {
     String name = request.getAuthorizedName("name", Permission.READ_STREAM);
     ReadRequest read = request.readBody(ReadRequest.class);
+    if (read.createTimeRange() != null) {
+      context.requireVersion(ClusterVersion.V3, "a read by time");
+    }
     StreamInfo stream = StreamNames.requireStream(context.mainLoop().getMetadata(), name);
     Map<Integer, ReadPosition> offsets = resolveOffsets(stream, read);
     Set<Integer> unavailableShards = new TreeSet<>(offsets.keySet());
@@ -154,7 +175,12 @@ public final class ReadRoutes {
             queries.put(
                 nodeId,
                 new Query.ReadRecords(
-                    stream.id(), part, read.topicFilter(), key, MAX_RECORDS_PER_NODE)));
+                    stream.id(),
+                    part,
+                    read.topicFilter(),
+                    key,
+                    MAX_RECORDS_PER_NODE,
+                    read.createTimeRange())));
     return queries;
   }
 

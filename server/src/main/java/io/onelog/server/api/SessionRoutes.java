@@ -151,7 +151,8 @@ final class SessionRoutes {
             Map.of(source.index(), ReadPosition.ofOffset(delivery.offset())),
             null,
             null,
-            1);
+            1,
+            null);
     return context.queries().queryNodes(Map.of(leaderId, query)).get(leaderId);
   }
 }

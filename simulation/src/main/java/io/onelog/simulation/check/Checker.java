@@ -43,6 +43,7 @@ public abstract class Checker {
         new TimeChecker(history, cluster, coverage),
         new AgeChecker(history, cluster, coverage),
         new TieringChecker(cluster, coverage),
+        new HistoryReadChecker(history, cluster, coverage),
         new UpgradeChecker(cluster),
         new IdentityChecker(cluster),
         new PlacementChecker(cluster));

@@ -8,6 +8,7 @@ import io.onelog.simulation.client.kafka.GroupLifecycleClient;
 import io.onelog.simulation.client.kafka.GroupMember;
 import io.onelog.simulation.client.kafka.LatestOffsetProbe;
 import io.onelog.simulation.client.kafka.Producer;
+import io.onelog.simulation.client.kafka.ReplayProbe;
 import io.onelog.simulation.client.mqtt.AbandoningClient;
 import io.onelog.simulation.client.mqtt.Device;
 import io.onelog.simulation.client.mqtt.DeviceProfile;
@@ -119,6 +120,9 @@ public final class Workload {
     }
     if (Draws.drawChance(random, 20)) {
       addClient("limits", LimitClient::new);
+    }
+    if (shape.hasObjectStore()) {
+      addClient("replay", ReplayProbe::new);
     }
     if (shape.hasSmallHeap()) {
       addClient("flood", SessionFloodClient::new);

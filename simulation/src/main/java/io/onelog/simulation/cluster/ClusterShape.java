@@ -127,7 +127,7 @@ public record ClusterShape(
 
   /** The nodes have a store if one of its settings is tuned. */
   public boolean hasObjectStore() {
-    return tuning.keySet().stream().anyMatch(key -> key.startsWith("tiering."));
+    return tuning.containsKey("tiering.range_bytes");
   }
 
   public static String getHostName(int nodeId) {
@@ -169,6 +169,11 @@ public record ClusterShape(
 
   public Duration getRepairDelay() {
     return Duration.parse("PT" + tuning.get(Tuning.REPAIR_DELAY));
+  }
+
+  /** Returns whether the index by key is so fine that searches exercise it. */
+  public boolean searchesRecords() {
+    return tuning.containsKey(Tuning.RANGE_KEY_COUNT);
   }
 
   /** With one session shard, no move of a replica lowers the limit that the heap implies. */

@@ -15,6 +15,7 @@ final class Tuning {
   static final String RETENTION_BYTES = "metadata.cluster_settings.retention_bytes";
   static final String MAX_PRODUCER_COUNT = "stream.shards.max_producer_count";
   static final String REPAIR_DELAY = "metadata.placement.repair_delay";
+  static final String RANGE_KEY_COUNT = "tiering.keys.range_key_count";
   static final String RETENTION_MS = "metadata.cluster_settings.retention_ms";
 
   /** The values of one setting. The first is that of {@link #createSmallTuning}. */
@@ -156,6 +157,10 @@ final class Tuning {
     if (Draws.drawChance(random, 40)) {
       TIERING_CHOICES.forEach(
           choice -> tuning.put(choice.key(), Draws.drawElement(random, choice.values())));
+    }
+    if (Draws.drawChance(random, 50)) {
+      tuning.put(RANGE_KEY_COUNT, Draws.drawElement(random, List.of("4", "16", "64")));
+      tuning.put("tiering.keys.block_bytes", Draws.drawElement(random, List.of("256", "2KiB")));
     }
     return tuning;
   }

@@ -3,6 +3,7 @@ package io.onelog.simulation.history;
 import io.onelog.core.ShardId;
 import io.onelog.session.CredentialChange;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.Errors;
@@ -17,6 +18,15 @@ public sealed interface Event {
 
   /** A replica, a Fetch response or a Produce response has shown a committed record. */
   record RecordSeen(String witness, TopicPartition partition, long offset, SimulatedMessage message)
+      implements Event {}
+
+  /** A fetch from {@code startOffset} got {@code offsets} and no other up to {@code endOffset}. */
+  record Replayed(TopicPartition partition, long startOffset, long endOffset, List<Long> offsets)
+      implements Event {}
+
+  /** A lookup has claimed that no record below {@code offset} is as recent as the timestamp. */
+  record OffsetListedByTime(
+      TopicPartition partition, long timestampMillis, long offset, boolean isFound)
       implements Event {}
 
   /** A record of {@code message} has the timestamp {@code timestampMillis}. */

@@ -28,13 +28,7 @@ public final class KeyIndex {
   /** Bounds the memory for a range of tiny or highly compressed records, which gets no index. */
   private static final int MAX_VALUE_COUNT = 2 << 20;
 
-  /** The key hash in the high half, and the block index in the low half. */
-  private long[] values = new long[VALUES_PER_PAGE];
-
-  private int valueCount;
-  private boolean hasOverflowed;
-
-  KeyIndex() {}
+  private KeyIndex() {}
 
   /** Returns the hash by which {@code key} is indexed. */
   public static int hashKey(Slice key) {
@@ -42,12 +36,12 @@ public final class KeyIndex {
   }
 
   /** Returns the page of {@code keyHash} in an index of {@code pageCount} pages. */
-  public static int selectPage(int keyHash, int pageCount) {
+  static int selectPage(int keyHash, int pageCount) {
     return (int) (computeSlot(keyHash, pageCount) >>> FINGERPRINT_BITS);
   }
 
   /** Returns the blocks that may have a key with {@code keyHash}, given its verified page. */
-  public static BitSet findBlocks(byte[] page, int keyHash, int pageCount, int blockCount) {
+  static BitSet findBlocks(byte[] page, int keyHash, int pageCount, int blockCount) {
     long firstValue = computeSlot(keyHash, pageCount) % (1 << FINGERPRINT_BITS) * blockCount;
     BitSet blocks = new BitSet();
     long value = 0;
@@ -63,41 +57,35 @@ public final class KeyIndex {
     return blocks;
   }
 
-  void addKey(Slice key, int blockIndex) {
-    long value = (long) hashKey(key) << Integer.SIZE | blockIndex;
-    if (valueCount > 0 && values[valueCount - 1] == value) {
-      return;
+  /** Returns the bounds of the records of {@code blocks}. */
+  public static RecordBounds computeBounds(List<BlockKeys> blocks, int shardIndex) {
+    RecordBounds bounds = RecordBounds.EMPTY;
+    for (BlockKeys block : blocks) {
+      int keyModulus = block.hasOverflowed() ? 1 : bounds.keyModulus();
+      for (int index = 0; index < block.getKeyCount(); index++) {
+        keyModulus = RecordBounds.addKey(keyModulus, block.getKeyHash(index), shardIndex);
+      }
+      bounds = bounds.merge(new RecordBounds(block.getMinTimestamp(), keyModulus));
     }
-    if (valueCount == MAX_VALUE_COUNT) {
-      hasOverflowed = true;
-      return;
-    }
-    if (valueCount == values.length) {
-      values = Arrays.copyOf(values, 2 * valueCount);
-    }
-    values[valueCount++] = value;
+    return bounds;
   }
 
-  /** Returns {@link RecordBounds#keyModulus}. */
-  int computeKeyModulus(int shardIndex) {
-    int keyModulus = hasOverflowed ? 1 : 0;
-    for (int index = 0; index < valueCount; index++) {
-      keyModulus =
-          RecordBounds.addKey(keyModulus, (int) (values[index] >>> Integer.SIZE), shardIndex);
-    }
-    return keyModulus;
-  }
-
-  /** Returns at least one page, or none if the keys were too many. */
-  List<byte[]> encodePages(int blockCount) {
-    if (hasOverflowed) {
+  /** Returns at least one page, or none if the keys are too many. */
+  static List<byte[]> encodePages(List<BlockKeys> blocks) {
+    long valueCount = blocks.stream().mapToLong(BlockKeys::getKeyCount).sum();
+    if (valueCount > MAX_VALUE_COUNT || blocks.stream().anyMatch(BlockKeys::hasOverflowed)) {
       return List.of();
     }
-    int pageCount = Math.max(1, Math.ceilDiv(valueCount, VALUES_PER_PAGE));
-    long[] sorted = new long[valueCount];
-    for (int index = 0; index < valueCount; index++) {
-      int keyHash = (int) (values[index] >>> Integer.SIZE);
-      sorted[index] = computeSlot(keyHash, pageCount) * blockCount + (int) values[index];
+    int blockCount = blocks.size();
+    int pageCount = Math.max(1, Math.ceilDiv((int) valueCount, VALUES_PER_PAGE));
+    long[] sorted = new long[(int) valueCount];
+    int sortedCount = 0;
+    for (int blockIndex = 0; blockIndex < blockCount; blockIndex++) {
+      BlockKeys block = blocks.get(blockIndex);
+      for (int index = 0; index < block.getKeyCount(); index++) {
+        sorted[sortedCount++] =
+            computeSlot(block.getKeyHash(index), pageCount) * blockCount + blockIndex;
+      }
     }
     Arrays.sort(sorted);
     long pageSpan = (long) blockCount << FINGERPRINT_BITS;

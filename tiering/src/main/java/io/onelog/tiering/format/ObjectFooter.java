@@ -6,10 +6,16 @@ import io.onelog.core.codec.RecordCodec;
 import io.onelog.core.codec.Since;
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
+import io.onelog.replication.remote.CandidateSpans;
+import io.onelog.replication.remote.RecordQuery;
 import io.onelog.storage.SegmentSummary;
 import io.onelog.tiering.layout.ShardDirectory;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The index with which an object ends. The object is valid zstd data, which decompresses to its
@@ -53,6 +59,13 @@ public record ObjectFooter(
     return ByteBuffer.wrap(object).getInt(object.length - Integer.BYTES);
   }
 
+  /** Decodes the footer with which {@code object} ends, or throws {@link DecodeException}. */
+  public static ObjectFooter decodeFromEnd(byte[] object) {
+    int length =
+        object.length < Integer.BYTES ? 0 : Math.clamp(readLength(object), 0, object.length);
+    return decode(Arrays.copyOfRange(object, object.length - length, object.length));
+  }
+
   /** Decodes exactly the bytes of a footer, or throws {@link DecodeException}. */
   public static ObjectFooter decode(byte[] footer) {
     int length = footer.length - TRAILER_BYTES;
@@ -78,11 +91,43 @@ public record ObjectFooter(
     return output.writeInt(output.getSize() + Integer.BYTES).toByteArray();
   }
 
+  /** Returns the page that {@link #findSpans} needs for {@code query}, or null if it needs none. */
+  public @Nullable Section selectKeyPage(RecordQuery query) {
+    return query.hasKey() && !keyPages.isEmpty()
+        ? keyPages.get(KeyIndex.selectPage(query.keyHash(), keyPages.size()))
+        : null;
+  }
+
+  /**
+   * Returns the blocks from {@code fromOffset} on that may have records which {@code query}
+   * selects.
+   *
+   * @param keyPage the verified bytes of {@link #selectKeyPage}
+   */
+  public List<CandidateSpans.Span> findSpans(
+      RecordQuery query, long fromOffset, byte @Nullable [] keyPage) {
+    BitSet keyBlocks =
+        keyPage == null
+            ? null
+            : KeyIndex.findBlocks(keyPage, query.keyHash(), keyPages.size(), blocks.size());
+    List<CandidateSpans.Span> spans = new ArrayList<>();
+    for (int blockIndex = 0; blockIndex < blocks.size(); blockIndex++) {
+      Block block = blocks.get(blockIndex);
+      long startOffset = Math.max(fromOffset, getBaseOffset(blockIndex));
+      if (startOffset < block.endOffset()
+          && (keyBlocks == null || keyBlocks.get(blockIndex))
+          && query.overlapsTimestamps(block.minTimestamp(), block.maxTimestamp())) {
+        spans.add(new CandidateSpans.Span(startOffset, block.endOffset(), block.entryBytes()));
+      }
+    }
+    return spans;
+  }
+
   public long getFirstIndex(int blockIndex) {
     return blockIndex == 0 ? entries.firstIndex() : blocks.get(blockIndex - 1).lastIndex() + 1;
   }
 
-  public long getBaseOffset(int blockIndex) {
+  private long getBaseOffset(int blockIndex) {
     return blockIndex == 0 ? entries.baseOffset() : blocks.get(blockIndex - 1).endOffset();
   }
 }

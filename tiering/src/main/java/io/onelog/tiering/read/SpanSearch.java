@@ -3,8 +3,6 @@ package io.onelog.tiering.read;
 import io.onelog.replication.remote.CandidateSpans;
 import io.onelog.replication.remote.RecordQuery;
 import io.onelog.replication.remote.RemoteRange;
-import io.onelog.tiering.format.KeyIndex;
-import io.onelog.tiering.format.ObjectFooter;
 import io.onelog.tiering.format.Section;
 import io.onelog.tiering.layout.RangeFinder;
 import io.onelog.tiering.layout.ShardDirectory;
@@ -13,7 +11,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** One step of a search by key and time, which probes the indexes of several ranges at once. */
 final class SpanSearch {
@@ -81,23 +79,15 @@ final class SpanSearch {
   }
 
   private void probeObject(OpenObject object) {
-    List<Section> pages = object.footer().keyPages();
-    if (!query.hasKey() || pages.isEmpty()) {
-      addSpans(object, _ -> true);
-      return;
-    }
-    Section page = pages.get(KeyIndex.selectPage(query.keyHash(), pages.size()));
-    if (page.length() == 0) {
-      finishProbe();
+    Section page = object.footer().selectKeyPage(query);
+    if (page == null || page.length() == 0) {
+      addSpans(object, page == null ? null : new byte[0]);
       return;
     }
     Consumer<byte[]> onPage =
         bytes -> {
-          if (page.isIntact(bytes, page.position())) {
-            addSpans(
-                object,
-                KeyIndex.findBlocks(bytes, query.keyHash(), pages.size(), object.getBlockCount())
-                    ::get);
+          if (bytes.length == page.length() && page.isIntact(bytes, page.position())) {
+            addSpans(object, bytes);
           } else {
             failSearch(new IOException("key=" + object.key() + ": a key page fails its checksum"));
           }
@@ -107,16 +97,8 @@ final class SpanSearch {
         .getObject(object.key(), page.position(), page.length(), onPage, this::failSearch);
   }
 
-  private void addSpans(OpenObject object, IntPredicate mayHaveKey) {
-    for (int blockIndex = 0; blockIndex < object.getBlockCount(); blockIndex++) {
-      ObjectFooter.Block block = object.getBlock(blockIndex);
-      long startOffset = Math.max(fromOffset, object.footer().getBaseOffset(blockIndex));
-      if (startOffset < block.endOffset()
-          && mayHaveKey.test(blockIndex)
-          && query.overlapsTimestamps(block.minTimestamp(), block.maxTimestamp())) {
-        spans.add(new CandidateSpans.Span(startOffset, block.endOffset(), block.entryBytes()));
-      }
-    }
+  private void addSpans(OpenObject object, byte @Nullable [] keyPage) {
+    spans.addAll(object.footer().findSpans(query, fromOffset, keyPage));
     finishProbe();
   }
 

@@ -32,11 +32,26 @@ public final class GeneratedLog {
   public final List<GeneratedRecord> records = new ArrayList<>();
 
   public GeneratedLog(long seed, int entryCount, List<String> keys) {
+    appendEntries(seed, 1, entryCount, keys);
+  }
+
+  /**
+   * Returns a log of as many entries, which has others of a later epoch after {@code keptCount}.
+   */
+  public GeneratedLog replaceTail(int keptCount, List<String> keys) {
+    GeneratedLog replaced = new GeneratedLog(0, 0, keys);
+    replaced.entries.addAll(entries.subList(0, keptCount));
+    replaced.records.addAll(records.subList(0, (int) replaced.entries.getLast().getEndOffset()));
+    replaced.appendEntries(keptCount, 2, entries.size(), keys);
+    return replaced;
+  }
+
+  private void appendEntries(long seed, int epoch, int entryCount, List<String> keys) {
     SplittableRandom random = new SplittableRandom(seed);
     BatchWriter batches = new BatchWriter();
-    for (int index = 1; index <= entryCount; index++) {
+    for (int index = entries.size() + 1; index <= entryCount; index++) {
       long baseOffset = records.size();
-      batches.reset(baseOffset, 1);
+      batches.reset(baseOffset, epoch);
       for (int count = random.nextInt(12); count > 0; count--) {
         long timestamp =
             random.nextInt(200) == 0 ? random.nextLong(10L * entryCount) : 10L * index + count;
@@ -55,7 +70,7 @@ public final class GeneratedLog {
               .encode(
                   ByteBuffer.allocate(Entry.computeLength(state.remaining(), batch.remaining())),
                   EntryType.DATA,
-                  1,
+                  epoch,
                   index,
                   baseOffset,
                   batches.getRecordCount(),

@@ -239,6 +239,20 @@ public final class ScriptedKafkaClient {
     assertSuccess(response.topics().iterator().next().partitions().iterator().next().errorCode());
   }
 
+  /** Fetches offset 0 of {@code topics} in one request to the leader of the first. */
+  public List<FetchResponseData.PartitionData> fetchFromStart(
+      List<String> topics, Duration maxWait) {
+    var request = new FetchRequestData().setMinBytes(1).setMaxWaitMs((int) maxWait.toMillis());
+    for (String topic : topics) {
+      var partition = new FetchRequestData.FetchPartition().setPartitionMaxBytes(4096);
+      request
+          .topics()
+          .add(new FetchRequestData.FetchTopic().setTopic(topic).setPartitions(List.of(partition)));
+    }
+    FetchResponseData response = call(getLeaderId(topics.getFirst()), request, 12);
+    return response.responses().stream().map(topic -> topic.partitions().getFirst()).toList();
+  }
+
   public long readStartOffset(String topic) {
     return listOffset(topic, ListOffsetsRequest.EARLIEST_TIMESTAMP);
   }
