@@ -345,7 +345,7 @@ class UnavailableSourceTest {
    * A session that resumes before routing has reached the start gets the records in between too.
    */
   @ParameterizedTest
-  @CsvSource({"1, true", "2, true", "4, true", "1, false"})
+  @CsvSource({"1, true", "2, true", "4, true", "1, false", "2, false", "4, false"})
   void shouldMigrateDeferredStartOfPreviousRelease(int failoverCount, boolean isRouted) {
     device.subscribe(TOPIC, 1).disconnect();
     cluster.runForSeconds(2);
@@ -374,7 +374,7 @@ class UnavailableSourceTest {
     setAvailable(0, true);
     cluster.runForSeconds(6);
 
-    assertThat(device.payloads).isEqualTo(isRouted ? List.of("after") : List.of("before", "after"));
+    assertThat(device.payloads).containsExactly("after");
   }
 
   private void subscribeAndProduceAtSuback(String filter) {

@@ -185,9 +185,24 @@ public final class BacklogReader<T extends InboxOwner> {
   private boolean checkReadable(T owner, ShardId source) {
     BacklogCursor cursor = pauser.findRunningCursor(owner.session, source);
     return cursor != null
+        && !deferBeforeStartOffset(owner, cursor)
         && !deferAtEndOffset(owner, cursor)
         && !deferUnavailableScan(owner, cursor)
         && !deferBehindCatchAll(owner, cursor);
+  }
+
+  /**
+   * Live routing knows no start offsets, so the cursor stays until routing has passed them. Only a
+   * subscription that an earlier release made during an outage starts ahead of routing.
+   */
+  private boolean deferBeforeStartOffset(T owner, BacklogCursor cursor) {
+    RetainedScan scan = cursor.findFirstScan();
+    boolean isAhead =
+        scan != null && !cursor.hasStarted(scan.filter(), getPositionOrZero(cursor.source()));
+    if (isAhead) {
+      scheduleRefill(owner);
+    }
+    return isAhead;
   }
 
   /**
