@@ -1,5 +1,8 @@
 package io.onelog.simulation;
 
+import java.util.ArrayList;
+import java.util.Collections;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.metadata.NodeRole;
@@ -23,8 +26,8 @@ class SessionClockTest {
   /** Just below the simulated {@code storage.min_free_bytes}. */
   private static final int RESERVE_BYTES = 63 << 10;
 
-  private final ScriptedScenario scenario = new ScriptedScenario();
-  private final List<SimulatedNode> storageNodes = scenario.cluster.getNodes(NodeRole.STORAGE);
+  private ScriptedScenario scenario = new ScriptedScenario();
+  private List<SimulatedNode> storageNodes = scenario.cluster.getNodes(NodeRole.STORAGE);
 
   @ParameterizedTest
   @ValueSource(ints = {40, 75})
@@ -38,6 +41,22 @@ class SessionClockTest {
     runForSeconds(availableSeconds);
 
     assertThat(connectDevice(0).isSessionPresent()).isEqualTo(availableSeconds < EXPIRY_SECONDS);
+  }
+
+  /** The voters keep running, so nothing but the session shard has an outage. */
+  @ParameterizedTest
+  @ValueSource(ints = {40, 75})
+  void shouldExcludeOutageOfShardAloneOnDiskReserve(int availableSeconds) {
+    List<List<NodeRole>> nodeRoles = new ArrayList<>();
+    nodeRoles.addAll(Collections.nCopies(3, List.of(NodeRole.STORAGE)));
+    nodeRoles.add(List.of(NodeRole.GATEWAY));
+    nodeRoles.addAll(Collections.nCopies(3, List.of(NodeRole.CONTROLLER)));
+    scenario =
+        new ScriptedScenario(
+            new ClusterShape(nodeRoles, 1, 1, 0, ClusterShape.createFixedShape().tuning()));
+    storageNodes = scenario.cluster.getNodes(NodeRole.STORAGE);
+
+    shouldExcludeOutageOnDiskReserve(availableSeconds);
   }
 
   @Test

@@ -216,6 +216,9 @@ class StreamMemoryTest {
   @CsvSource({"1, 3000", "2, 3900"})
   void shouldKeepFencesOfABurstUpToTwiceTheBudget(int intervalMillis, int admittedCount) {
     cluster.shrinkFollower(HeapShare.CLIENT_FENCES.computeRequiredHeapBytes(1000 * 48L));
+    // Jitter would decide on which side of a generation's minimum age one publish arrives.
+    Duration delay = Duration.ofNanos(100_000);
+    cluster.simulator.getNetwork().setDelay(delay, delay);
     List<StreamCluster.Connection> admitted = new ArrayList<>();
 
     for (StreamCluster.Connection connection : createConnections(3900)) {
@@ -232,8 +235,7 @@ class StreamMemoryTest {
     }
     cluster.simulator.runFor(Duration.ofMillis(50));
 
-    // Network jitter decides on which side of a generation's minimum age one publish arrives.
-    assertThat(admitted).hasSizeBetween(admittedCount, admittedCount + 1);
+    assertThat(admitted).hasSize(admittedCount);
     assertThat(admitted.get(admittedCount - 1500).publish("recent", PublishClient.NO_PACKET_ID))
         .isEqualTo(PublishOutcome.COMMITTED);
     assertThat(admitted.get(admittedCount - 2100).publish("late", PublishClient.NO_PACKET_ID))
