@@ -1,8 +1,5 @@
 package io.onelog.simulation;
 
-import java.util.ArrayList;
-import java.util.Collections;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.metadata.NodeRole;
@@ -12,6 +9,8 @@ import io.onelog.simulation.client.mqtt.ScriptedDevice;
 import io.onelog.simulation.cluster.ClusterShape;
 import io.onelog.simulation.cluster.SimulatedNode;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;

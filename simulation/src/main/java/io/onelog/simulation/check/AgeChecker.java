@@ -17,9 +17,11 @@ import io.onelog.simulation.history.SimulatedMessage;
 import io.onelog.testkit.SimulatedHost;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -47,6 +49,9 @@ final class AgeChecker extends Checker {
 
   /** The boot of each host in which its node last agreed on the time. */
   private final Map<SimulatedHost, String> agreedBootIds = new HashMap<>();
+
+  /** The hosts whose last cluster time had a step, so that a right wall clock differs from it. */
+  private final Set<SimulatedHost> steppedHosts = new HashSet<>();
 
   /**
    * Several hosts rebooted before their nodes agreed again, while several wall clocks were wrong.
@@ -95,9 +100,9 @@ final class AgeChecker extends Checker {
             .toList();
     runningNodes.stream()
         .filter(node -> node.getProcess().getClock().hasSeenAgreement())
-        .forEach(node -> agreedBootIds.put(node.getHost(), node.getHost().getBootId()));
+        .forEach(this::recordAgreement);
     hadRebootWithWrongClock |=
-        countHosts(SimulatedHost::isClockWrong) > 1
+        countHosts(host -> host.isClockWrong() || steppedHosts.contains(host)) > 1
             && countHosts(
                     host ->
                         !agreedBootIds
@@ -106,6 +111,16 @@ final class AgeChecker extends Checker {
                 > 1;
     runningNodes.forEach(this::checkElapsedTime);
     runningNodes.forEach(this::checkRetention);
+  }
+
+  private void recordAgreement(SimulatedNode node) {
+    SimulatedHost host = node.getHost();
+    agreedBootIds.put(host, host.getBootId());
+    if (node.getProcess().getClock().getStepOffsetMillis() == 0) {
+      steppedHosts.remove(host);
+    } else {
+      steppedHosts.add(host);
+    }
   }
 
   private void recordClockError(SimulatedHost host) {
