@@ -13,12 +13,8 @@ acknowledged record as it committed. A replica now takes a log start only up to 
 **Tests.** `RetentionTest.shouldResumeWritesIfBacklogOfFullFollowerExceedsItsReserve`, and `LostCommitTest.shouldServeNewRecordsAfterLossLeavesOnlyFollowerBehindLogStart`,
 which failed with a log start of 110 for a first new offset of 100. The random simulator has no checker of its own for this rule.
 
-**Still open.**
-
-| Case | Why |
-|---|---|
-| The same state in a compacted stream | Its log start also switches the served chunks, which is a change of the shard's state. |
-| `full-wal-blocks-session-deletion` | Each removal takes space that only a checkpoint frees. The controller would have to record the release of a session's hold, and holds are one offset per session shard. Not attempted. |
-| `failed-pass-keeps-copies` | A reservation must hold on the followers too, and does not cover a pass that ends with its leader. Not attempted. |
+**Later.** [Entry 2200](2200-deletion-and-count-in-one-commit.md) extends the rule to compacted streams, and [entry 2203](2203-continuing-a-failed-pass.md) covers failed passes.
+`full-wal-blocks-session-deletion` is still open. Each removal takes space that only a checkpoint frees. The controller would have to record the release of a session's hold,
+and holds are one offset per session shard. A preallocated checkpoint would only raise the bound.
 
 Main code: 119 lines added, 24 deleted.

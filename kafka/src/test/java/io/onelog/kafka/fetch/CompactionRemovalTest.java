@@ -1,6 +1,5 @@
 package io.onelog.kafka.fetch;
 
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.loop.EventLoop;
@@ -271,20 +270,57 @@ class CompactionRemovalTest extends CompactedTopicFixture {
     writeRecord(key, HexFormat.of().formatHex(value));
   }
 
-  @Test
-  void shouldFreeChunksOfFailedPass() {
-    startPassOnNearlyFullDisks();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldCompleteFailedPassInTheSpaceOfItsRemainder(boolean restartsNodes) {
+    writeLargeRecords(50);
+    cluster.setTopicSetting(NAME, "cleanup.policy", "compact");
+    cluster.getSimulator().runUntil(() -> getCopiedBytes() > 1_500_000, KafkaCluster.TIMEOUT);
+    setFreeDiskBytes(2 << 20);
+    cluster.runFor(Duration.ofMinutes(1));
+    long copiedBytes = (long) getCopiedBytes();
+    assertThat(cluster.getNodes().findLeader(shardId).getLogStartOffset()).isZero();
+    for (int nodeId = 0; restartsNodes && nodeId < KafkaCluster.NODE_COUNT; nodeId++) {
+      cluster.crashNode(nodeId);
+      cluster.restartNode(nodeId);
+      cluster.runFor(SEVERAL_CHECKS);
+    }
 
+    setFreeDiskBytes(6_300_000 - copiedBytes);
     cluster.runFor(Duration.ofMinutes(5));
 
-    long sizeBytes =
-        cluster.getNodes().findLeader(shardId).getSegments().stream()
-            .mapToLong(SegmentSummary::sizeBytes)
-            .sum();
-    long copiedBytes = (long) getCopiedBytes();
-    assertThat(copiedBytes).isPositive();
-    // The compressed originals are smaller than one copied record.
-    expectFailure("failed-pass-keeps-copies", () -> assertThat(sizeBytes).isLessThan(copiedBytes));
+    assertThat(cluster.getNodes().findLeader(shardId).getLogStartOffset()).isGreaterThan(50);
+    assertThat(getLogBytes()).isLessThan(5_200_000);
+    assertConsistent(readAll());
+  }
+
+  @Test
+  void shouldNotContinuePassThatHasRemovedRecordsOfLongerRetention() {
+    createTopic("cleanup.policy", "delete");
+    writeRecord("expired", "x");
+    cluster.runFor(Duration.ofMinutes(10));
+    IntStream.range(0, 50).forEach(index -> writeRecord("k" + index, "x".repeat(100_000)));
+    commitOffset(0);
+    compactOtherKeys();
+    cluster.setTopicSetting(NAME, "retention.ms", "300000");
+    cluster.setTopicSetting(NAME, "cleanup.policy", "compact,delete");
+    cluster.getSimulator().runUntil(() -> getCopiedBytes() > 0, KafkaCluster.TIMEOUT);
+    limitFreeDiskSpace();
+    cluster.runFor(SEVERAL_CHECKS);
+
+    cluster.setTopicSetting(NAME, "cleanup.policy", "compact");
+    setFreeDiskBytes(1 << 30);
+    commitOffset(history.size());
+    cluster.runFor(Duration.ofMinutes(1));
+
+    assertThat(cluster.getNodes().findLeader(shardId).getLogStartOffset()).isGreaterThan(50);
+    assertConsistent(readAll());
+  }
+
+  private long getLogBytes() {
+    return cluster.getNodes().findLeader(shardId).getSegments().stream()
+        .mapToLong(SegmentSummary::sizeBytes)
+        .sum();
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.onelog.stream.server.compaction;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.stream.server.compaction.CompactedChunkIndex.CompactedChunk;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** The part of a leader's shard that compaction writes to. */
 public interface CompactionLog {
@@ -13,6 +14,12 @@ public interface CompactionLog {
 
   /** See {@link io.onelog.replication.ShardStateMachine#findOffsetAppendedSince}. */
   long findOffsetAppendedSince(long timeMillis);
+
+  /** See {@link CompactionPart#findUnfinishedPass}. */
+  @Nullable UnfinishedPass findUnfinishedPass();
+
+  /** Makes a pass resumable, if the cluster version allows that. */
+  void appendPassStart(PassStart start);
 
   /** Appends an entry whose state bytes end with {@code batch}. */
   CompactedChunk appendChunk(

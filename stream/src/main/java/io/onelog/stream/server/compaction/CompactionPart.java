@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a shard's state that locates the records which compaction has kept.
@@ -38,6 +39,7 @@ public final class CompactionPart implements StatePart {
   private static final byte ENTRIES_LOST = 26;
 
   private final ChangeDispatcher changes;
+  private final PassStartPart passStart;
   private final List<CompactedChunk> stagedChunks = new ArrayList<>();
 
   /** The chunks since the last result, oldest pass first. */
@@ -47,6 +49,20 @@ public final class CompactionPart implements StatePart {
 
   public CompactionPart(ChangeDispatcher changes) {
     this.changes = changes;
+    passStart = new PassStartPart(changes);
+  }
+
+  public PassStartPart getPassStartPart() {
+    return passStart;
+  }
+
+  /** Returns the pass that a later attempt may continue, or null. */
+  public @Nullable UnfinishedPass findUnfinishedPass() {
+    PassStart start = passStart.getStart();
+    return start == null
+        ? null
+        : new UnfinishedPass(
+            start, List.copyOf(unfinishedPasses.getOrDefault(start.pass(), List.of())));
   }
 
   public CompactionState getState() {
@@ -102,6 +118,7 @@ public final class CompactionPart implements StatePart {
       }
       case PASS_END -> applyPassEnd(id, input.readUnsignedVarint(), PassResult.CODEC.read(input));
       case ENTRIES_LOST -> {
+        passStart.clearStart();
         recoverServedIndex(id);
         state = state.withInvalidPass();
       }
@@ -121,6 +138,7 @@ public final class CompactionPart implements StatePart {
             .toList();
     state = state.withPass(result.withChunks(chunks), logStartOffset);
     unfinishedPasses.clear();
+    passStart.clearStart();
   }
 
   /**

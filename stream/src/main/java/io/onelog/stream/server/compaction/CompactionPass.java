@@ -12,7 +12,9 @@ import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.server.state.RecordTimes;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * One pass over a shard, on its leader.
@@ -28,8 +30,9 @@ import java.util.function.Consumer;
  * </ol>
  *
  * <p>Only the last step changes what is served. A pass that loses its leadership, is overtaken by
- * the log start or by a change of settings, or meets an unreadable entry, ends and leaves chunks
- * that the next result discards. It pauses while the shard refuses writes.
+ * the log start or by a change of settings, or meets an unreadable entry, ends. The next attempt
+ * continues behind its chunks, unless the settings have changed. It pauses while the shard refuses
+ * writes.
  */
 final class CompactionPass {
   private static final Duration WRITABILITY_POLL_INTERVAL = Duration.ofMillis(10);
@@ -51,10 +54,13 @@ final class CompactionPass {
   }
 
   /**
-   * A pass that was due at {@code logStartOffset}, and extends {@code previous} to {@code
-   * endOffset}.
+   * The rest of {@code pass}, which was due at {@code logStartOffset} and extends {@code previous}.
    */
-  record Plan(PassResult previous, long logStartOffset, long endOffset, RemovalAges ages) {}
+  record Plan(PassResult previous, long logStartOffset, UnfinishedPass pass) {
+    RemovalAges getAges() {
+      return pass.start().ages();
+    }
+  }
 
   private final Environment environment;
   private final CompactionConfig config;
@@ -73,6 +79,10 @@ final class CompactionPass {
 
   private final CompactedChunkIndex previous;
   private final long endOffset;
+
+  /** An earlier attempt has copied the records below it. */
+  private final long resumeOffset;
+
   private final SupersededRecords superseded;
   private final ChunkWriter writer;
 
@@ -115,11 +125,12 @@ final class CompactionPass {
     this.log = log;
     this.writer = writer;
     this.plan = plan;
-    this.endOffset = plan.endOffset();
+    this.endOffset = plan.pass().start().pass().endOffset();
+    this.resumeOffset = plan.pass().getResumeOffset();
     this.endListener = endListener;
     leaderEpoch = replica.getLeaderEpoch();
     now = environment.loop().getClock().getRetentionReference();
-    recentOffset = log.findOffsetAppendedSince(now.subtractAge(plan.ages().retentionMs()));
+    recentOffset = log.findOffsetAppendedSince(now.subtractAge(plan.getAges().retentionMs()));
     previous = plan.previous().chunkIndex();
     superseded =
         new SupersededRecords(
@@ -139,7 +150,7 @@ final class CompactionPass {
         || replica.getLeaderEpoch() != leaderEpoch
         || replica.getLogStartOffset() > previous.endOffset()
         || writabilityPollCount > MAX_WRITABILITY_POLLS
-        || !plan.ages().areAllowedBy(log.getConfig())) {
+        || !plan.getAges().areAllowedBy(log.getConfig())) {
       abortPass();
       return;
     }
@@ -188,7 +199,8 @@ final class CompactionPass {
 
   /** Returns false if it has started another phase or ended the pass. */
   private boolean processRecord() {
-    if (phase == Phase.READ_NEW_KEYS || (phase == Phase.MEASURE && shouldKeepRecord())) {
+    if (phase == Phase.READ_NEW_KEYS
+        || (phase == Phase.MEASURE && shouldKeepRecord() && reader.getOffset() >= resumeOffset)) {
       measuredBytes += ChunkWriter.estimateRecordBytes(reader);
     }
     if (phase == Phase.READ_OLD_KEYS) {
@@ -206,7 +218,8 @@ final class CompactionPass {
   /** Returns false if the record must be kept and is too large. */
   private boolean copyOrRemoveRecord() {
     if (shouldKeepRecord()) {
-      return writer.tryAddRecord(reader, times.getAppendTime(reader.getOffset()));
+      return reader.getOffset() < resumeOffset
+          || writer.tryAddRecord(reader, times.getAppendTime(reader.getOffset()));
     }
     if (reader.getOffset() < replica.getLogStartOffset()) {
       removed = removed.mergeWith(new RemovedRecords(1, nextOffset));
@@ -228,14 +241,15 @@ final class CompactionPass {
             && !reader.getKey().isNull()
             && reader.getOffset() < previous.tombstoneMark().offset()
             && isTombstoneMarkExpired();
-    boolean isExpired = ageMillis > plan.ages().retentionMs() && reader.getOffset() < recentOffset;
+    boolean isExpired =
+        ageMillis > plan.getAges().retentionMs() && reader.getOffset() < recentOffset;
     return !isExpiredTombstone && !isExpired && !isSuperseded;
   }
 
   private boolean isTombstoneMarkExpired() {
     return previous.tombstoneMark().offset() == 0
         || now.computeAgeMillis(previous.tombstoneMark().timeMillis())
-            >= plan.ages().tombstoneRetentionMs();
+            >= plan.getAges().tombstoneRetentionMs();
   }
 
   private long getOldEndOffset() {
@@ -246,6 +260,9 @@ final class CompactionPass {
 
   private void startPhase(Phase newPhase) {
     phase = newPhase;
+    if (phase == Phase.COPY && plan.pass().chunks().isEmpty()) {
+      log.appendPassStart(plan.pass().start());
+    }
     measuredBytes = 0;
     nextOffset = phase == Phase.READ_NEW_KEYS ? previous.endOffset() : 0;
     batchesEndOffset = 0;
@@ -290,11 +307,13 @@ final class CompactionPass {
         logStartOffset == plan.logStartOffset()
             ? removed.mergeWith(plan.previous().removed())
             : removed;
+    List<CompactedChunkIndex.CompactedChunk> chunks =
+        Stream.concat(plan.pass().chunks().stream(), writer.finishChunks().stream()).toList();
     log.appendPassResult(
         writer.getPass(),
         new PassResult(
-            new CompactedChunkIndex(previous.startOffset(), endOffset, mark, writer.finishChunks()),
-            plan.ages(),
+            new CompactedChunkIndex(previous.startOffset(), endOffset, mark, chunks),
+            plan.getAges(),
             uncounted));
     end("completed", PassOutcome.COMPLETED);
   }

@@ -13,13 +13,14 @@ import io.onelog.stream.record.Decompressor;
 import io.onelog.stream.record.RecordReader;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /** Decides when the shards that a loop leads are compacted. */
 public final class Compactor {
-  /** The delay after a failed pass. Its chunks stay in the log until a later pass succeeds. */
+  /** The delay after a failed pass, whose next attempt reads all keys again. */
   private static final long MIN_BACKOFF_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private static final long MAX_BACKOFF_NANOS = TimeUnit.DAYS.toNanos(1);
@@ -90,14 +91,11 @@ public final class Compactor {
     }
     // A pass takes its memory only when its turn has come.
     int leaderEpoch = replica.getLeaderEpoch();
-    CompactionPass.Plan plan =
-        new CompactionPass.Plan(
-            previousResult, replica.getLogStartOffset(), endOffset, RemovalAges.fromConfig(stream));
+    long logStartOffset = replica.getLogStartOffset();
     Runnable starter =
         () -> {
           if (replica.getLeaderEpoch() == leaderEpoch) {
-            PassIdentity pass =
-                new PassIdentity(replica.getLastIndex(), previous.startOffset(), endOffset);
+            UnfinishedPass pass = selectPass(replica, log, previous, endOffset, stream);
             new CompactionPass(
                     environment,
                     config,
@@ -106,11 +104,11 @@ public final class Compactor {
                         environment,
                         config,
                         log,
-                        pass,
+                        pass.start().pass(),
                         new BatchConverter(decompressor, compressor)),
                     replica,
                     log,
-                    plan,
+                    new CompactionPass.Plan(previousResult, logStartOffset, pass),
                     outcome -> {
                       updateBackoff(replica.getShardId(), leaderEpoch, stream, outcome);
                       finishPass(replica);
@@ -122,6 +120,27 @@ public final class Compactor {
         };
     dueShardIds.add(replica.getShardId());
     passQueue.addPass(environment.loop(), starter);
+  }
+
+  /**
+   * Continues the pass that has failed or lost its leader, so that its chunks are not written
+   * again.
+   */
+  private static UnfinishedPass selectPass(
+      Replica replica,
+      CompactionLog log,
+      CompactedChunkIndex previous,
+      long endOffset,
+      StreamConfig stream) {
+    RemovalAges ages = RemovalAges.fromConfig(stream);
+    UnfinishedPass unfinished = log.findUnfinishedPass();
+    if (unfinished != null
+        && !unfinished.chunks().isEmpty()
+        && unfinished.start().canBeContinued(previous, ages)) {
+      return unfinished;
+    }
+    PassIdentity pass = new PassIdentity(replica.getLastIndex(), previous.startOffset(), endOffset);
+    return new UnfinishedPass(new PassStart(pass, previous.endOffset(), ages), List.of());
   }
 
   private void updateBackoff(

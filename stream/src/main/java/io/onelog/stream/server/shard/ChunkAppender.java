@@ -2,6 +2,8 @@ package io.onelog.stream.server.shard;
 
 import static io.onelog.core.Invariants.checkInvariant;
 
+import io.onelog.core.codec.ClusterVersion;
+import io.onelog.core.codec.Since;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.replication.Replica;
@@ -11,10 +13,13 @@ import io.onelog.stream.server.compaction.CompactionLog;
 import io.onelog.stream.server.compaction.CompactionState;
 import io.onelog.stream.server.compaction.PassIdentity;
 import io.onelog.stream.server.compaction.PassResult;
+import io.onelog.stream.server.compaction.PassStart;
+import io.onelog.stream.server.compaction.UnfinishedPass;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Appends the results of compaction as entries of their own, for one leader epoch. */
 record ChunkAppender(
@@ -37,6 +42,24 @@ record ChunkAppender(
   @Override
   public long findOffsetAppendedSince(long timeMillis) {
     return state.findOffsetAppendedSince(timeMillis, replica);
+  }
+
+  @Override
+  public @Nullable UnfinishedPass findUnfinishedPass() {
+    return state.getCompactionPart().findUnfinishedPass();
+  }
+
+  @Override
+  @Since(ClusterVersion.V3)
+  public void appendPassStart(PassStart start) {
+    if (replica.getVersionGate().isActive(ClusterVersion.V3)) {
+      appender.flush();
+      state
+          .getCompactionPart()
+          .getPassStartPart()
+          .startPass(start, replica.getVersionGate(), appender.getOpenEntry().changes());
+      appender.flush();
+    }
   }
 
   @Override

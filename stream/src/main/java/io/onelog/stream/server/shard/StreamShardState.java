@@ -44,7 +44,16 @@ final class StreamShardState {
 
   StreamShardState(TopicTemplate template) {
     retained = new RetainedPart(changes, template);
-    parts = List.of(writers, sessions, clientFences, producers, legacyRanges, compaction, retained);
+    parts =
+        List.of(
+            writers,
+            sessions,
+            clientFences,
+            producers,
+            legacyRanges,
+            compaction,
+            compaction.getPassStartPart(),
+            retained);
     parts.forEach(changes::addHandler);
     changes.addHandler(seal);
     changes.addHandler(new LegacyChanges(changes, retained, new RetainedTopicsV1(template)));
