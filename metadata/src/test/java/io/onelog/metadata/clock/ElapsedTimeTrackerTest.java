@@ -118,6 +118,21 @@ class ElapsedTimeTrackerTest extends ClockTestBase {
   }
 
   @Test
+  void shouldCountOutageByMonotonicClockOfSourceThatMissedEarlierStep() {
+    long startMillis = getClock(0).getElapsedMillis();
+    simulator.getNetwork().partition(List.of("node1"), List.of("node0", "node2", "node3"));
+    stepAllClocks(Duration.ofMinutes(17));
+    NODE_IDS.forEach(this::stopNode);
+    simulator.getNetwork().heal();
+    stepAllClocks(Duration.ofMinutes(-5));
+
+    List.of(0, 1).forEach(this::startNode);
+    simulator.runFor(Duration.ofSeconds(5));
+
+    assertAgeSeconds(startMillis, 45);
+  }
+
+  @Test
   void shouldObserveOnlyTheStepsSinceItsStart() {
     stepAllClocks(Duration.ofDays(40));
     stopNode(GATEWAY_ID);
