@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -272,6 +273,45 @@ class RetainedTest {
     cluster.runForSeconds(5);
 
     assertThat(device.payloads).hasSize(40).containsAll(topics);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3600, 40", "30, 20"})
+  void shouldSweepReplacedMessagesOfOfflineSessionOnlyAfterTheirExpiry(
+      long expirySeconds, int expectedCount) {
+    List<String> topics = IntStream.range(0, 20).mapToObj(index -> "t/" + index).toList();
+    MessageProperties properties = MessageProperties.NONE.withExpirySeconds(expirySeconds);
+    topics.forEach(
+        topic -> cluster.publish(new MqttMessage(topic, 1, true, new byte[1], properties)));
+    cluster.settle();
+    deleteCatchAllRecords();
+    device.acknowledging = false;
+    subscribe(Subscription.of("t/+", 1));
+    device.disconnect();
+    topics.reversed().forEach(topic -> cluster.publishRetained(topic, 1, "new"));
+    cluster.failOver(cluster.getSessionShard("d1"), 100);
+
+    int catchAllId = cluster.getMetadata().getStreamByName("mqtt").id();
+    long[] heldOffsets = new long[SessionCluster.SHARD_COUNT];
+    for (int round = 0; round < 12; round++) {
+      IntStream.range(0, SessionCluster.SHARD_COUNT)
+          .forEach(
+              index ->
+                  cluster
+                      .getRetentionGuard()
+                      .limitLogStart(
+                          new ShardId(catchAllId, index),
+                          1_000,
+                          offset -> heldOffsets[index] = offset));
+      cluster.runForSeconds(5);
+    }
+    device.payloads.clear();
+    device.acknowledging = true;
+    device.connect(1);
+    cluster.runForSeconds(5);
+
+    assertThat(device.payloads).hasSize(expectedCount);
+    assertThat(LongStream.of(heldOffsets).sum()).isEqualTo(40 - expectedCount);
   }
 
   /** The deletion is committed at each instant between the subscription's barrier and its start. */

@@ -206,7 +206,12 @@ public final class ReplicaLog {
     }
   }
 
-  private long findLastObsoleteIndex(long startOffset, long retainedIndex) {
+  private long findLastObsoleteIndex(long logStart, long retainedIndex) {
+    // The record at the log start may refer to entries without records that end an earlier segment.
+    long startOffset =
+        stateMachine.getRetentionPolicy().findFirstNeededOffset(logStart) == logStart - 1
+            ? logStart - 1
+            : logStart;
     long lastObsoleteIndex = 0;
     List<SegmentSummary> segments = storedLog.getSegments();
     for (SegmentSummary segment : segments) {

@@ -67,9 +67,9 @@ final class InMemoryRetainedShard
   }
 
   /** Returns the state changes that a leader logs with {@code records}, which must be the next. */
-  ByteBuffer logReplacements(ByteBuffer records) {
+  ByteBuffer logReplacements(ByteBuffer records, AppendTime appendTime) {
     List<ReplacedMessage> replacements = new ArrayList<>();
-    addRecords(records.duplicate(), AppendTime.NONE, replacements);
+    addRecords(records.duplicate(), appendTime, replacements);
     table.commitChanges(Long.MAX_VALUE);
     return new LoggedReplacements(
             part,

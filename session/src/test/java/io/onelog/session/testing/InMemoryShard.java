@@ -160,7 +160,7 @@ public final class InMemoryShard {
       appendedState = new InMemoryRetainedShard(this);
     }
     appendEntry(
-        appendedState.logReplacements(records),
+        appendedState.logReplacements(records, AppendTime.fromTimestamp(maxTimestamp)),
         records,
         recordCount,
         maxTimestamp,

@@ -30,7 +30,10 @@ final class LogReadQueue {
 
     /** A failing or large record must not delay further reads. */
     boolean isMergeable() {
-      return getOffsets().length > 0 && task.attemptCount() == 0 && !task.isLarge();
+      return getOffsets().length > 0
+          && task.selection().selectsLogMessages()
+          && task.attemptCount() == 0
+          && !task.isLarge();
     }
   }
 

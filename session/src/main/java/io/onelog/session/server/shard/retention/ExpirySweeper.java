@@ -29,15 +29,18 @@ import io.onelog.session.server.state.SessionShardState;
 import io.onelog.stream.mapping.TopicFilter;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.agrona.collections.Long2ObjectHashMap;
 
@@ -67,6 +70,9 @@ public final class ExpirySweeper {
 
   private record CursorId(long sessionId, ShardId source) {}
 
+  /** A search from {@code searchOffset} finds the copy of the record at {@code offset} at once. */
+  private record CopyPosition(long offset, long searchOffset) {}
+
   private final SessionShardContext context;
   private final Replica replica;
   private final SessionShardState state;
@@ -80,6 +86,9 @@ public final class ExpirySweeper {
 
   /** The cursors whose search is running. */
   private final Set<CursorId> searchedCursors = new HashSet<>();
+
+  /** The copy at which each sweep last ended, which saves the next one from searching the log. */
+  private final Map<ShardId, CopyPosition> neededCopies = new HashMap<>();
 
   private boolean reading;
   private long readDeadlineNanos;
@@ -163,10 +172,75 @@ public final class ExpirySweeper {
     StreamInterest stream = context.router().getInterests().findInterest(sweep.source.streamId());
     if (offsets.length > 0) {
       startRead(
-          sweep, Selection.ofOffsets(offsets), page -> dropEntries(sweep, session, offsets, page));
+          sweep, Selection.ofOffsets(offsets), page -> examinePage(sweep, session, offsets, page));
     } else if (cursor != null && stream != null) {
       searchBacklog(sweep, session, cursor, stream);
     }
+  }
+
+  /** A retained message that {@code page} lacks may have been replaced, and then has a copy. */
+  private void examinePage(Sweep sweep, Session session, long[] offsets, MessagePage page) {
+    long[] missingOffsets = removeFoundOffsets(offsets, page);
+    List<InboxEntry> replaced =
+        streamSequences(session, sweep.source)
+            .mapToObj(sequence -> getEntry(session, sequence))
+            .filter(
+                entry ->
+                    entry.scanOffset() != InboxEntry.NOT_SCANNED
+                        && entry.offset() < page.nextOffset()
+                        && Arrays.binarySearch(missingOffsets, entry.offset()) >= 0)
+            .toList();
+    long[] replacedOffsets =
+        replaced.stream().mapToLong(InboxEntry::offset).sorted().distinct().toArray();
+    dropEntries(
+        sweep,
+        session,
+        LongStream.of(offsets)
+            .filter(offset -> Arrays.binarySearch(replacedOffsets, offset) < 0)
+            .toArray(),
+        page);
+    CopyPosition known = neededCopies.get(sweep.source);
+    if (known != null && replacedOffsets.length > 0 && replacedOffsets[0] == known.offset()) {
+      searchCopies(sweep, session, new long[] {known.offset()}, known.searchOffset());
+    } else {
+      searchCopies(
+          sweep,
+          session,
+          replacedOffsets,
+          replaced.stream().mapToLong(InboxEntry::scanOffset).min().orElse(0));
+    }
+  }
+
+  private void searchCopies(Sweep sweep, Session session, long[] candidates, long searchOffset) {
+    long[] offsets = LongStream.of(candidates).filter(offset -> offset < sweep.endOffset).toArray();
+    if (offsets.length == 0 || !hasNoConnection(session)) {
+      return;
+    }
+    startRead(
+        sweep,
+        Selection.ofCopies(offsets, searchOffset),
+        page -> {
+          boolean isLastPage = page.nextOffset() == Long.MAX_VALUE;
+          long[] foundOffsets =
+              page.messages().stream().mapToLong(SourceMessage::offset).sorted().toArray();
+          dropEntries(
+              sweep,
+              session,
+              isLastPage ? offsets : foundOffsets,
+              new MessagePage(page.shardIndex(), 0, Long.MAX_VALUE, page.messages()));
+          if (Arrays.binarySearch(foundOffsets, sweep.endOffset) >= 0) {
+            neededCopies.put(sweep.source, new CopyPosition(sweep.endOffset, searchOffset));
+          }
+          if (!isLastPage) {
+            searchCopies(sweep, session, removeFoundOffsets(offsets, page), page.nextOffset());
+          }
+        });
+  }
+
+  private static long[] removeFoundOffsets(long[] offsets, MessagePage page) {
+    Set<Long> foundOffsets =
+        page.messages().stream().map(SourceMessage::offset).collect(Collectors.toSet());
+    return LongStream.of(offsets).filter(offset -> !foundOffsets.contains(offset)).toArray();
   }
 
   /** Moves {@code cursor} to the first message that is still needed. */
@@ -258,6 +332,7 @@ public final class ExpirySweeper {
               reading = false;
               if (context.router().getInterests().findInterest(sweep.source.streamId()) == null) {
                 sweeps.remove(sweep.source);
+                neededCopies.remove(sweep.source);
               } else {
                 onPage.accept(page);
               }
