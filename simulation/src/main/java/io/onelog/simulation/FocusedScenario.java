@@ -3,6 +3,7 @@ package io.onelog.simulation;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
+import io.onelog.core.HostPort;
 import io.onelog.core.ShardId;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
@@ -10,6 +11,8 @@ import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.replication.Replica;
 import io.onelog.simulation.client.kafka.ScriptedKafkaClient;
+import io.onelog.simulation.client.mqtt.ScriptedDevice;
+import io.onelog.simulation.cluster.ClusterShape;
 import io.onelog.simulation.cluster.Draws;
 import io.onelog.simulation.cluster.SimulatedCluster;
 import io.onelog.simulation.cluster.SimulatedNode;
@@ -90,6 +93,13 @@ abstract class FocusedScenario {
 
   final TopicPartition createStream(String streamName) {
     return createStream(streamName, UnaryOperator.identity(), List.of());
+  }
+
+  /** Opens a socket to a random gateway. */
+  final ScriptedDevice openDevice() {
+    SimulatedNode gateway = Draws.drawElement(random, cluster.getNodes(NodeRole.GATEWAY));
+    return new ScriptedDevice(
+        simulator, new HostPort(gateway.getHost().getName(), ClusterShape.MQTT_PORT));
   }
 
   final void executeCommand(Command command) {

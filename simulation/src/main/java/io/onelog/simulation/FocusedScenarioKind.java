@@ -20,7 +20,9 @@ record FocusedScenarioKind(
           new FocusedScenarioKind(_ -> ClusterShape.createFixedShape(), UnreadReportScenario::new),
           createSeparated(6, ReadIntentScenario::new),
           new FocusedScenarioKind(ClusterShape::drawShape, UnalteredDeliveryScenario::new),
-          new FocusedScenarioKind(ClusterShape::drawShape, ClockStepScenario::new));
+          new FocusedScenarioKind(ClusterShape::drawShape, ClockStepScenario::new),
+          new FocusedScenarioKind(ClusterShape::drawShape, RetainedScanScenario::new),
+          new FocusedScenarioKind(_ -> ClusterShape.createFixedShape(), RetainedWillScenario::new));
 
   private static FocusedScenarioKind createSeparated(
       int storageCount, Function<Simulation, FocusedScenario> factory) {

@@ -2,14 +2,12 @@ package io.onelog.simulation;
 
 import static java.util.Objects.requireNonNull;
 
-import io.onelog.core.HostPort;
 import io.onelog.core.ShardId;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.replication.Replica;
 import io.onelog.simulation.client.mqtt.ScriptedDevice;
-import io.onelog.simulation.cluster.ClusterShape;
 import io.onelog.simulation.cluster.Draws;
 import io.onelog.simulation.cluster.SimulatedNode;
 import java.time.Duration;
@@ -73,10 +71,7 @@ final class ReadIntentScenario extends FocusedScenario {
   }
 
   private ScriptedDevice connectDevice() {
-    SimulatedNode gateway = Draws.drawElement(random, cluster.getNodes(NodeRole.GATEWAY));
-    ScriptedDevice device =
-        new ScriptedDevice(
-            simulator, new HostPort(gateway.getHost().getName(), ClusterShape.MQTT_PORT));
+    ScriptedDevice device = openDevice();
     require(device.connect(CLIENT_ID, false, null) == 0, "the CONNECT is refused");
     return device;
   }

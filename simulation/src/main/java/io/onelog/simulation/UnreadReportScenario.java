@@ -2,8 +2,10 @@ package io.onelog.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import io.onelog.core.ShardId;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.UnreadRecords;
 import io.onelog.metadata.UnreadTotal;
 import io.onelog.simulation.client.kafka.ScriptedKafkaClient;
@@ -31,6 +33,7 @@ final class UnreadReportScenario extends FocusedScenario {
 
   @Override
   void runSteps() {
+    int expiredCount = expireRecordsAsLeaderFails();
     TopicPartition partition = createStream("invoices");
     String topic = partition.topic();
     int committedOffset = random.nextInt(10);
@@ -41,7 +44,7 @@ final class UnreadReportScenario extends FocusedScenario {
     kafka.commitOffset(topic, committedOffset);
     simulator.runFor(SETTLE_DURATION);
     kafka.deleteRecords(topic, startOffset);
-    waitForTotal(UnreadTotal.Cause.RECORDS_DELETED, startOffset - committedOffset);
+    waitForTotal(UnreadTotal.Cause.RECORDS_DELETED, expiredCount + startOffset - committedOffset);
 
     // The followers do not know of the last record's commit when its leader fails.
     kafka.commitOffset(topic, lastCommittedOffset);
@@ -57,8 +60,32 @@ final class UnreadReportScenario extends FocusedScenario {
 
     stopNodes(cluster.getNodes());
     simulation.recover();
-    waitForTotal(UnreadTotal.Cause.RECORDS_DELETED, startOffset - committedOffset);
+    waitForTotal(UnreadTotal.Cause.RECORDS_DELETED, expiredCount + startOffset - committedOffset);
     waitForTotal(UnreadTotal.Cause.GROUP_REMOVED, endOffset - lastCommittedOffset);
+  }
+
+  /** Returns the number of records that retention has deleted unread. */
+  private int expireRecordsAsLeaderFails() {
+    TopicPartition partition = createStream("receipts");
+    ShardId shardId = cluster.getShardId(partition);
+    int unreadCount = random.nextInt(1, 10);
+    appendValues(partition, unreadCount);
+    kafka.commitOffset(partition.topic(), 0);
+    StreamConfig config =
+        requireNonNull(cluster.getMetadata().getStream(shardId.streamId())).config();
+    SimulatedNode leader = requireNonNull(cluster.findNode(kafka.getLeaderId(partition.topic())));
+    leader.submitCommand(
+        new Command.UpdateStreamConfig(
+            shardId.streamId(), config, config.withRetentionMs(1_000).withDeleteUnread(true)),
+        _ -> {});
+    simulator.runUntil(
+        () -> requireNonNull(leader.getReplica(shardId)).getLogStartOffset() > 0,
+        Duration.ofMinutes(1));
+    faults.injectFault(Draws.drawElement(random, LEADER_FAULTS), leader);
+    simulator.runFor(SETTLE_DURATION);
+    simulation.recover();
+    waitForTotal(UnreadTotal.Cause.RECORDS_DELETED, unreadCount);
+    return unreadCount;
   }
 
   private void waitForTotal(UnreadTotal.Cause cause, long expectedCount) {

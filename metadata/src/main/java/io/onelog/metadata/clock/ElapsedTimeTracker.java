@@ -156,11 +156,16 @@ final class ElapsedTimeTracker {
     return Math.abs(stepMillis) > maxSkewMillis ? next.withStep(stepMillis) : next;
   }
 
-  /** A step moves no elapsed time, so only a downtime that a node has missed invalidates its count. */
+  /**
+   * A step moves no elapsed time, so only a downtime that a node has missed invalidates its count.
+   */
   private Stream<OffsetRange> listContinuedOffsets(Stream<ClockSample> samples) {
     return samples
         .filter(sample -> sample.getElapsed().continuedMillis() != ElapsedReport.REBOOTED)
-        .filter(sample -> sample.getElapsed().timeline().getLastDowntimeEndMillis() == timeline.getLastDowntimeEndMillis())
+        .filter(
+            sample ->
+                sample.getElapsed().timeline().getLastDowntimeEndMillis()
+                    == timeline.getLastDowntimeEndMillis())
         .map(ClockSample::getContinuedOffset);
   }
 

@@ -28,8 +28,12 @@ public final class ScriptedDevice implements ConnectionHandler {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final int WILL_DELAY_PROPERTY = 0x18;
 
-  /** A will whose payload is {@code offline}. */
-  public record Will(String topic, int delaySeconds) {}
+  /** A will at QoS 1. */
+  public record Will(String topic, int delaySeconds, String payload, boolean isRetained) {
+    public Will(String topic, int delaySeconds) {
+      this(topic, delaySeconds, "offline", false);
+    }
+  }
 
   private final Simulator simulator;
   private final Deque<Integer> reasonCodes = new ArrayDeque<>();
@@ -60,17 +64,26 @@ public final class ScriptedDevice implements ConnectionHandler {
 
   /** Starts a persistent session, whose user name and password are {@code clientId}. */
   public int connect(String clientId, boolean isCleanStart, @Nullable Will will) {
+    return exchangePacket(encodeConnect(clientId, isCleanStart, will));
+  }
+
+  /** As {@link #connect}, without waiting. */
+  public void sendConnect(String clientId, boolean isCleanStart, @Nullable Will will) {
+    requireNonNull(socket).write(encodeConnect(clientId, isCleanStart, will));
+  }
+
+  private ByteBuffer encodeConnect(String clientId, boolean isCleanStart, @Nullable Will will) {
     WireWriter body = Packets.writeString(new WireWriter(), "MQTT").writeByte(5);
-    body.writeByte(0b1100_0000 | (isCleanStart ? 0b10 : 0) | (will == null ? 0 : 0b1100))
-        .writeShort(0);
+    int willFlags = will == null ? 0 : 0b1100 | (will.isRetained() ? 0b10_0000 : 0);
+    body.writeByte(0b1100_0000 | (isCleanStart ? 0b10 : 0) | willFlags).writeShort(0);
     writeProperty(body, Packets.SESSION_EXPIRY_PROPERTY, expirySeconds);
     Packets.writeString(body, clientId);
     if (will != null) {
       writeProperty(body, WILL_DELAY_PROPERTY, will.delaySeconds());
-      Packets.writeString(Packets.writeString(body, will.topic()), "offline");
+      Packets.writeString(Packets.writeString(body, will.topic()), will.payload());
     }
     Packets.writeString(Packets.writeString(body, clientId), clientId);
-    return exchangePacket(Packets.encodePacket(Packets.CONNECT, 0, body));
+    return Packets.encodePacket(Packets.CONNECT, 0, body);
   }
 
   /** Subscribes at QoS 2. */
@@ -86,6 +99,15 @@ public final class ScriptedDevice implements ConnectionHandler {
   public int publish(String topic, String payload, boolean isRetained) {
     return sendPublish(
         topic, payload, 0b10 | (isRetained ? Packets.RETAIN_FLAG : 0), nextPacketId++);
+  }
+
+  /**
+   * Publishes a retained message at QoS 1, without waiting. No other request may follow but
+   * DISCONNECT.
+   */
+  public void sendRetained(String topic, String payload) {
+    requireNonNull(socket)
+        .write(encodePublish(topic, payload, 0b10 | Packets.RETAIN_FLAG, nextPacketId++));
   }
 
   /** Sends the PUBLISH of a QoS 2 exchange. */

@@ -53,7 +53,9 @@ public final class PassStartPart implements StatePart {
 
   @Override
   public boolean applyChange(byte type, long id, WireReader input) {
-    start = PassStart.CODEC.read(new WireReader(input.readBytes()).setClusterVersion(ClusterVersion.V3));
+    start =
+        PassStart.CODEC.read(
+            new WireReader(input.readBytes()).setClusterVersion(ClusterVersion.V3));
     return false;
   }
 
