@@ -2,6 +2,7 @@ package io.onelog.metadata;
 
 import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.Since;
+import io.onelog.core.time.ElapsedTimeline;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param demotions by the id of each slow node
  * @param replacements by the id of each node whose replicas are being rebuilt on others
  * @param loadProfile null while all streams are balanced by counts
+ * @param timeline a copy for nodes that have all lost theirs; null before the first step or
+ *     downtime
  */
 public record ClusterMembership(
     VoterSet voters,
@@ -32,7 +35,8 @@ public record ClusterMembership(
     @Since(ClusterVersion.V2) Map<Integer, StopLease> stopLeases,
     @Since(ClusterVersion.V3) Map<Integer, Demotion> demotions,
     @Since(ClusterVersion.V3) Map<Integer, NodeReplacement> replacements,
-    @Since(ClusterVersion.V3) @Nullable LoadProfile loadProfile) {
+    @Since(ClusterVersion.V3) @Nullable LoadProfile loadProfile,
+    @Since(ClusterVersion.V3) @Nullable ElapsedTimeline timeline) {
   public static final ClusterMembership EMPTY =
       new ClusterMembership(
           VoterSet.EMPTY,
@@ -45,6 +49,7 @@ public record ClusterMembership(
           Map.of(),
           Map.of(),
           Map.of(),
+          null,
           null);
 
   public ClusterMembership {
@@ -114,6 +119,13 @@ public record ClusterMembership(
     return createCopy(copy -> copy.isBalancing = isEnabled);
   }
 
+  /** Keeps a timeline of a later generation than {@code newTimeline}. */
+  public ClusterMembership withTimeline(ElapsedTimeline newTimeline) {
+    return timeline != null && timeline.generation() > newTimeline.generation()
+        ? this
+        : createCopy(copy -> copy.timeline = newTimeline);
+  }
+
   public ClusterMembership withUpgrade(UpgradeState newUpgrade) {
     return createCopy(copy -> copy.upgrade = newUpgrade);
   }
@@ -151,7 +163,8 @@ public record ClusterMembership(
         copy.stopLeases,
         copy.demotions,
         copy.replacements,
-        copy.loadProfile);
+        copy.loadProfile,
+        copy.timeline);
   }
 
   private static final class MutableCopy {
@@ -166,6 +179,7 @@ public record ClusterMembership(
     Map<Integer, Demotion> demotions;
     Map<Integer, NodeReplacement> replacements;
     @Nullable LoadProfile loadProfile;
+    @Nullable ElapsedTimeline timeline;
 
     MutableCopy(ClusterMembership original) {
       voters = original.voters;
@@ -179,6 +193,7 @@ public record ClusterMembership(
       demotions = original.demotions;
       replacements = original.replacements;
       loadProfile = original.loadProfile;
+      timeline = original.timeline;
     }
   }
 

@@ -5,6 +5,7 @@ import io.onelog.core.codec.AddedIn;
 import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.Since;
 import io.onelog.core.codec.TypeId;
+import io.onelog.core.time.ElapsedTimeline;
 import io.onelog.metadata.access.AccessChange;
 import java.util.List;
 import java.util.Map;
@@ -181,6 +182,11 @@ public sealed interface Command {
    */
   @TypeId(1154)
   record ReportUnreadDeletions(long reportId, List<UnreadRecords> deletions) implements Command {}
+
+  /** Saves the timeline that most time sources have, unless one of a later generation is saved. */
+  @TypeId(1400)
+  @Since(ClusterVersion.V3)
+  record SaveTimeline(ElapsedTimeline timeline) implements Command {}
 
   /** Reserves {@code count} consecutive producer ids. The result's value is the first. */
   @TypeId(8)

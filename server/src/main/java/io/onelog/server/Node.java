@@ -98,6 +98,7 @@ public final class Node {
             messenger,
             config.voters().keySet(),
             metadata.getClient(),
+            metadata.getClient()::submit,
             fileSystem);
     clock.start();
     accessEnforcer =

@@ -65,6 +65,7 @@ final class AgreedTimeFile {
    */
   void saveTime(Contents contents) {
     if (Math.abs(contents.clusterMillis() - saved.clusterMillis()) >= SAVE_INTERVAL_MILLIS
+        || contents.elapsed().isKnown() != saved.elapsed().isKnown()
         || !contents.elapsed().timeline().equals(saved.elapsed().timeline())) {
       saved = contents;
       executor.submit(

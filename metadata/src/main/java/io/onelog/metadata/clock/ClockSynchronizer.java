@@ -5,6 +5,8 @@ import io.onelog.core.Environment;
 import io.onelog.core.disk.FileSystem;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.core.time.ClusterClock;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.CommandSubmitter;
 import io.onelog.metadata.MetadataView;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
@@ -33,6 +35,7 @@ public final class ClockSynchronizer implements PeerListener {
   private final Messenger messenger;
   private final Set<Integer> configuredVoterIds;
   private final MetadataView metadata;
+  private final TimelineRecorder recorder;
   private final @Nullable AgreedTimeFile file;
   private final ElapsedTimeTracker elapsedTracker;
   private final TimeEstimator estimator;
@@ -59,6 +62,7 @@ public final class ClockSynchronizer implements PeerListener {
       Messenger messenger,
       Set<Integer> configuredVoterIds,
       MetadataView metadata,
+      CommandSubmitter controller,
       @Nullable FileSystem fileSystem) {
     this.loop = environment.loop();
     this.clock = loop.getClock();
@@ -66,6 +70,7 @@ public final class ClockSynchronizer implements PeerListener {
     this.messenger = messenger;
     this.configuredVoterIds = configuredVoterIds;
     this.metadata = metadata;
+    recorder = new TimelineRecorder(environment.getVersionGate(), metadata, controller);
     file = fileSystem == null ? null : new AgreedTimeFile(fileSystem);
     saved = file == null ? AgreedTimeFile.Contents.NONE : file.readTime();
     elapsedTracker = new ElapsedTimeTracker(clock, config, saved);
@@ -88,6 +93,8 @@ public final class ClockSynchronizer implements PeerListener {
         _ -> {
           if (!sources.equals(selectSources())) {
             pollSources();
+          } else if (!elapsedTracker.hasEverAgreed()) {
+            updateClock();
           }
         });
     loop.execute(this::pollSources);
@@ -183,6 +190,9 @@ public final class ClockSynchronizer implements PeerListener {
   }
 
   private void updateClock() {
+    if (metadata.getMetadata().getVersion() > ClusterMetadata.EMPTY.getVersion()) {
+      elapsedTracker.onRegistered(metadata.getMetadata().getMembership().timeline());
+    }
     ClockSample own = new ClockSample(createResponse(createRequest()), clock.getMonotonicMillis());
     long oldestMillis = own.receivedAtMillis() - config.getSampleTimeoutMillis();
     samples.values().removeIf(sample -> sample.getSentAtMillis() < oldestMillis);
@@ -197,6 +207,9 @@ public final class ClockSynchronizer implements PeerListener {
       votes.add(own);
     }
     estimator.updateClock(new ClockSamples(own, samples.values(), references, sources, votes));
+    if (sources.nodeIds().contains(nodeId) && estimator.getState() == ClockState.AGREED) {
+      recorder.saveIfChanged(own.getElapsed().timeline(), votes, sources);
+    }
     if (file != null && estimator.getState() == ClockState.AGREED) {
       long monotonicMillis = clock.getMonotonicMillis();
       file.saveTime(

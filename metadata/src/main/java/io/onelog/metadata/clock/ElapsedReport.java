@@ -12,4 +12,9 @@ import io.onelog.core.time.ElapsedTimeline;
 public record ElapsedReport(ElapsedTimeline timeline, long agreedMillis, long continuedMillis) {
   static final long REBOOTED = 0;
   static final ElapsedReport NONE = new ElapsedReport(ElapsedTimeline.INITIAL, 0, REBOOTED);
+
+  /** Returns false for a node that has neither a saved time, nor a peer's, nor the controller's. */
+  boolean isKnown() {
+    return agreedMillis != 0;
+  }
 }

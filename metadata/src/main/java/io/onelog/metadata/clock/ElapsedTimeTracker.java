@@ -3,8 +3,10 @@ package io.onelog.metadata.clock;
 import io.onelog.core.time.ClusterClock;
 import io.onelog.core.time.ElapsedTimeline;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Maintains a node's {@link ElapsedTimeline}. Elapsed time advances with cluster time. When that
@@ -32,6 +34,7 @@ final class ElapsedTimeTracker {
 
   private long agreedMillis;
   private long observedStepMillis;
+  private boolean isRegistered;
 
   /**
    * The offset of {@link ElapsedReport#continuedMillis}. It stays while this host is outvoted, so
@@ -66,6 +69,18 @@ final class ElapsedTimeTracker {
     return agreedMillis != 0;
   }
 
+  /**
+   * Takes the controller's copy of the timeline, unless this node knows one from its file or a
+   * peer. Until then such a node offers no evidence, because it cannot tell a new cluster from a
+   * lost file.
+   */
+  void onRegistered(@Nullable ElapsedTimeline stored) {
+    if (!isRegistered && !hasEverAgreed() && stored != null) {
+      timeline = stored;
+    }
+    isRegistered = true;
+  }
+
   long getGeneration() {
     return timeline.generation();
   }
@@ -95,7 +110,7 @@ final class ElapsedTimeTracker {
     }
     observedStepMillis += isStart ? 0 : timeline.stepOffsetMillis() - previousStepOffsetMillis;
     previous = estimate;
-    if (estimate.state() == ClockState.AGREED) {
+    if (estimate.state() == ClockState.AGREED && (isRegistered || hasEverAgreed())) {
       recordAgreement(samples.own(), estimate.offsetMillis());
     }
     return timeline;
@@ -129,29 +144,37 @@ final class ElapsedTimeTracker {
       return timeline;
     }
     long wallOffsetMillis = estimate.offsetMillis() - timeline.stepOffsetMillis();
-    if (listContinuedOffsets(Stream.concat(Stream.of(samples.own()), samples.peers().stream()))
+    List<ClockSample> allSamples =
+        Stream.concat(Stream.of(samples.own()), samples.peers().stream()).toList();
+    if (listContinuedOffsets(allSamples.stream())
         .anyMatch(range -> isWithinSkew(range, wallOffsetMillis))) {
       // A monotonic clock and the wall clocks are independent, and both show that the time passed.
       return timeline;
     }
     ElapsedTimeline next = timeline.withNextGeneration();
+    // Sources that have lost their files cannot say whether their hosts have rebooted.
+    boolean isKnownBySource =
+        samples.votes().stream().anyMatch(vote -> vote.getElapsed().isKnown());
     long[] offsets =
-        listContinuedOffsets(samples.votes().stream())
+        listContinuedOffsets((isKnownBySource ? samples.votes() : allSamples).stream())
             .mapToLong(range -> range.clampOffset(continuedOffsetMillis))
             .sorted()
             .toArray();
     long elapsedOffsetMillis =
         offsets.length == 0 ? wallOffsetMillis : offsets[(offsets.length - 1) / 2];
+    long minOffsetMillis = agreedMillis - samples.own().receivedAtMillis();
     if (offsets.length == 0) {
       next =
           next.withDowntime(
               agreedMillis,
               startMonotonicMillis + estimate.minOffsetMillis() - timeline.stepOffsetMillis());
-    } else if (offsets.length == 1 && samples.sources().nodeIds().size() > 1) {
-      // One monotonic clock may be fast, so it cannot raise an age alone.
+    } else if (offsets.length == 1
+        && samples.sources().nodeIds().size() > 1
+        && wallOffsetMillis >= minOffsetMillis - maxSkewMillis) {
+      // One monotonic clock may be fast, so the wall clocks limit it unless they have provably
+      // stepped.
       elapsedOffsetMillis = Math.min(elapsedOffsetMillis, wallOffsetMillis);
     }
-    long minOffsetMillis = agreedMillis - samples.own().receivedAtMillis();
     long stepMillis = wallOffsetMillis - Math.max(elapsedOffsetMillis, minOffsetMillis);
     return Math.abs(stepMillis) > maxSkewMillis ? next.withStep(stepMillis) : next;
   }
@@ -178,7 +201,7 @@ final class ElapsedTimeTracker {
   }
 
   private static Optional<ElapsedReport> findLatestReport(Stream<ClockSample> samples) {
-    return samples.map(ClockSample::getElapsed).max(BY_RECENCY);
+    return samples.map(ClockSample::getElapsed).filter(ElapsedReport::isKnown).max(BY_RECENCY);
   }
 
   private void adoptIfLater(ElapsedReport report) {

@@ -213,6 +213,10 @@ public final class ControllerStateMachine {
           storeReaders(ReadIntentRules.replaceIntent(state.getReaders(), replace));
       case Command.CountRemovedGroups count -> state.unreadReports.countRemovedGroups(state, count);
       case Command.ReportUnreadDeletions report -> state.unreadReports.addDeletions(state, report);
+      case Command.SaveTimeline save -> {
+        state.setMembership(state.getMembership().withTimeline(save.timeline()));
+        yield CommandResult.OK;
+      }
       case Command.AddShards add -> StreamRules.addShards(state, add);
       case Command.UpdateStreamConfig update -> StreamRules.updateConfig(state, update);
       case Command.AllocateProducerIds allocate -> allocateProducerIds(allocate.count());

@@ -3,9 +3,14 @@ package io.onelog.metadata.clock;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.time.ClusterClock;
+import io.onelog.core.time.ElapsedTimeline;
 import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.Command;
+import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.MutableMetadataView;
+import io.onelog.metadata.testing.ClusterMetadataBuilder;
 import io.onelog.testkit.SimulatedHost;
 import io.onelog.testkit.SimulatedProcess;
 import io.onelog.testkit.Simulator;
@@ -34,7 +39,10 @@ abstract class ClockTestBase {
   final Simulator simulator = new Simulator(1);
   final TestNode[] nodes = new TestNode[NODE_IDS.size()];
   Set<Integer> voterIds = Set.of(0, 1, 2);
-  ClusterMetadata image = ClusterMetadata.EMPTY;
+  ClusterMetadata image = new ClusterMetadataBuilder().build();
+
+  /** The copy of the controller. */
+  ElapsedTimeline savedTimeline;
 
   @BeforeEach
   void startCluster() {
@@ -56,6 +64,7 @@ abstract class ClockTestBase {
     MutableMetadataView view = new MutableMetadataView();
     view.publish(image);
     SimulatedProcess process = getHost(nodeId).startProcess();
+    process.getEnvironment().getVersionGate().markActive(ClusterVersion.NEWEST);
     NetworkMessenger messenger =
         new NetworkMessenger(
             process.getEnvironment(),
@@ -71,6 +80,10 @@ abstract class ClockTestBase {
             messenger,
             voterIds,
             view,
+            (command, callback) -> {
+              savedTimeline = ((Command.SaveTimeline) command).timeline();
+              process.execute(() -> callback.accept(CommandResult.OK));
+            },
             nodeId == GATEWAY_ID ? null : process.getFileSystem());
     synchronizer.start();
     return new TestNode(process, messenger, synchronizer, view);

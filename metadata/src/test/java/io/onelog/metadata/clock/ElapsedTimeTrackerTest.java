@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.onelog.core.time.ClusterClock;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.testing.ClusterMetadataBuilder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -130,6 +132,59 @@ class ElapsedTimeTrackerTest extends ClockTestBase {
     simulator.runFor(Duration.ofSeconds(5));
 
     assertAgeSeconds(startMillis, 45);
+  }
+
+  @Test
+  void shouldRestoreTimelineFromControllerAfterEveryNodeHasLostIt() throws IOException {
+    long startMillis = getClock(0).getElapsedMillis();
+    stepAllClocks(Duration.ofDays(40));
+    NODE_IDS.forEach(this::stopNode);
+    ClusterMetadata registered =
+        new ClusterMetadataBuilder()
+            .updateMembership(membership -> membership.withTimeline(savedTimeline))
+            .build();
+    startSourcesWithoutFiles();
+    simulator.runFor(Duration.ofSeconds(5));
+
+    SOURCE_IDS.forEach(nodeId -> nodes[nodeId].view().publish(registered));
+
+    assertAgeSeconds(startMillis, 25);
+  }
+
+  @Test
+  void shouldNotTakeStepForElapsedTimeFromSourcesThatHaveLostTheirFiles() throws IOException {
+    long startMillis = getClock(0).getElapsedMillis();
+    SOURCE_IDS.forEach(this::stopNode);
+    stepAllClocks(Duration.ofMinutes(7));
+
+    startSourcesWithoutFiles();
+    simulator.runFor(Duration.ofSeconds(10));
+
+    assertAgeSeconds(startMillis, 30);
+  }
+
+  @Test
+  void shouldCountOutageByOneMonotonicClockIfWallClocksPrecedeLastAgreement() {
+    long startMillis = getClock(0).getElapsedMillis();
+    NODE_IDS.forEach(this::stopNode);
+    getHost(1).losePower();
+    stepAllClocks(Duration.ofMinutes(-7));
+
+    List.of(0, 1).forEach(this::startNode);
+    simulator.runFor(Duration.ofSeconds(5));
+
+    assertAgeSeconds(startMillis, 25);
+  }
+
+  private void startSourcesWithoutFiles() throws IOException {
+    image = ClusterMetadata.EMPTY;
+    for (int nodeId : SOURCE_IDS) {
+      getHost(nodeId)
+          .startProcess()
+          .getFileSystem()
+          .replaceFile("agreed-time", ByteBuffer.allocate(1));
+      startNode(nodeId);
+    }
   }
 
   @Test
