@@ -39,6 +39,51 @@ class InDoubtExchangeTest {
     assertThat(device.deliveries).hasSize(receiveMaximum);
   }
 
+  @Test
+  void shouldNotDeliverOversizedMessageAfterLaterOneIfCrashLosesItsDrop() {
+    dropOversizedMessageWithoutCommit();
+
+    cluster.restartGateway(0);
+    cluster.failOver(cluster.getSessionShard("d1"), 0);
+    cluster.runForSeconds(2);
+    device.maxPayloadBytes = Integer.MAX_VALUE;
+    device.connect(0);
+    cluster.runForSeconds(5);
+
+    assertThat(device.payloads).containsExactly("a", "oversized", "b", "oversized", "c");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldContinueAfterCommittedDropOfOversizedMessage(boolean failsOver) {
+    dropOversizedMessageWithoutCommit();
+
+    if (failsOver) {
+      cluster.failOver(cluster.getSessionShard("d1"), 0);
+    }
+    cluster.getSessionShard("d1").setCommitsHeld(false);
+    cluster.runForSeconds(5);
+    assertThat(device.releases).hasSize(3);
+    device.disconnect();
+    device.maxPayloadBytes = Integer.MAX_VALUE;
+    device.connect(0);
+    cluster.runForSeconds(5);
+
+    assertThat(device.payloads).containsExactly("a", "b", "c");
+  }
+
+  private void dropOversizedMessageWithoutCommit() {
+    device.maxPayloadBytes = 1;
+    device.handle.setWritable(false);
+    cluster.settle();
+    List.of("a", "oversized", "b", "oversized", "c")
+        .forEach(payload -> cluster.publish(createMessage(TOPIC, 2, payload)));
+    cluster.settle();
+    cluster.getSessionShard("d1").setCommitsHeld(true);
+    device.handle.setWritable(true);
+    cluster.settle();
+  }
+
   /** A PUBREC with a failure code frees its slot without a commit. */
   @Test
   void shouldReleaseEntriesThatWereSentWithoutCommit() {

@@ -12,8 +12,10 @@ import io.onelog.session.protocol.DeliveryResult;
 import io.onelog.session.protocol.PacketIds;
 import io.onelog.session.protocol.SessionEvent;
 import io.onelog.session.protocol.SessionRequest;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Queue;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -31,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  *
  * A QoS 2 resend that cannot be sent starts at RELEASE, and one whose PUBREC is committed at
  * PUBCOMP.
+ *
+ * <p>Later deliveries wait for the commit of a QoS 2 delivery that exceeds the packet size. If a
+ * crash lost that drop, a connection with a higher limit would get the message after them.
  */
 final class OutboundDeliveries {
   /** What an exchange is waiting for. */
@@ -39,12 +44,15 @@ final class OutboundDeliveries {
     PUBREC,
     /** The session shard's commit of the PUBREC. */
     RELEASE,
+    /** As {@link #RELEASE}, for a PUBLISH that no connection has written. No PUBREL follows. */
+    DROP,
     PUBCOMP
   }
 
   private record Exchange(long sequence, Step step) {}
 
   private static final long[] NO_SEQUENCES = {};
+  private static final long NO_SEQUENCE = -1;
 
   private final ClientChannel channel;
   private final long connectionId;
@@ -60,6 +68,12 @@ final class OutboundDeliveries {
 
   /** By sequence. Null instead of empty. */
   private @Nullable Long2ObjectHashMap<DeliveryFailure> failures;
+
+  /** The oversized QoS 2 delivery whose drop has yet to be committed. */
+  private long droppedSequence = NO_SEQUENCE;
+
+  /** The events that have arrived meanwhile. Null instead of empty. */
+  private @Nullable Queue<SessionEvent> deferredEvents;
 
   /** From the latest {@link SessionEvent.Deliver}. */
   private boolean needsPromptCompletion = true;
@@ -79,6 +93,7 @@ final class OutboundDeliveries {
 
   /** Sends the position and the unanswered PUBRECs on a new channel. */
   void replayPosition(ConnectOptions options) {
+    deferredEvents = null;
     if (failures != null) {
       // The leader decides again on the entries that it has yet to pass.
       failures.keySet().removeIf(this::isUnsent);
@@ -94,9 +109,33 @@ final class OutboundDeliveries {
                 ? NO_SEQUENCES
                 : withheldSequences.stream().mapToLong(Long::longValue).toArray(),
             failures == null ? List.of() : List.copyOf(failures.values())));
-    for (long sequence : listSequences(step -> step == Step.RELEASE)) {
+    for (long sequence : listSequences(step -> step == Step.RELEASE || step == Step.DROP)) {
       channel.sendRequest(new SessionRequest.MarkReceived(connectionId, sequence));
     }
+  }
+
+  /**
+   * Returns whether {@code event}, which concerns an inbox entry, must wait for a drop's commit.
+   */
+  boolean tryDeferEvent(SessionEvent event) {
+    if (droppedSequence == NO_SEQUENCE
+        || (event instanceof SessionEvent.Release release && !isUnsent(release.sequence()))) {
+      return false;
+    }
+    if (deferredEvents == null) {
+      deferredEvents = new ArrayDeque<>();
+    }
+    return deferredEvents.add(event);
+  }
+
+  /** Returns the next deferred event that is due, or null. */
+  @Nullable SessionEvent pollDeferredEvent() {
+    if (droppedSequence != NO_SEQUENCE || deferredEvents == null) {
+      return null;
+    }
+    SessionEvent event = deferredEvents.remove();
+    deferredEvents = deferredEvents.isEmpty() ? null : deferredEvents;
+    return event;
   }
 
   /**
@@ -127,6 +166,10 @@ final class OutboundDeliveries {
 
   void handleRelease(long sequence, SessionListener receiver) {
     int packetId = PacketIds.toPacketId(sequence);
+    if (sequence == droppedSequence) {
+      droppedSequence = NO_SEQUENCE;
+      endExchange(packetId, Step.DROP);
+    }
     if (isUnsent(sequence)) {
       // The exchange is from an earlier connection, so this one starts at PUBREL.
       advancePast(sequence);
@@ -156,7 +199,7 @@ final class OutboundDeliveries {
   void handlePubRec(int packetId) {
     Exchange exchange = findExchange(packetId, Step.PUBREC);
     if (exchange != null) {
-      requestRelease(exchange.sequence());
+      requestRelease(exchange.sequence(), Step.RELEASE);
     }
   }
 
@@ -176,9 +219,17 @@ final class OutboundDeliveries {
   void discardExchange(Delivery delivery) {
     Exchange exchange =
         removeExchange(delivery.packetId(), delivery.qos() == 1 ? Step.PUBACK : Step.PUBREC);
-    if (exchange != null) {
-      abandonDelivery(exchange.sequence(), delivery, DeliveryResult.PACKET_TOO_LARGE);
+    if (exchange == null) {
+      return;
     }
+    long sequence = exchange.sequence();
+    if (delivery.qos() == 1) {
+      abandonDelivery(sequence, delivery, DeliveryResult.PACKET_TOO_LARGE);
+      return;
+    }
+    reportFailure(new DeliveryFailure(sequence, DeliveryResult.PACKET_TOO_LARGE, 0));
+    requestRelease(sequence, delivery.duplicate() ? Step.RELEASE : Step.DROP);
+    droppedSequence = sequence;
   }
 
   void keepFailure(DeliveryFailure failure) {
@@ -199,7 +250,7 @@ final class OutboundDeliveries {
     reportFailure(new DeliveryFailure(sequence, result, 0));
     if (delivery.qos() == 2 && delivery.duplicate()) {
       // The device may hold the packet id from an earlier connection, and only PUBREL frees it.
-      requestRelease(sequence);
+      requestRelease(sequence, Step.RELEASE);
     } else {
       sendCompletion(sequence);
     }
@@ -227,8 +278,8 @@ final class OutboundDeliveries {
         || (withheldSequences != null && withheldSequences.contains(sequence));
   }
 
-  private void requestRelease(long sequence) {
-    setStep(sequence, Step.RELEASE);
+  private void requestRelease(long sequence, Step step) {
+    setStep(sequence, step);
     channel.sendRequest(new SessionRequest.MarkReceived(connectionId, sequence));
   }
 

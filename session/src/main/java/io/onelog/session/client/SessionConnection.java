@@ -300,7 +300,21 @@ final class SessionConnection implements SessionHandle {
       case SessionEvent.Closed closed -> handleClosed(closed.reason());
       case SessionEvent.QueryDrain _ -> handleClosed(CloseReason.TAKEN_OVER);
       case SessionEvent.ResumePublishes resume -> resumePublishes(resume.dueWillTopics());
+      case SessionEvent.Deliver _,
+          SessionEvent.Release _,
+          SessionEvent.Withhold _,
+          SessionEvent.KeepFailure _,
+          SessionEvent.ForgetFailure _ ->
+          handleDeliveryEvent(event);
       default -> notifyListener(event);
+    }
+  }
+
+  private void handleDeliveryEvent(SessionEvent event) {
+    SessionEvent next = deliveries != null && deliveries.tryDeferEvent(event) ? null : event;
+    while (next != null) {
+      notifyListener(next);
+      next = deliveries == null ? null : deliveries.pollDeferredEvent();
     }
   }
 

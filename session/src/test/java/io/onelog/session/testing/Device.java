@@ -35,6 +35,7 @@ public final class Device {
   public Login login = Login.ANONYMOUS;
   public int qos2Maximum = 65_535;
   public int receiveMaximum = 65_535;
+  public int maxPayloadBytes = Integer.MAX_VALUE;
 
   /** Whether PUBLISH and PUBREL are answered at once. */
   public boolean acknowledging = true;
@@ -196,6 +197,10 @@ public final class Device {
     @Override
     public void onDeliver(Delivery delivery) {
       if (connection != this) {
+        return;
+      }
+      if (delivery.message().payload().length > maxPayloadBytes) {
+        handle.discard(delivery);
         return;
       }
       deliveries.add(delivery);
