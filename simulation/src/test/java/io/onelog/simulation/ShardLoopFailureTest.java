@@ -40,18 +40,42 @@ class ShardLoopFailureTest {
   }
 
   @Test
-  void shouldHoldNoElectionForBusyLoop() {
+  void shouldHoldNoElectionWhileLoopIsBusyOnEveryNode() {
     ClusterMetadata before = scenario.cluster.getMetadata();
-    for (int round = 0; round < 20; round++) {
-      getShardLoop(0).setStalled(true);
-      scenario.runLoad(Duration.ofMillis(400));
-      getShardLoop(0).setStalled(false);
-      scenario.runLoad(Duration.ofMillis(10));
-    }
+
+    runWithBusyLoops(List.of(0, 1, 2));
 
     assertThat(scenario.cluster.getMetadata().getNodes()).isEqualTo(before.getNodes());
     assertThat(scenario.cluster.getMetadata().getStreams()).isEqualTo(before.getStreams());
     scenario.finishExactlyOnce();
+  }
+
+  @Test
+  void shouldDemoteOnlyNodeWithBusyLoopAndKeepItAlive() {
+    ClusterMetadata before = scenario.cluster.getMetadata();
+
+    runWithBusyLoops(List.of(0));
+
+    ClusterMetadata after = scenario.cluster.getMetadata();
+    assertThat(after.getNodes()).isEqualTo(before.getNodes());
+    assertThat(after.getMembership().demotions()).containsOnlyKeys(0);
+    assertThat(listLeaderIds()).doesNotContain(0, ShardInfo.NO_NODE);
+    before.forEachShard(
+        (shardId, shard) -> {
+          if (shard.leaderId() != 0) {
+            assertThat(after.getShard(shardId)).isEqualTo(shard);
+          }
+        });
+    scenario.finishExactlyOnce();
+  }
+
+  private void runWithBusyLoops(List<Integer> nodeIds) {
+    for (int round = 0; round < 20; round++) {
+      nodeIds.forEach(id -> getShardLoop(id).setStalled(true));
+      scenario.runLoad(Duration.ofMillis(400));
+      nodeIds.forEach(id -> getShardLoop(id).setStalled(false));
+      scenario.runLoad(Duration.ofMillis(10));
+    }
   }
 
   @Test

@@ -27,6 +27,7 @@ import io.onelog.metadata.state.ControllerStateMachine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -336,6 +337,9 @@ final class ActiveController {
     previous.demotions().keySet().stream()
         .filter(nodeId -> !membership.isDemoted(nodeId))
         .forEach(nodeId -> LOG.info("nodeId={} may lead again", nodeId));
+    if (!Objects.equals(membership.loadProfile(), previous.loadProfile())) {
+      LOG.info("Balancing follows new measurements of the shards' sizes and traffic");
+    }
     if (!membership.replacements().equals(previous.replacements())) {
       LOG.warn("Dead nodes that are being replaced: {}", membership.replacements());
     }

@@ -136,7 +136,7 @@ public record Health(
         Status.DEGRADED,
         "nodes_dead",
         hasDeadReplicas
-            ? "declared dead, with replicas that are rebuilt after cluster.repair_delay or by a drain"
+            ? "cluster.repair_delay or a drain starts to rebuild the replicas of a node that is declared dead"
             : "declared dead",
         selectNodes(snapshot, NodeView.State.DEAD));
     addProblem(
