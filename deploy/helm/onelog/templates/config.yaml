@@ -19,6 +19,9 @@ data:
     cluster.listen = "0.0.0.0:7070"
     mqtt.listen = "0.0.0.0:8883"
     kafka.listen = "0.0.0.0:9092"
+    {{- with .Values.zones }}
+    kafka.site_ports = [{{ range $index, $zone := . }}"{{ $zone }}={{ add 9101 $index }}", {{ end }}]
+    {{- end }}
     http.listen = "0.0.0.0:8080"
     tls.ca = "/secrets/ca.pem"
     tls.ticket_secret = "/secrets/ticket.secret"
