@@ -1,9 +1,11 @@
-# Lagging groups share the read limit of scans
+# Lagging groups shared the read limit of scans
 
-**Found by** a review of the journal and the documents (a model). A group that falls out of the cache may never catch up beside a scan.
+**Found by** a review of the journal and the documents (a model). A group that fell out of the cache could never catch up beside a scan.
 
-**Cause.** `ReadPacer` has one floor for all historical reads while commits are slow. Divided among eight groups and a scan, it is below half the write rate.
+**Cause.** `ReadPacer` has one floor for all historical reads while commits are slow. Divided equally among eight groups and a scan, it is below the rate at which each group falls behind.
 
-**Open** as `lagging-groups-share-scan-limit`. No fix was attempted, because worse bugs came first.
+**Fix.** `NearestFirstQueue` gives three of four turns to the reader nearest to its log's end. That reader returns to the cache and frees its share, so any number of groups catch up.
 
-**Test.** `ReadPacerTest`, expected to fail.
+**Rejected.** A class for groups: a Fetch names no group, and a replay may use one. A floor per reader: scans would then add load without limit while commits are slow.
+
+**Test.** `ReadPacerTest` runs eight groups and a scan through the queue at the floor rate. It models the readers; real consumers were not measured.

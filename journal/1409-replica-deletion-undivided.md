@@ -4,6 +4,6 @@
 
 **Cause.** The deletion does not charge the [work budget](42-loop-budget.md).
 
-**Open** as `replica-deletion-undivided`. No fix was attempted, because worse bugs came first.
+**Fix.** `ReplicaRemover` deletes about 20 replicas per task. The others run on meanwhile, as if the image had not arrived.
 
-**Test.** `ManyReplicasTest`, expected to fail.
+**Test.** `ManyReplicasTest`.

@@ -1,6 +1,5 @@
 package io.onelog.replication;
 
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -48,9 +47,8 @@ class ManyReplicasTest {
     cluster.runUntil(() -> getReplicaCount() < initialCount + SHARD_COUNT);
 
     int deletedCount = initialCount + SHARD_COUNT - getReplicaCount();
-    expectFailure(
-        "replica-deletion-undivided",
-        () -> assertThat(deletedCount).isLessThanOrEqualTo(MAX_REPLICAS_PER_TASK));
+    assertThat(deletedCount).isLessThanOrEqualTo(MAX_REPLICAS_PER_TASK);
+    cluster.runUntil(() -> getReplicaCount() == initialCount);
   }
 
   private void verifyIncrementalOpening(int expectedCount) {

@@ -1,17 +1,14 @@
 package io.onelog.kafka.fetch;
 
+import io.onelog.core.loop.NearestFirstQueue;
 import io.onelog.core.net.OutputBufferPool;
-import java.util.LinkedHashSet;
 
-/**
- * Bounds the fetches of all I/O loops that hold records read from disk. A connection has one fetch
- * at a time, so admission in arrival order shares the disk equally among connections.
- */
+/** Bounds the fetches of all I/O loops that hold records read from disk. */
 final class ColdFetchQueue {
   private static final int MAX_BUFFER_BYTES = 256 << 10;
 
   private final OutputBufferPool buffers;
-  private final LinkedHashSet<FetchOperation> waiting = new LinkedHashSet<>();
+  private final NearestFirstQueue<FetchOperation> waiting = new NearestFirstQueue<>();
   private int freePermitCount;
 
   /** The buffers hold one response per permit, and at most {@code maxBufferedBytes}. */
@@ -27,8 +24,8 @@ final class ColdFetchQueue {
   }
 
   /** Calls {@link FetchOperation#grantPermit} once a permit is free. */
-  synchronized void addFetch(FetchOperation fetch) {
-    waiting.add(fetch);
+  synchronized void addFetch(FetchOperation fetch, long lagRecords) {
+    waiting.add(fetch, lagRecords);
     admitFetches();
   }
 
@@ -44,7 +41,7 @@ final class ColdFetchQueue {
   private void admitFetches() {
     while (freePermitCount > 0 && !waiting.isEmpty()) {
       freePermitCount--;
-      waiting.removeFirst().grantPermit();
+      waiting.removeNext().grantPermit();
     }
   }
 }

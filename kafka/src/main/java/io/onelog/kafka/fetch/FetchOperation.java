@@ -248,7 +248,9 @@ final class FetchOperation {
       discardRecords();
       state = State.AWAITING_PERMIT;
       scheduleLeaderPoll(listLeaderEpochs());
-      context.coldFetches().addFetch(this);
+      context
+          .coldFetches()
+          .addFetch(this, reads.stream().mapToLong(PartitionRead::getLagRecords).sum());
     } else if (copiedBytes >= body.minBytes()
         || getNowNanos() >= deadlineNanos
         || hasFailure

@@ -190,6 +190,11 @@ final class PartitionRead implements StreamedRecords {
     return sizeBytes == 0 ? 0 : nextOffset - startOffset;
   }
 
+  /** Returns the committed records from the fetch offset on, as of {@link #captureResult}. */
+  long getLagRecords() {
+    return Math.max(0, commitOffset - startOffset);
+  }
+
   /** Returns whether committed records remain after the selected ones. */
   boolean hasBacklog() {
     return (status == Status.COLD || status == Status.AVAILABLE)

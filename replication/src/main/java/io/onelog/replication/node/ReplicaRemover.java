@@ -1,6 +1,7 @@
 package io.onelog.replication.node;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.loop.BudgetedJob;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.replication.context.ReplicationContext;
@@ -28,6 +29,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ReplicaRemover {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaRemover.class);
+  private static final int UNITS_PER_DELETION = 50;
 
   private final ReplicationContext context;
   private final ReplicaTable replicas;
@@ -39,11 +41,14 @@ final class ReplicaRemover {
   private final SortedSet<ShardId> uncheckedShardIds = new TreeSet<>();
 
   private final SortedSet<ShardId> orphanedShardIds = new TreeSet<>();
+  private final SortedSet<ShardId> deletedLogIds = new TreeSet<>();
+  private final BudgetedJob deletionJob;
   private boolean isBarrierPending;
 
   ReplicaRemover(ReplicationContext context, ReplicaTable replicas) {
     this.context = context;
     this.replicas = replicas;
+    deletionJob = new BudgetedJob(context.getLoop(), this::deleteNextReplica);
   }
 
   boolean isSuspended(ShardId shardId) {
@@ -68,8 +73,25 @@ final class ReplicaRemover {
     suspended.putIfAbsent(shardId, replica);
   }
 
+  /**
+   * Deletes a replica of a deleted stream: during this call if the work budget allows, or later.
+   */
+  void scheduleDeletion(ShardId logId) {
+    deletedLogIds.add(logId);
+    deletionJob.runSteps();
+  }
+
+  private boolean deleteNextReplica() {
+    if (deletedLogIds.isEmpty()) {
+      return false;
+    }
+    deleteReplica(deletedLogIds.removeFirst());
+    context.getLoop().getWorkBudget().charge(UNITS_PER_DELETION);
+    return true;
+  }
+
   /** Closes the replica, if it is open or suspended, and deletes its log. */
-  void deleteReplica(ShardId logId) {
+  private void deleteReplica(ShardId logId) {
     ShardId shardId = logId.withoutLogGeneration();
     ShardReplica replica =
         isSuspended(shardId) ? suspended.remove(shardId) : replicas.getReplica(shardId);

@@ -280,7 +280,7 @@ public final class ReplicationService implements ReadableReplicas {
           || (shard != null && !logId.equals(shardId.toLogId(shard.logGeneration())))) {
         remover.reportOrphanedLog(logId);
       } else if (shard == null && metadata.isStreamDeleted(shardId.streamId())) {
-        remover.deleteReplica(logId);
+        remover.scheduleDeletion(logId);
       } else if (shard != null && !shard.replicas().contains(context.getNodeId())) {
         remover.suspendReplica(shardId, shard, appliedImage.getShard(shardId));
       }

@@ -51,10 +51,21 @@ final class ReadQueue {
   void submit(ReadRequest request) {
     loop.execute(
         () -> {
-          if (!serveFromMemory(request, planner.createPlan(request))) {
-            pool.acquireReader(loop, reader -> serve(request, reader));
+          ReadPlanner.Plan plan = planner.createPlan(request);
+          if (!serveFromMemory(request, plan)) {
+            pool.acquireReader(
+                loop, computeLagEntries(request, plan), reader -> serve(request, reader));
           }
         });
+  }
+
+  private static long computeLagEntries(ReadRequest request, ReadPlanner.Plan plan) {
+    return request.getLog().getLastIndex()
+        - switch (plan) {
+          case ReadSpans spans -> spans.spans().getFirstIndex(0);
+          case LoadIndex(Segment segment) -> segment.getFirstIndex();
+          default -> request.getLog().getLastIndex();
+        };
   }
 
   /** Returns false if {@code plan} needs the disk. */

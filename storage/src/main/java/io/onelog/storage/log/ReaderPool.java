@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.onelog.core.disk.IoExecutor;
+import io.onelog.core.loop.NearestFirstQueue;
 import io.onelog.storage.IoClass;
 import io.onelog.storage.StorageConfig;
 import io.onelog.storage.segment.SegmentReader;
@@ -15,9 +16,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The node's reader threads and rate limit for one {@link IoClass}. Reads take turns in arrival
- * order, which shares the disk fairly among callers that each have one read in flight, on whichever
- * loop. It is thread-safe.
+ * The node's reader threads and rate limit for one {@link IoClass}. The reads of all loops share
+ * one queue. It is thread-safe.
  */
 final class ReaderPool {
   /** One reader's buffer is being filled while a loop consumes the other's. */
@@ -25,7 +25,8 @@ final class ReaderPool {
 
   /**
    * The least rate of historical reads, as a multiple of the live writes. After a failover a node
-   * leads half of what it writes, and five groups may read that from disk.
+   * leads half of what it writes, so the readers nearest to the end gain even while scans take
+   * their turns.
    */
   static final int HISTORICAL_FLOOR_FACTOR = 3;
 
@@ -35,9 +36,10 @@ final class ReaderPool {
 
   private final CommitLatency latency;
   private final @Nullable ReadPacer pacer;
+  private final boolean isOrderedByLag;
   private final Counter diskBytes;
   private final ArrayDeque<Reader> idleReaders = new ArrayDeque<>();
-  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+  private final NearestFirstQueue<Waiter> waiters = new NearestFirstQueue<>();
 
   ReaderPool(
       MeterRegistry metrics,
@@ -46,6 +48,7 @@ final class ReaderPool {
       StorageConfig config,
       IoClass ioClass) {
     this.latency = latency;
+    isOrderedByLag = ioClass == IoClass.HISTORICAL;
     pacer =
         switch (ioClass) {
           case REDELIVERY -> null;
@@ -72,12 +75,12 @@ final class ReaderPool {
    * Passes a reader to {@code callback}: inside this call if one is idle, and otherwise later on
    * {@code loop}.
    */
-  void acquireReader(Executor loop, Consumer<Reader> callback) {
+  void acquireReader(Executor loop, long lagEntries, Consumer<Reader> callback) {
     Reader reader;
     synchronized (this) {
       reader = idleReaders.pollLast();
       if (reader == null) {
-        waiters.add(new Waiter(loop, callback));
+        waiters.add(new Waiter(loop, callback), isOrderedByLag ? lagEntries : 0);
         return;
       }
     }
@@ -91,7 +94,7 @@ final class ReaderPool {
         idleReaders.add(reader);
         return;
       }
-      waiter = waiters.removeFirst();
+      waiter = waiters.removeNext();
     }
     waiter.loop.execute(() -> waiter.callback.accept(reader));
   }

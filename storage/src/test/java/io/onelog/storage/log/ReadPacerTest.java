@@ -1,9 +1,11 @@
 package io.onelog.storage.log;
 
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.data.Percentage.withPercentage;
 
+import io.onelog.core.loop.NearestFirstQueue;
+import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ReadPacerTest {
@@ -27,20 +29,36 @@ class ReadPacerTest {
     assertThat(readForWindows(40, 50e6, 3)).isCloseTo(100e6, withPercentage(5));
   }
 
-  /** Each group reads half of the node's writes, and gets an equal share beside one scan. */
+  /** Each group reads half of the node's writes, and the scan is a day behind. */
   @Test
   void shouldLetEightLaggingGroupsCatchUpWhileCommitsAreSlow() {
     int groupCount = 8;
     double liveBytesPerSecond = 30e6;
     ReadPacer historical = new ReadPacer(ReaderPool.HISTORICAL_FLOOR_FACTOR);
-
     historical.adjustRate(1, (long) liveBytesPerSecond, 3);
+    double readSeconds = READ_BYTES / historical.getBytesPerSecond();
+    long[] lagBytes = new long[groupCount + 1];
+    Arrays.fill(lagBytes, (long) (5 * liveBytesPerSecond));
+    lagBytes[groupCount] = (long) (86_400 * liveBytesPerSecond);
+    NearestFirstQueue<Integer> queue = new NearestFirstQueue<>();
+    IntStream.rangeClosed(0, groupCount).forEach(reader -> queue.add(reader, lagBytes[reader]));
+    int laggingCount = groupCount;
+    int scanReadCount = 0;
 
-    expectFailure(
-        "lagging-groups-share-scan-limit",
-        () ->
-            assertThat(historical.getBytesPerSecond() / (groupCount + 1))
-                .isGreaterThan(liveBytesPerSecond / 2));
+    for (double seconds = 0; seconds < 3600 && laggingCount > 0; seconds += readSeconds) {
+      int reader = queue.removeNext();
+      scanReadCount += reader == groupCount ? 1 : 0;
+      lagBytes[reader] -= READ_BYTES;
+      long currentLagBytes = lagBytes[reader] + (long) (seconds * liveBytesPerSecond / 2);
+      if (currentLagBytes > 0) {
+        queue.add(reader, lagBytes[reader]);
+      } else {
+        laggingCount--;
+      }
+    }
+
+    assertThat(laggingCount).isZero();
+    assertThat(scanReadCount).isPositive();
   }
 
   @Test
