@@ -196,8 +196,8 @@ abstract sealed class EndpointMessenger implements Messenger
     }
     if (event == LinkEvent.CONNECTED) {
       connectedNodeIds.add(nodeId);
-    } else if (event == LinkEvent.DISCONNECTED) {
-      connectedNodeIds.remove(nodeId);
+    } else if (event == LinkEvent.DISCONNECTED && connectedNodeIds.remove(nodeId)) {
+      getLoop().prepareForBurst();
     }
     NavigableSet<Endpoint> peers = new TreeSet<>(List.of(Endpoint.ofNode(nodeId)));
     if (event.isLoss()) {

@@ -42,6 +42,12 @@ public interface EventLoop {
   WorkBudget getWorkBudget();
 
   /**
+   * Announces that this node's load is about to jump, as in a failover. Loops that share a thread
+   * then separate without waiting for a measurement.
+   */
+  default void prepareForBurst() {}
+
+  /**
    * Runs {@code task}, in submission order, after the loop has served its sockets and timers again.
    * The task starts with some budget left, but not necessarily all of it.
    */

@@ -298,6 +298,7 @@ final class ReplicaRole {
       context.getStore().sync();
       return;
     }
+    context.getLoop().prepareForBurst();
     votedEpoch = epoch;
     votedIncarnation = incarnation;
     LogEnd end =

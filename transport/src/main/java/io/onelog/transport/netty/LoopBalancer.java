@@ -52,6 +52,17 @@ final class LoopBalancer {
     return tryAssignment(loads, threadCount - 1, MAX_LOAD, current);
   }
 
+  /** Returns the assignment that uses every thread. The first loop shares its thread last. */
+  int[] computeWidestAssignment(int loopCount) {
+    lowSampleCount = 0;
+    threadCount = Math.min(maxThreadCount, loopCount);
+    return IntStream.range(0, loopCount)
+        .map(
+            index ->
+                index == 0 || threadCount == 1 ? 0 : threadCount - 1 - (index - 1) % threadCount)
+        .toArray();
+  }
+
   /** Gives each loop, the busiest first, to the thread with the least load so far. */
   private int[] tryAssignment(
       double[] loads, int requestedCount, double maxPeakLoad, int[] current) {

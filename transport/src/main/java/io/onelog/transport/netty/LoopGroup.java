@@ -100,6 +100,15 @@ public final class LoopGroup implements AutoCloseable {
     }
   }
 
+  synchronized void spreadLoops() {
+    if (balancer != null) {
+      int[] assignment = balancer.computeWidestAssignment(loops.size());
+      for (int index = 0; index < assignment.length; index++) {
+        loops.get(index).assignThread(threads.get(assignment[index]));
+      }
+    }
+  }
+
   boolean isClosed() {
     return closed;
   }

@@ -120,6 +120,11 @@ public final class NativeEventLoop implements EventLoop {
   }
 
   @Override
+  public void prepareForBurst() {
+    group.spreadLoops();
+  }
+
+  @Override
   public WorkBudget getWorkBudget() {
     return workBudget;
   }

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
 class LoopBalancerTest {
+
   private final LoopBalancer balancer = new LoopBalancer(4);
   private int[] assignment = new int[4];
 
@@ -45,5 +46,11 @@ class LoopBalancerTest {
       assertThat(countThreadsAfter(0.1, 0.1, 0.1, 0.1)).isEqualTo(2);
     }
     assertThat(countThreadsAfter(0.1, 0.1, 0.1, 0.1)).isEqualTo(1);
+  }
+
+  @Test
+  void shouldUseEveryThreadForBurstAndGiveFirstLoopItsOwnIfPossible() {
+    assertThat(new LoopBalancer(8).computeWidestAssignment(3)).containsExactly(0, 2, 1);
+    assertThat(new LoopBalancer(2).computeWidestAssignment(4)).containsExactly(0, 1, 0, 1);
   }
 }
