@@ -1,6 +1,7 @@
 package io.onelog.session.client;
 
 import io.micrometer.core.instrument.Counter;
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.VersionGate;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.session.SessionConfig;
@@ -13,10 +14,11 @@ import io.onelog.session.protocol.SessionRequest;
 import io.onelog.session.protocol.ShardFrame;
 import io.onelog.transport.Endpoint;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
-import java.util.function.IntSupplier;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -28,12 +30,13 @@ final class ClientChannel {
   private final int shardIndex;
   private final EventLoop loop;
   private final SessionConfig.Limits limits;
-  private final IntSupplier connectWindow;
+  private final ConnectWindow connectWindow;
   private final RequestSender sender;
   private final VersionGate versionGate;
   private final Counter staleConnects;
   private final Counter expiredDeliveries;
   private final LeaderTimeout leaderTimeout;
+  private final PendingAttachments pendingAttachments;
   private final ConnectionEpochHistory epochHistory = new ConnectionEpochHistory();
 
   /** The connections that the shard may know of, until it reports them closed. */
@@ -43,13 +46,16 @@ final class ClientChannel {
   private final Long2ObjectHashMap<SessionConnection> drainingConnections =
       new Long2ObjectHashMap<>();
 
-  private final SequencedSet<SessionConnection> connectsInFlight = new LinkedHashSet<>();
+  /** With the time at which each was admitted. */
+  private final SequencedMap<SessionConnection, Long> connectsInFlight = new LinkedHashMap<>();
+
   private final SequencedSet<SessionConnection> waitingConnects = new LinkedHashSet<>();
 
   /** Null while there is no channel. */
   private @Nullable Endpoint leader;
 
   private int leaderEpoch;
+  private int replayedLeaderEpoch;
   private long channelId;
   private long nextSendSequence;
   private long nextReceiveSequence;
@@ -62,12 +68,14 @@ final class ClientChannel {
 
   private List<SessionRequest> requests = new ArrayList<>();
   private long requestBytes;
+  private long minConnectNanos = Long.MAX_VALUE;
+  private boolean isAdmissionScheduled;
 
   ClientChannel(
       int shardIndex,
       EventLoop loop,
-      SessionConfig.Limits limits,
-      IntSupplier connectWindow,
+      SessionConfig config,
+      ConnectWindow connectWindow,
       RequestSender sender,
       VersionGate versionGate,
       Counter staleConnects,
@@ -76,7 +84,9 @@ final class ClientChannel {
     this.staleConnects = staleConnects;
     this.shardIndex = shardIndex;
     this.loop = loop;
-    this.limits = limits;
+    this.limits = config.limits();
+    pendingAttachments =
+        new PendingAttachments(loop, config.timeouts().heartbeatInterval(), this::confirmOwnership);
     this.connectWindow = connectWindow;
     this.sender = sender;
     this.versionGate = versionGate;
@@ -131,6 +141,7 @@ final class ClientChannel {
     close();
     if (newLeaderEpoch != leaderEpoch) {
       restartLeaderTimeout();
+      minConnectNanos = Long.MAX_VALUE;
     }
     leader = newLeader;
     leaderEpoch = newLeaderEpoch;
@@ -146,6 +157,7 @@ final class ClientChannel {
     unansweredHeartbeatCount = 0;
     isFlushDue = false;
     requests.clear();
+    pendingAttachments.clear();
     requestBytes = 0;
   }
 
@@ -174,7 +186,9 @@ final class ClientChannel {
     heartbeat.channelIds()[index] = channelId;
     heartbeat.nextSequences()[index] = nextSendSequence;
     heartbeat.ownershipEpochs()[index] =
-        isOpen() && !connections.isEmpty() ? ownershipEpoch : Long.MAX_VALUE;
+        isOpen() && !connections.isEmpty() && pendingAttachments.isComplete()
+            ? ownershipEpoch
+            : Long.MAX_VALUE;
   }
 
   /**
@@ -197,6 +211,7 @@ final class ClientChannel {
       connection.replayRequests();
       return true;
     }
+    scheduleAdmission();
     return waitingConnects.size() < limits.maxWaitingConnects() && waitingConnects.add(connection);
   }
 
@@ -213,6 +228,7 @@ final class ClientChannel {
 
   void sendRequest(SessionRequest request) {
     if (isOpen()) {
+      pendingAttachments.attachConnection(request.connectionId());
       requestFlush();
       addRequest(request);
     }
@@ -221,6 +237,7 @@ final class ClientChannel {
   /** Sends {@code request} with the channel's next batch, or after a fraction of a tick. */
   void sendDeferredRequest(SessionRequest request) {
     if (isOpen()) {
+      pendingAttachments.attachConnection(request.connectionId());
       if (requests.isEmpty()) {
         sender.requestDeferredFlush(this);
       }
@@ -279,12 +296,40 @@ final class ClientChannel {
       }
       receivedBytes = batch.sentBytes();
     }
-    while (!waitingConnects.isEmpty() && hasRoomForConnect()) {
+    admitWaitingConnects();
+    return true;
+  }
+
+  private void admitWaitingConnects() {
+    while (isOpen() && !waitingConnects.isEmpty() && hasRoomForConnect()) {
       SessionConnection connection = waitingConnects.removeFirst();
       admitConnect(connection);
       connection.replayRequests();
     }
-    return true;
+    if (!waitingConnects.isEmpty()) {
+      scheduleAdmission();
+    }
+  }
+
+  private void scheduleAdmission() {
+    if (!isAdmissionScheduled && isOpen()) {
+      isAdmissionScheduled = true;
+      loop.schedule(
+          ConnectWindow.MAX_ADMISSION_INTERVAL,
+          () -> {
+            isAdmissionScheduled = false;
+            admitWaitingConnects();
+          });
+    }
+  }
+
+  private void completeConnect(SessionConnection connection) {
+    Long sentAtNanos = connectsInFlight.remove(connection);
+    if (sentAtNanos != null && connection.isEstablished()) {
+      long nowNanos = loop.getMonotonicNanos();
+      minConnectNanos = Math.min(minConnectNanos, nowNanos - sentAtNanos);
+      connectWindow.recordAnswer(sentAtNanos, nowNanos - sentAtNanos - minConnectNanos, nowNanos);
+    }
   }
 
   private void requestFlush() {
@@ -307,6 +352,10 @@ final class ClientChannel {
       ownershipEpoch = Math.max(ownershipEpoch, confirmed.epoch());
       return;
     }
+    if (event instanceof SessionEvent.RequestAttach) {
+      pendingAttachments.attachConnection(event.connectionId());
+      return;
+    }
     SessionConnection connection = connections.get(event.connectionId());
     if (connection == null) {
       connection = drainingConnections.get(event.connectionId());
@@ -323,31 +372,45 @@ final class ClientChannel {
     connection.handleEvent(event);
     if (event instanceof SessionEvent.Closed
         || (event instanceof SessionEvent.Connected && connection.isEstablished())) {
-      connectsInFlight.remove(connection);
+      completeConnect(connection);
     }
   }
 
   /** Established connections go first, so that a connect finds the connection that it replaces. */
   private void replayConnections() {
+    // Only a new leader requests the connections that it needs.
+    boolean mayDefer =
+        replayedLeaderEpoch != leaderEpoch && versionGate.isActive(ClusterVersion.V3);
+    replayedLeaderEpoch = leaderEpoch;
     drainingConnections.values().forEach(SessionConnection::reportPendingPublishes);
     for (SessionConnection connection : connections.values()) {
-      if (connection.isEstablished()) {
+      if (connection.isEstablished() && mayDefer && connection.isIdle()) {
+        pendingAttachments.addConnection(connection);
+      } else if (connection.isEstablished()) {
         connection.replayRequests();
       }
     }
-    connectsInFlight.forEach(SessionConnection::replayRequests);
+    connectsInFlight.keySet().forEach(SessionConnection::replayRequests);
 
-    if (!connections.isEmpty()) {
+    confirmOwnership();
+  }
+
+  /** The answer covers every connection without a Closed event, so all must be attached first. */
+  private void confirmOwnership() {
+    if (!connections.isEmpty() && pendingAttachments.isComplete()) {
       sendRequest(new SessionRequest.ConfirmOwnership());
     }
   }
 
   private boolean hasRoomForConnect() {
-    return connectsInFlight.size() < connectWindow.getAsInt();
+    return connectWindow.hasCapacity(connectsInFlight.size())
+        || (connectsInFlight.size() < connectWindow.getMaxSize()
+            && loop.getMonotonicNanos() - connectsInFlight.lastEntry().getValue()
+                >= ConnectWindow.MAX_ADMISSION_INTERVAL.toNanos());
   }
 
   private void admitConnect(SessionConnection connection) {
     connections.put(connection.getConnectionId(), connection);
-    connectsInFlight.add(connection);
+    connectsInFlight.put(connection, loop.getMonotonicNanos());
   }
 }

@@ -49,7 +49,7 @@ public final class GatewaySessionClient implements SessionClient {
   private final Counter channelResets;
   private final Counter staleConnects;
   private final Counter expiredDeliveries;
-  private int connectWindow;
+  private final ConnectWindow connectWindow = new ConnectWindow();
   private long lastConnectionId;
   private boolean reopenScheduled;
 
@@ -117,12 +117,13 @@ public final class GatewaySessionClient implements SessionClient {
   }
 
   private void onMetadataChanged(ClusterMetadata metadata) {
-    connectWindow =
-        config.limits().computeConnectWindow(metadata.getLiveNodes(NodeRole.GATEWAY).size());
     // A CONNECT needs an epoch limit from before its arrival, so no channel waits for its first
     // use.
     StreamInfo sessionStream = metadata.getSessionStream();
     if (sessionStream != null) {
+      connectWindow.setBounds(
+          config.limits().computeConnectWindow(metadata.getLiveNodes(NodeRole.GATEWAY).size()),
+          sessionStream.getShardCount());
       IntStream.range(0, sessionStream.getShardCount()).forEach(this::getChannel);
     }
     channels.forEach(this::followLeader);
@@ -142,8 +143,8 @@ public final class GatewaySessionClient implements SessionClient {
           new ClientChannel(
               shardIndex,
               loop,
-              config.limits(),
-              () -> connectWindow,
+              config,
+              connectWindow,
               sender,
               versionGate,
               staleConnects,

@@ -87,6 +87,10 @@ final class OutboundDeliveries {
     return new DeliveryPosition(nextSequence, listSequences(step -> step == Step.PUBREC));
   }
 
+  boolean isIdle() {
+    return exchangesByPacketId == null && withheldSequences == null && failures == null;
+  }
+
   boolean hasOpenExchange() {
     return exchangesByPacketId != null;
   }

@@ -291,6 +291,15 @@ final class SessionConnection implements SessionHandle {
     }
   }
 
+  /** Returns whether this established connection waits for nothing from the session shard. */
+  boolean isIdle() {
+    return listener != null
+        && calls == null
+        && takeoverTimer == null
+        && !isAwaitingPredecessors()
+        && (deliveries == null || deliveries.isIdle());
+  }
+
   void reportPendingPublishes() {
     channel.sendRequest(new SessionRequest.Drain(connectionId, options.clientId(), false));
   }
@@ -520,7 +529,7 @@ final class SessionConnection implements SessionHandle {
         task);
   }
 
-  private void replayPosition() {
+  void replayPosition() {
     (deliveries == null ? new OutboundDeliveries(channel, connectionId) : deliveries)
         .replayPosition(options);
     if (isAwaitingPredecessors()) {

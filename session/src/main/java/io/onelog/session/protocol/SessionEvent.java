@@ -122,6 +122,11 @@ public sealed interface SessionEvent {
   @TypeId(1000)
   record QueryDrain(long connectionId, String clientId) implements SessionEvent {}
 
+  /** A new leader needs the connection's {@link SessionRequest.Attach}, unless it has been sent. */
+  @Since(V3)
+  @TypeId(1600)
+  record RequestAttach(long connectionId) implements SessionEvent {}
+
   /** The shard did not keep the unanswered connect or call while it was not writable. */
   @TypeId(43)
   record RepeatRequest(long connectionId) implements SessionEvent {}

@@ -100,6 +100,7 @@ public final class SessionService {
     context =
         new SessionShardContext(
             environment.loop(),
+            environment.getVersionGate(),
             config,
             new SessionMetrics(environment),
             metadataView,

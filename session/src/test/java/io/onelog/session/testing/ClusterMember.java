@@ -68,6 +68,7 @@ public class ClusterMember {
       case Poll.Reply reply ->
           reply.pages().forEach(page -> page.messages().forEach(this::countMessage));
       case GatewayFrame frame -> frame.batches().forEach(this::countMessage);
+      case GatewayFrame.RequestBatch batch -> batch.requests().forEach(this::countMessage);
       case ShardFrame frame -> frame.batches().forEach(this::countMessage);
       default -> {}
     }

@@ -172,7 +172,10 @@ public final class SessionCluster {
     return (long) getMembers().mapToDouble(member -> member.getCount(name, tags)).sum();
   }
 
-  /** Returns how many messages, polled records or channel batches of {@code type} were sent. */
+  /**
+   * Returns how many messages, polled records, session requests or channel batches of {@code type}
+   * were sent.
+   */
   public long getMessageCount(Class<?> type) {
     return getMembers().mapToLong(member -> member.messageCounts.getOrDefault(type, 0L)).sum();
   }

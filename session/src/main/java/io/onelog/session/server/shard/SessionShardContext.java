@@ -1,5 +1,6 @@
 package io.onelog.session.server.shard;
 
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.capacity.StateBudget;
@@ -13,6 +14,7 @@ import io.onelog.stream.client.FenceClient;
 /** What all session shards of a shard loop share. */
 public record SessionShardContext(
     EventLoop loop,
+    VersionGate versionGate,
     SessionConfig config,
     SessionMetrics metrics,
     MetadataView metadataView,

@@ -96,6 +96,11 @@ public final class Session {
     return gatewayId == ownerGatewayId && connectionId == ownerConnectionId;
   }
 
+  /** Returns its gateway's number for the latest connection. */
+  public long getConnectionId() {
+    return connectionId;
+  }
+
   /** Returns the gateway of the latest connection. */
   public long getGatewayId() {
     return gatewayId;

@@ -9,8 +9,10 @@ public final class AttachmentTable {
 
   private final Long2ObjectHashMap<Attachment> attachments = new Long2ObjectHashMap<>();
   private final DeliveryControl deliveries;
+  private final AttachRequester requester;
 
-  public AttachmentTable(DeliveryControl deliveries) {
+  public AttachmentTable(DeliveryControl deliveries, AttachRequester requester) {
+    this.requester = requester;
 
     this.deliveries = deliveries;
   }
@@ -19,8 +21,17 @@ public final class AttachmentTable {
     return attachments.get(session.getSessionId());
   }
 
-  public @Nullable Attachment findActiveAttachment(Session session) {
+  /** As {@link #findAttachment}, but requests a missing one. */
+  @Nullable Attachment findOrRequestAttachment(Session session) {
     Attachment attachment = findAttachment(session);
+    if (attachment == null) {
+      requester.requestAttachment(session);
+    }
+    return attachment;
+  }
+
+  public @Nullable Attachment findActiveAttachment(Session session) {
+    Attachment attachment = findOrRequestAttachment(session);
     return attachment != null && attachment.isActive() ? attachment : null;
   }
 

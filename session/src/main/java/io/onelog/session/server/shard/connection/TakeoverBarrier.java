@@ -29,7 +29,7 @@ final class TakeoverBarrier {
    * the connection of {@code session}. Otherwise it asks that connection's gateway if necessary.
    */
   boolean checkOrPrepareTakeover(Session session, long arrivalNanos) {
-    Attachment owner = attachments.findAttachment(session);
+    Attachment owner = attachments.findOrRequestAttachment(session);
     if (owner == null) {
       return !isAttachExpected(session, leaderStartNanos);
     }

@@ -3,6 +3,7 @@ package io.onelog.session.server.shard.delivery;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.session.InFlightLimits;
+import io.onelog.session.server.shard.connection.AttachRequester;
 import io.onelog.session.server.shard.connection.Attachment;
 import io.onelog.session.server.shard.connection.GatewayChannel;
 import io.onelog.session.server.state.Session;
@@ -16,8 +17,10 @@ import org.jspecify.annotations.Nullable;
 public final class ReceiverTable {
   private final Long2ObjectHashMap<Receiver> receiversBySessionId = new Long2ObjectHashMap<>();
   private final MessageCache cache;
+  private final AttachRequester attachRequester;
 
-  public ReceiverTable(MessageCache cache) {
+  public ReceiverTable(MessageCache cache, AttachRequester attachRequester) {
+    this.attachRequester = attachRequester;
     this.cache = cache;
   }
 
@@ -32,8 +35,12 @@ public final class ReceiverTable {
     return requireNonNull(receiversBySessionId.get(attachment.session.getSessionId()));
   }
 
+  /** Also requests the connection of a session that has yet to be attached. */
   public @Nullable Receiver findActiveReceiver(Session session) {
     Receiver receiver = receiversBySessionId.get(session.getSessionId());
+    if (receiver == null) {
+      attachRequester.requestAttachment(session);
+    }
     return receiver != null && receiver.isActive() ? receiver : null;
   }
 

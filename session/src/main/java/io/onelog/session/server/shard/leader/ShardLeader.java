@@ -16,6 +16,7 @@ import io.onelog.session.server.shard.MemoryAdmission;
 import io.onelog.session.server.shard.OperationLog;
 import io.onelog.session.server.shard.SessionClock;
 import io.onelog.session.server.shard.SessionShardContext;
+import io.onelog.session.server.shard.connection.AttachRequester;
 import io.onelog.session.server.shard.connection.Attachment;
 import io.onelog.session.server.shard.connection.AttachmentTable;
 import io.onelog.session.server.shard.connection.ConnectArbiter;
@@ -71,6 +72,7 @@ public final class ShardLeader implements ShareTransport.Leader {
   private final int leaderEpoch;
   private final OperationLog log;
   private final MessageCache cache;
+  private final AttachRequester attachRequester;
   private final ReceiverTable receivers;
   private final MemoryAdmission memory;
   private final StreamCursors cursors;
@@ -116,7 +118,8 @@ public final class ShardLeader implements ShareTransport.Leader {
     OutcomeRecorder outcomes =
         new OutcomeRecorder(context, services.events().commands(), state, log, outbox);
     cache = new MessageCache(services.cacheCapacity());
-    receivers = new ReceiverTable(cache);
+    attachRequester = new AttachRequester(context);
+    receivers = new ReceiverTable(cache, attachRequester);
     InboxPolicy policy = new InboxPolicy(context, state, inboxAccount, memory, receivers);
     cursors = new StreamCursors(context, state, log, policy);
 
@@ -138,7 +141,7 @@ public final class ShardLeader implements ShareTransport.Leader {
             groups::onRouted,
             new RoutingRecorder(context, state.getShardIndex(), log, outbox, outcomes));
     DeliveryControl deliveries = new LeaderDeliveryControl(receivers, dispatcher, members);
-    AttachmentTable attachments = new AttachmentTable(deliveries);
+    AttachmentTable attachments = new AttachmentTable(deliveries, attachRequester);
     FenceClient fences =
         context.fenceClients().createFenceClient(state.getShardIndex(), leaderEpoch);
     Predecessors predecessors = new Predecessors();
@@ -241,6 +244,7 @@ public final class ShardLeader implements ShareTransport.Leader {
               services.deliveryWindow());
       channels.put(gateway, opened);
       drains.onChannelOpened(opened);
+      attachRequester.onChannelOpened(opened);
     }
     GatewayChannel channel = channels.get(gateway);
     if (channel == null || channel.getChannelId() != batch.channelId()) {
@@ -310,6 +314,7 @@ public final class ShardLeader implements ShareTransport.Leader {
         .forEach(channel -> closeChannel(channel.getGateway()));
     drains.onTick(silenceTimer);
     arbiter.onTick();
+    attachRequester.onTick();
     lifecycle.onTick(replica.isWritable());
     if (replica.isWritable()) {
       lifecycleJob.runSteps();
@@ -350,6 +355,7 @@ public final class ShardLeader implements ShareTransport.Leader {
     events.applySettings();
     usedShards.closeEndedSessions();
     wills.publishDueWills();
+    attachRequester.requestAttachments(state.getSessionsWithUnreadMessages());
   }
 
   void flush() {
