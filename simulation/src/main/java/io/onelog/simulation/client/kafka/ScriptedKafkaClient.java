@@ -64,6 +64,7 @@ import org.jspecify.annotations.Nullable;
  * Kafka requests that a scenario drives. Each runs the simulator up to the instant of its response,
  * and goes to the node that serves it at that time.
  */
+@SuppressWarnings("TypeParameterUnusedInFormals") // The caller names its request's response type.
 public final class ScriptedKafkaClient {
   public static final String GROUP_ID = "scripted";
 
