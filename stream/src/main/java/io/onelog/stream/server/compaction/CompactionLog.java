@@ -12,7 +12,7 @@ public interface CompactionLog {
   /** Returns the stream's current settings. */
   StreamConfig getConfig();
 
-  /** See {@link io.onelog.replication.ShardStateMachine#findOffsetAppendedSince}. */
+  /** See {@link io.onelog.replication.RetentionPolicy#findOffsetAppendedSince}. */
   long findOffsetAppendedSince(long timeMillis);
 
   /** See {@link CompactionPart#findUnfinishedPass}. */
