@@ -73,8 +73,8 @@ class CommitTest {
         cluster.getNode(0).replication().getReplicas().stream().filter(cluster::tryWrite).count();
     cluster.runUntil(() -> !batchSizes.isEmpty());
 
-    assertThat(writeCount).isEqualTo(16);
-    assertThat(batchSizes).containsExactly(16);
+    assertThat(writeCount).isEqualTo(18);
+    assertThat(batchSizes).containsExactly(18);
     assertThat(cluster.getEventCount(0, ReplicationEvent.FRAMES_SENT)).isEqualTo(frameCount + 2);
   }
 

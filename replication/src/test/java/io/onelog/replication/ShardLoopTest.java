@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 /** Nodes that divide their replicas among more loops than they have transfer slots. */
 class ShardLoopTest {
   private static final int LOOP_COUNT = 4;
-  private static final int REPLICA_COUNT = 24;
+  private static final int REPLICA_COUNT = 30;
 
   private final TestCluster cluster =
       new TestCluster(
