@@ -8,6 +8,7 @@ import io.onelog.simulation.client.Workload;
 import io.onelog.simulation.client.kafka.StandaloneConsumer;
 import io.onelog.simulation.client.mqtt.CredentialOperator;
 import io.onelog.simulation.client.mqtt.OutcomeProbe;
+import io.onelog.simulation.cluster.ClusterShape;
 import io.onelog.simulation.cluster.Draws;
 import io.onelog.simulation.cluster.SimulatedCluster;
 import io.onelog.simulation.cluster.SimulatedNode;
@@ -97,7 +98,12 @@ final class RandomScenario {
       }
       simulation.recover();
     }
-    SilentSitePhase silentSite = new SilentSitePhase(simulation, random.nextInt(3));
+    int leaderId =
+        cluster
+            .getMetadata()
+            .getLeaderId(cluster.getShardId(new TopicPartition(ClusterShape.COMMANDS, 0)));
+    SilentSitePhase silentSite =
+        new SilentSitePhase(simulation, Math.floorMod(leaderId, SilentSitePhase.SITE_COUNT));
     if (silentSite.isApplicable()) {
       silentSite.run();
       simulation.recover();

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * stock request timeout. None of them may have to wait for that timeout.
  */
 final class SilentSitePhase {
-  private static final int SITE_COUNT = 3;
+  static final int SITE_COUNT = 3;
 
   /** Longer than a node keeps an idle connection from another site. */
   private static final Duration SETTLE_TIME = Duration.ofSeconds(4);
@@ -48,9 +48,8 @@ final class SilentSitePhase {
   boolean isApplicable() {
     ClusterMetadata metadata = cluster.getMetadata();
     Set<Integer> voterIds = metadata.getMembership().voters().addresses().keySet();
-    // Retention could overtake a consumer without a group.
+
     return cluster.getShape().rackCount() == SITE_COUNT
-        && !cluster.getShape().hasRetention()
         && workload.areSitePortsOpen()
         && cluster.getNodes().stream().noneMatch(simulation.getFaults()::hasLatentDamage)
         && 2 * voterIds.stream().filter(this::isSilent).count() < voterIds.size()
@@ -102,6 +101,11 @@ final class SilentSitePhase {
 
     simulation.waitUntilResolved("site", () -> producer.findPendingWork(Long.MAX_VALUE));
     producer.getContext().process().crash();
+  }
+
+  /** Retention could overtake a consumer without a group. */
+  private List<TopicPartition> listReadPartitions() {
+    return cluster.getShape().hasRetention() ? List.of() : cluster.getShape().getPartitions();
   }
 
   private boolean isSilent(int nodeId) {
