@@ -32,6 +32,7 @@ import io.onelog.kafka.protocol.MainLoopApis;
 import io.onelog.kafka.protocol.NodeConnections;
 import io.onelog.kafka.site.FetchRouter;
 import io.onelog.kafka.site.ForwardedRequestServer;
+import io.onelog.kafka.site.RequestForwarder;
 import io.onelog.kafka.site.SitePortAnnouncer;
 import io.onelog.kafka.site.SiteRouter;
 import io.onelog.metadata.ClusterMetadata;
@@ -145,11 +146,14 @@ public final class KafkaService {
 
     ApiRegistry forwardedFetches = new ApiRegistry();
     fetchHandler.registerApis(environment, cluster, forwardedFetches);
-    new ForwardedRequestServer(loop, cluster, authorizer, List.of(registry, forwardedFetches));
+    RequestForwarder forwarder =
+        sitePorts.isEmpty() ? null : new RequestForwarder(environment, cluster);
+    new ForwardedRequestServer(
+        loop, cluster, forwarder, authorizer, List.of(registry, forwardedFetches));
     siteRouter =
-        sitePorts.isEmpty()
+        forwarder == null
             ? null
-            : new SiteRouter(environment, cluster, coordinator::findCoordinatorId, errors);
+            : new SiteRouter(loop, cluster, forwarder, coordinator::findCoordinatorId, errors);
     if (siteRouter != null) {
       registry.setRouter(siteRouter);
     }

@@ -74,7 +74,7 @@ final class SilentSitePhase {
         workload.createSiteContext("site-consumer", (silentIndex + 2) % SITE_COUNT);
     StandaloneConsumer consumer =
         new StandaloneConsumer(
-            consumerContext, cluster.getShape().getPartitions(), Producer.DEFAULT_REQUEST_TIMEOUT);
+            consumerContext, listReadPartitions(), Producer.DEFAULT_REQUEST_TIMEOUT);
     produceFor(producer, SETTLE_TIME);
     Map<TopicPartition, Long> backlogEnds = listEndOffsets();
     simulation.waitWhileProgressing("site", () -> findLag(consumer, backlogEnds));
@@ -122,9 +122,7 @@ final class SilentSitePhase {
 
   private Map<TopicPartition, Long> listEndOffsets() {
     Map<TopicPartition, Long> endOffsets = new LinkedHashMap<>();
-    cluster
-        .getShape()
-        .getPartitions()
+    listReadPartitions()
         .forEach(
             partition ->
                 endOffsets.put(partition, simulation.getHistory().getEndOffset(partition)));

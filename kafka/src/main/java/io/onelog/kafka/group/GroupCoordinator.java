@@ -7,6 +7,7 @@ import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.metadata.GroupInfo;
+import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.ShardInfo;
 import java.time.Duration;
 import java.util.EnumSet;
@@ -349,7 +350,17 @@ public final class GroupCoordinator {
       redirectsByGroupId.clear();
       deferredRedirects.clear();
       unloadGroups((groupId, _) -> isolated != wasIsolated || !isCoordinator(groupId));
+      if (previous.stream()
+          .anyMatch(broker -> !candidates.contains(broker) && hasSitePorts(broker.id()))) {
+        // Any member may have reached this node through the lost one, and must now find another.
+        groupsById.values().forEach(CoordinatedGroup::extendSessions);
+      }
     }
+  }
+
+  private boolean hasSitePorts(int nodeId) {
+    NodeInfo node = cluster.getMetadata().getNode(nodeId);
+    return node != null && !node.descriptor().kafkaSitePorts().isEmpty();
   }
 
   private void unloadGroups(BiPredicate<String, CoordinatedGroup> condition) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A Kafka request that has passed the guard of the node that its client is connected to.
  *
+ * @param targetId the node that serves the request. Any other receiver relays it there.
  * @param origin identifies the client's connection; its member epoch is unused
  * @param ageNanos the time since {@link io.onelog.kafka.protocol.KafkaRequest#getEarliestSendNanos}
  */
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 @TypeId(1505)
 record ForwardedRequest(
     long attemptId,
+    int targetId,
     Principal principal,
     String clientId,
     String clientHost,

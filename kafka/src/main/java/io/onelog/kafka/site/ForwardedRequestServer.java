@@ -28,6 +28,7 @@ import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the requests that other nodes forward, with the ordinary handlers. On the main loop. */
 public final class ForwardedRequestServer implements PeerListener {
@@ -37,15 +38,28 @@ public final class ForwardedRequestServer implements PeerListener {
   private record AttemptKey(int nodeId, long attemptId) {}
 
   private final EventLoop loop;
+  private final ClusterView cluster;
+  private final @Nullable RequestForwarder forwarder;
   private final Messenger messenger;
   private final Authorizer authorizer;
   private final List<ApiRegistry> registries;
   private final Map<AttemptKey, RemoteClient> clients = new LinkedHashMap<>();
 
-  /** {@code registries} together offer all APIs that are forwarded. */
+  /**
+   * Creates the server.
+   *
+   * @param forwarder null on a node without site ports, which relays nothing
+   * @param registries together offer all APIs that are forwarded
+   */
   public ForwardedRequestServer(
-      EventLoop loop, ClusterView cluster, Authorizer authorizer, List<ApiRegistry> registries) {
+      EventLoop loop,
+      ClusterView cluster,
+      @Nullable RequestForwarder forwarder,
+      Authorizer authorizer,
+      List<ApiRegistry> registries) {
     this.loop = loop;
+    this.cluster = cluster;
+    this.forwarder = forwarder;
     this.messenger = cluster.getMessenger();
     this.authorizer = authorizer;
     this.registries = registries;
@@ -68,8 +82,7 @@ public final class ForwardedRequestServer implements PeerListener {
   private void abandonClients(Endpoint peer, Lane lane) {
     for (RemoteClient client : List.copyOf(clients.values())) {
       if (client.sender.equals(peer) && client.lane == lane) {
-        client.sendMessage(new ForwardedRequest.Refusal(client.key.attemptId(), null));
-        client.markClosed();
+        client.refuseRequest();
       }
     }
   }
@@ -77,7 +90,7 @@ public final class ForwardedRequestServer implements PeerListener {
   private void startRequest(Endpoint sender, ForwardedRequest message) {
     RemoteClient client = new RemoteClient(sender, message);
     if (clients.size() >= MAX_REQUEST_COUNT) {
-      client.sendMessage(new ForwardedRequest.Refusal(message.attemptId(), null));
+      client.refuseRequest();
       return;
     }
     ApiKeys api = ApiKeys.forId(message.apiKey());
@@ -87,7 +100,9 @@ public final class ForwardedRequestServer implements PeerListener {
         registries.stream().filter(candidate -> candidate.hasApi(api)).findFirst().orElseThrow();
     clients.put(client.key, client);
     Runnable handler = () -> registry.handleForwardedRequest(client.request, body);
-    if (AbandonedRequestCheck.isDestructive(body)) {
+    if (message.targetId() != cluster.getNodeId()) {
+      relayRequest(client, body, message.targetId());
+    } else if (AbandonedRequestCheck.isDestructive(body)) {
       // This process may have been paused, long after the client has given up.
       client.checkAbandoned(
           isAbandoned -> {
@@ -98,6 +113,28 @@ public final class ForwardedRequestServer implements PeerListener {
     } else {
       handler.run();
     }
+  }
+
+  /**
+   * Makes one attempt. Only the first node repeats a request, since it orders the client's commits.
+   */
+  private void relayRequest(RemoteClient client, ApiMessage body, int targetId) {
+    if (forwarder == null || !cluster.ensureConnected(targetId)) {
+      client.refuseRequest();
+      return;
+    }
+    forwarder.forwardRequest(
+        client.request,
+        body,
+        targetId,
+        targetId,
+        response -> {
+          if (response == null) {
+            client.refuseRequest();
+          } else {
+            client.request.respond(response.data());
+          }
+        });
   }
 
   private void handleClientStatus(Endpoint sender, ForwardedRequest.ClientStatus status) {
@@ -149,6 +186,11 @@ public final class ForwardedRequestServer implements PeerListener {
       if (!isClosed) {
         messenger.send(sender, lane, message);
       }
+    }
+
+    void refuseRequest() {
+      sendMessage(new ForwardedRequest.Refusal(key.attemptId(), null));
+      markClosed();
     }
 
     void markClosed() {

@@ -8,6 +8,9 @@ import io.onelog.core.loop.EventLoop;
 import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.protocol.KafkaCloseReason;
 import io.onelog.kafka.protocol.KafkaRequest;
+import io.onelog.metadata.NodeInfo;
+import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.ShardInfo;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Lane;
 import io.onelog.transport.Messenger;
@@ -33,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * a JoinGroup may take minutes. It ends when its node is dead, restarted or disconnected, this node
  * is isolated, or the client has closed its connection. Confined to the main loop.
  */
-final class RequestForwarder implements PeerListener {
+public final class RequestForwarder implements PeerListener {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
 
   /** Together these keep the responses to all fetches within the transport's queues. */
@@ -61,7 +64,7 @@ final class RequestForwarder implements PeerListener {
   private long nextAttemptId;
   private int fetchCount;
 
-  RequestForwarder(Environment environment, ClusterView cluster) {
+  public RequestForwarder(Environment environment, ClusterView cluster) {
     this.environment = environment;
     this.loop = environment.loop();
     this.cluster = cluster;
@@ -76,10 +79,35 @@ final class RequestForwarder implements PeerListener {
     loop.schedulePeriodic(CHECK_INTERVAL, this::checkAttempts);
   }
 
-  /** {@code callback} gets null if the outcome is unknown, and never runs during this call. */
+  /**
+   * Returns the node to which a request for {@code targetId} can be sent now, or {@link
+   * ShardInfo#NO_NODE}. While the link to the target is down, that is a random other node.
+   */
+  int findNextHop(int targetId) {
+    if (cluster.ensureConnected(targetId)) {
+      return targetId;
+    }
+    List<NodeInfo> relays =
+        cluster.getMetadata().getLiveNodes(NodeRole.STORAGE).stream()
+            .filter(
+                node ->
+                    node.id() != cluster.getNodeId()
+                        && !node.descriptor().kafkaSitePorts().isEmpty()
+                        && messenger.isConnected(node.id()))
+            .toList();
+    return relays.isEmpty()
+        ? ShardInfo.NO_NODE
+        : relays.get(loop.getRandom().nextInt(relays.size())).id();
+  }
+
+  /**
+   * Sends {@code body} for {@code targetId} to {@code nodeId}. {@code callback} gets null if the
+   * outcome is unknown, and never runs during this call.
+   */
   void forwardRequest(
       KafkaRequest request,
       ApiMessage body,
+      int targetId,
       int nodeId,
       Consumer<@Nullable AbstractResponse> callback) {
     ApiKeys api = ApiKeys.forId(body.apiKey());
@@ -100,6 +128,7 @@ final class RequestForwarder implements PeerListener {
         attempt.getLane(),
         new ForwardedRequest(
             attemptId,
+            targetId,
             request.getPermissions().getPrincipal(),
             request.getClientId(),
             request.getClientHost(),

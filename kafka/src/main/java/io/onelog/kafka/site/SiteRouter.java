@@ -1,6 +1,5 @@
 package io.onelog.kafka.site;
 
-import io.onelog.core.Environment;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.cluster.SiteAffinity;
@@ -42,15 +41,16 @@ public final class SiteRouter implements RequestRouter {
 
   /** {@code coordinatorFinder} returns the node of a group id, or {@link ShardInfo#NO_NODE}. */
   public SiteRouter(
-      Environment environment,
+      EventLoop loop,
       ClusterView cluster,
+      RequestForwarder forwarder,
       ToIntFunction<String> coordinatorFinder,
       ErrorCounter errors) {
-    this.loop = environment.loop();
+    this.loop = loop;
     this.cluster = cluster;
     this.affinity = new SiteAffinity(cluster, cluster.getNodeId(), cluster::isIsolated);
     this.splitter = new RequestSplitter(cluster, coordinatorFinder);
-    this.forwarder = new RequestForwarder(environment, cluster);
+    this.forwarder = forwarder;
     this.errors = errors;
   }
 
@@ -118,7 +118,11 @@ public final class SiteRouter implements RequestRouter {
       int nodeId,
       long deadlineNanos,
       Consumer<ApiMessage> callback) {
-    if (nodeId == ShardInfo.NO_NODE || cluster.isIsolated() || !cluster.ensureConnected(nodeId)) {
+    int hopId =
+        nodeId == ShardInfo.NO_NODE || cluster.isIsolated()
+            ? ShardInfo.NO_NODE
+            : forwarder.findNextHop(nodeId);
+    if (hopId == ShardInfo.NO_NODE) {
       retryPart(request, part, deadlineNanos, callback);
       return;
     }
@@ -130,6 +134,7 @@ public final class SiteRouter implements RequestRouter {
         request,
         part,
         nodeId,
+        hopId,
         response -> {
           if (isRepeatable
               && (response == null

@@ -147,6 +147,39 @@ class ForwardedRequestTest {
   }
 
   @Test
+  void shouldKeepMemberWhoseLinkToCoordinatorIsCut() {
+    int coordinatorId = GroupClient.findCoordinator(cluster, 0);
+    int entryId = findNodeWithoutController(coordinatorId);
+    GroupClient member = new GroupClient(cluster, null, cluster.connectInSite(entryId));
+    GroupClient.formGroup(member);
+
+    cluster
+        .getSimulator()
+        .getNetwork()
+        .partition(List.of("node" + entryId), List.of("node" + coordinatorId));
+
+    assertThat(member.heartbeatFor(GroupClient.SESSION_TIMEOUT.multipliedBy(3)))
+        .isEqualTo(Errors.NONE);
+    assertThat(member.commitOffset(3)).isEqualTo(Errors.NONE);
+    assertThat(GroupClient.findCoordinator(cluster, coordinatorId)).isEqualTo(coordinatorId);
+    assertThat(cluster.getNodes().getMetadata().isAlive(entryId)).isTrue();
+  }
+
+  @Test
+  void shouldGiveMemberTimeToReplaceSilentNodeOfItsSite() {
+    int coordinatorId = GroupClient.findCoordinator(cluster, 0);
+    int entryId = findNodeWithoutController(coordinatorId);
+    GroupClient member = new GroupClient(cluster, null, cluster.connectInSite(entryId));
+    GroupClient.formGroup(member);
+
+    cluster.getProcess(entryId).pause();
+    cluster.runFor(GroupClient.SESSION_TIMEOUT.plusSeconds(5));
+    member.connectTo(coordinatorId);
+
+    assertThat(member.heartbeat()).isEqualTo(Errors.NONE);
+  }
+
+  @Test
   void shouldDescribeAndDeleteGroupsOfAllCoordinators() {
     WireClient client = cluster.connectInSite(0);
     List<String> groupIds = IntStream.range(0, 12).mapToObj(index -> "g" + index).toList();
