@@ -7,6 +7,7 @@ import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.StreamKind;
 import io.onelog.tiering.access.StoreClient;
 import io.onelog.tiering.layout.ShardDirectory;
 import io.onelog.tiering.layout.StoreKeys;
@@ -27,7 +28,7 @@ import org.slf4j.LoggerFactory;
 public final class DeletedStreamCollector {
   private static final Logger LOGGER = LoggerFactory.getLogger(DeletedStreamCollector.class);
   private static final Pattern STREAM_KEY =
-      Pattern.compile("[a-z]+/((\\d{1,9})-([0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12})/).*");
+      Pattern.compile("[a-z]+/((\\d{1,10})-([0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12})/).*");
 
   private final EventLoop loop;
   private final StoreClient client;
@@ -84,8 +85,9 @@ public final class DeletedStreamCollector {
     }
     Runnable nextStep = () -> visitNextStream(prefix, prefix + stream.group(1) + "~");
     ClusterMetadata metadata = view.getMetadata();
-    int streamId = Integer.parseInt(stream.group(2));
+    int streamId = Math.clamp(Long.parseLong(stream.group(2)), 0, Integer.MAX_VALUE);
     if (metadata.isStreamDeleted(streamId)
+        && !StreamKind.isReservedId(streamId)
         && !metadata.isStreamIdSkipped(streamId)
         && metadata.getStoredStream(streamId) == null
         && metadata.getStreamByUuid(UUID.fromString(stream.group(3))) == null) {
