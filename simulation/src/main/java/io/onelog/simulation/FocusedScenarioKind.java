@@ -22,7 +22,9 @@ record FocusedScenarioKind(
           new FocusedScenarioKind(ClusterShape::drawShape, UnalteredDeliveryScenario::new),
           new FocusedScenarioKind(ClusterShape::drawShape, ClockStepScenario::new),
           new FocusedScenarioKind(ClusterShape::drawShape, RetainedScanScenario::new),
-          new FocusedScenarioKind(_ -> ClusterShape.createFixedShape(), RetainedWillScenario::new));
+          new FocusedScenarioKind(_ -> ClusterShape.createFixedShape(), RetainedWillScenario::new),
+          new FocusedScenarioKind(
+              _ -> ClusterShape.createFixedShape().withObjectStore(), TieringScenario::new));
 
   private static FocusedScenarioKind createSeparated(
       int storageCount, Function<Simulation, FocusedScenario> factory) {

@@ -242,9 +242,10 @@ public final class SimulatedObjectStore implements ObjectStore {
     return random.nextDouble() < probabilities.getOrDefault(fault, 0.0);
   }
 
+  /** Each fault has its own bit, so that a corrupt read never restores a corrupt write. */
   private byte[] corruptIfDrawn(byte[] bytes, Fault fault) {
     if (bytes.length > 0 && drawFault(fault)) {
-      bytes[random.nextInt(bytes.length)] ^= 1;
+      bytes[random.nextInt(bytes.length)] ^= (byte) (fault == Fault.CORRUPT_WRITE ? 1 : 2);
     }
     return bytes;
   }

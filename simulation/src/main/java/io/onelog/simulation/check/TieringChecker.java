@@ -214,7 +214,8 @@ final class TieringChecker extends Checker {
     extraKeys.removeIf(key -> key.startsWith("nodes/") || key.startsWith(StoreKeys.OWNERS_PREFIX));
     for (StreamInfo stream : metadata.getStreams()) {
       // The clients of other streams never stop.
-      if (!ClusterShape.TOPICS.contains(stream.name())) {
+      if (!ClusterShape.TOPICS.contains(stream.name())
+          && !stream.name().equals(ClusterShape.HISTORY)) {
         extraKeys.removeIf(key -> key.contains(stream.uuid().toString()));
         continue;
       }

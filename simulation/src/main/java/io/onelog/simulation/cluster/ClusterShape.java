@@ -40,6 +40,10 @@ public record ClusterShape(
   public static final String READINGS = "readings";
   public static final String COMMANDS = "commands";
   public static final List<String> TOPICS = List.of(READINGS, COMMANDS);
+
+  /** A stream that only a scenario writes to. */
+  public static final String HISTORY = "history";
+
   public static final int MQTT_PORT = NodeConfigReader.DEFAULT_MQTT_PORT;
   public static final int KAFKA_PORT = NodeConfigReader.DEFAULT_KAFKA_PORT;
 

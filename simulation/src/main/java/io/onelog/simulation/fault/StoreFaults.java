@@ -10,6 +10,7 @@ import io.onelog.testkit.SimulatedObjectStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The faults of the object store, and an operator who keeps little of each stream on the disks. */
@@ -46,17 +47,20 @@ public final class StoreFaults {
       case SLOW_STORE ->
           store.setMaxLatency(Duration.ofMillis(Draws.drawValue(random, 200, 2_000)));
       case STORE_ERRORS -> {
-        SimulatedObjectStore.Fault kind =
-            Draws.drawElement(random, List.of(SimulatedObjectStore.Fault.values()));
-        store.setFaultProbability(kind, Draws.drawValue(random, 5, 30) / 100.0);
-        return kind;
+        List<SimulatedObjectStore.Fault> kinds =
+            Stream.of(SimulatedObjectStore.Fault.values())
+                .filter(_ -> Draws.drawChance(random, 40))
+                .toList();
+        kinds.forEach(
+            kind -> store.setFaultProbability(kind, Draws.drawValue(random, 5, 30) / 100.0));
+        return kinds;
       }
       default -> configureStream(Draws.drawElement(random, streams), Draws.drawChance(random, 70));
     }
     return "the object store";
   }
 
-  void repairStore() {
+  public void repairStore() {
     SimulatedObjectStore store = cluster.getObjectStore();
     if (store != null) {
       store.clearFaults();
