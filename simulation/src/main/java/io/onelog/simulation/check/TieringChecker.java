@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.ShardId;
 import io.onelog.metadata.ClusterMetadata;
-import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.Replica;
@@ -45,6 +44,9 @@ final class TieringChecker extends Checker {
   private static final class ShardRecord {
     long logStartOffset;
 
+    /** The greatest epoch so far. The running nodes may all know less. */
+    int leaderEpoch;
+
     /** The keys that committed indexes have listed. Each stays until the log start passes it. */
     final Set<String> committedKeys = new HashSet<>();
   }
@@ -56,6 +58,7 @@ final class TieringChecker extends Checker {
   private final Map<Replica, RemoteIndex> committedIndexes = new WeakHashMap<>();
   private final Set<String> verifiedKeys = new HashSet<>();
   private final Map<Integer, Long> lastAliveNanosByStream = new HashMap<>();
+  private final Set<Integer> deletedStreamIds = new HashSet<>();
   private boolean hadWrongClock;
 
   TieringChecker(SimulatedCluster cluster, Coverage coverage) {
@@ -79,6 +82,10 @@ final class TieringChecker extends Checker {
       node.listReplicaManagers()
           .forEach(loop -> loop.getReplicas().forEach(replica -> checkReplica(node, replica)));
       hadWrongClock |= node.getHost().isClockWrong();
+      shards.keySet().stream()
+          .map(directory -> directory.shardId().streamId())
+          .filter(node.getMetadata()::isStreamDeleted)
+          .forEach(deletedStreamIds::add);
       Node running = node.getNode();
       if (running != null
           && node.isRunning()
@@ -100,6 +107,7 @@ final class TieringChecker extends Checker {
     ShardRecord shard = shards.computeIfAbsent(directory, _ -> new ShardRecord());
     RemoteIndex index = replica.getRemoteIndex();
     shard.logStartOffset = Math.max(shard.logStartOffset, replica.getLogStartOffset());
+    shard.leaderEpoch = Math.max(shard.leaderEpoch, replica.getLeaderEpoch());
     checkLogStart(node, replica);
     if (replica.getLocalStartOffset() > replica.getLogStartOffset() && replica.isStateCurrent()) {
       coverage.increment("tiering.evicted_logs_checked");
@@ -107,7 +115,7 @@ final class TieringChecker extends Checker {
     if (!replica.isLeader() || !isStreamAlive(directory)) {
       return;
     }
-    if (replica.getLeaderEpoch() == getLeaderEpoch(replica.getShardId())
+    if (replica.getLeaderEpoch() == shard.leaderEpoch
         && !index.equals(checkedIndexes.put(replica, index))) {
       listKeys(directory, index.ranges(), shard.logStartOffset);
     }
@@ -135,13 +143,8 @@ final class TieringChecker extends Checker {
     }
   }
 
-  private int getLeaderEpoch(ShardId shardId) {
-    ShardInfo shard = cluster.getMetadata().getShard(shardId);
-    return shard == null ? -1 : shard.leaderEpoch();
-  }
-
   private boolean isStreamAlive(ShardDirectory directory) {
-    return !cluster.getMetadata().isStreamDeleted(directory.shardId().streamId());
+    return !deletedStreamIds.contains(directory.shardId().streamId());
   }
 
   /** Returns the keys of {@code ranges} and their parts that end after {@code startOffset}. */
