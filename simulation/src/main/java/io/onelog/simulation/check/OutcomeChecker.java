@@ -137,7 +137,7 @@ final class OutcomeChecker extends Checker {
         switch (event.get("outcome").asText()) {
           case "delivered" -> stages.contains(Stage.ACKNOWLEDGED);
           case "unconfirmed" -> true;
-          case "expired" -> !stages.contains(Stage.RECEIVED);
+          case "expired", "no_subscriber" -> !stages.contains(Stage.RECEIVED);
           case "dropped" ->
               event.has("reason_code")
                   ? stages.contains(Stage.REJECTED)
@@ -155,7 +155,9 @@ final class OutcomeChecker extends Checker {
         "outcome." + outcome + (event.has("reason") ? "." + event.get("reason").asText() : ""));
     if (event.has("end_offset")) {
       ranges.add(event);
-    } else if (clientId.equals(Event.ProbeCommandSeen.CLIENT_ID)) {
+    } else if (clientId.equals(Event.ProbeCommandSeen.CLIENT_ID)
+        || event.hasNonNull("correlation_data")) {
+      // Only the probe's commands have correlation data, and a no_subscriber has no client id.
       // Retention may delete an expired command before a new leader has read it.
       if (event.hasNonNull("correlation_data") || !cluster.getShape().hasRetention()) {
         JsonNode previous =
