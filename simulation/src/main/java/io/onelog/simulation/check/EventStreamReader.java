@@ -33,6 +33,12 @@ final class EventStreamReader {
   private final Checker checker;
   private final Consumer<JsonNode> eventConsumer;
   private final Map<ShardId, Long> nextOffsets = new HashMap<>();
+
+  /**
+   * The commit offsets at the last {@link #findUnreadShard}. Some probes never stop causing events.
+   */
+  private Map<ShardId, Long> requiredOffsets = Map.of();
+
   private boolean isComplete = true;
 
   EventStreamReader(
@@ -54,6 +60,7 @@ final class EventStreamReader {
    */
   @Nullable String findUnreadShard() {
     String problem = null;
+    Map<ShardId, Long> commitOffsets = new HashMap<>();
     for (Replica replica : listReplicasAhead()) {
       ShardId shardId = replica.getShardId();
       if (nextOffsets.getOrDefault(shardId, 0L) < replica.getLogStartOffset()) {
@@ -66,8 +73,13 @@ final class EventStreamReader {
             IoClass.HISTORICAL,
             new Scan(shardId));
       }
-      problem = "shard " + shardId + " is read up to offset=" + nextOffsets.get(shardId);
+      commitOffsets.merge(shardId, replica.getCommitOffset(), Math::max);
+      if (nextOffsets.getOrDefault(shardId, 0L)
+          < requiredOffsets.getOrDefault(shardId, Long.MAX_VALUE)) {
+        problem = "shard " + shardId + " is read up to offset=" + nextOffsets.get(shardId);
+      }
     }
+    requiredOffsets = commitOffsets;
     return problem;
   }
 

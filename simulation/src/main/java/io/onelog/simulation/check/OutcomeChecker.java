@@ -43,6 +43,7 @@ final class OutcomeChecker extends Checker {
   private final NavigableMap<Integer, Set<Stage>> stagesByProbeNumber = new TreeMap<>();
   private final NavigableMap<Integer, JsonNode> outcomesByProbeNumber = new TreeMap<>();
   private long enabledNanos = Long.MAX_VALUE;
+  private int unnumberedProbeOutcomeCount;
 
   OutcomeChecker(History history, SimulatedCluster cluster, Coverage coverage) {
     super("outcomes");
@@ -88,13 +89,15 @@ final class OutcomeChecker extends Checker {
     // The probe's first commands precede the setting.
     int firstNumber =
         outcomesByProbeNumber.isEmpty() ? Integer.MAX_VALUE : outcomesByProbeNumber.firstKey();
-    for (Map.Entry<Integer, Set<Stage>> command :
-        stagesByProbeNumber.tailMap(firstNumber).entrySet()) {
-      if (!outcomesByProbeNumber.containsKey(command.getKey())) {
-        return "the probe's command " + command + " has no outcome";
-      }
-    }
-    return null;
+    Map<Integer, Set<Stage>> unreported = new TreeMap<>(stagesByProbeNumber.tailMap(firstNumber));
+    unreported.keySet().removeAll(outcomesByProbeNumber.keySet());
+    return unreported.size() > unnumberedProbeOutcomeCount
+        ? "the probe's commands "
+            + unreported
+            + " have only "
+            + unnumberedProbeOutcomeCount
+            + " outcomes"
+        : null;
   }
 
   @Override
@@ -158,12 +161,14 @@ final class OutcomeChecker extends Checker {
     } else if (clientId.equals(Event.ProbeCommandSeen.CLIENT_ID)
         || event.hasNonNull("correlation_data")) {
       // Only the probe's commands have correlation data, and a no_subscriber has no client id.
-      // Retention may delete an expired command before a new leader has read it.
+      // Retention may delete an expired command before the leader reads its correlation data.
       if (event.hasNonNull("correlation_data") || !cluster.getShape().hasRetention()) {
         JsonNode previous =
             outcomesByProbeNumber.put(
                 Integer.valueOf(event.at("/correlation_data/text").asText()), event);
         require(previous == null, event, " follows ", previous);
+      } else {
+        unnumberedProbeOutcomeCount++;
       }
     } else if (event.get("stream").asText().equals(ClusterShape.COMMANDS)) {
       Map<String, String> outcomes =
