@@ -28,3 +28,13 @@ They would have been reported as `delivered`. Waiting for each drop's commit wou
 - A node with an erased disk answered a batch before it knew the cluster version, and stopped.
 - Session entries assumed a write-ahead log of at least 512 KiB.
 - A log with a generation failed the check of its shard loop. That also affected shards that are added after a loss in the controller.
+
+**The checkers detect** each of these removals (`scripts/simulate run 0 N`; seeds change with the scenarios).
+
+| Removed | Failing seeds |
+|---|---|
+| The sequence check in `EventBatchHandler` | All of 20 |
+| The gateway's failures in `Attach` | 9, 59, 63 and 67 of 80 |
+| `MarkMatched` | None of 20 until the probe's `no_subscriber` was checked; then 5 and 6 of 12 |
+
+[The cost](../docs/events.md#cost) is about 0.1 ms of CPU per command on three nodes.
