@@ -37,7 +37,7 @@ final class EventStreamReader {
   /**
    * The commit offsets at the last {@link #findUnreadShard}. Some probes never stop causing events.
    */
-  private Map<ShardId, Long> requiredOffsets = Map.of();
+  private @Nullable Map<ShardId, Long> requiredOffsets;
 
   private boolean isComplete = true;
 
@@ -74,8 +74,8 @@ final class EventStreamReader {
             new Scan(shardId));
       }
       commitOffsets.merge(shardId, replica.getCommitOffset(), Math::max);
-      if (nextOffsets.getOrDefault(shardId, 0L)
-          < requiredOffsets.getOrDefault(shardId, Long.MAX_VALUE)) {
+      if (requiredOffsets == null
+          || nextOffsets.getOrDefault(shardId, 0L) < requiredOffsets.getOrDefault(shardId, 0L)) {
         problem = "shard " + shardId + " is read up to offset=" + nextOffsets.get(shardId);
       }
     }
