@@ -24,7 +24,8 @@ record FocusedScenarioKind(
           new FocusedScenarioKind(ClusterShape::drawShape, RetainedScanScenario::new),
           new FocusedScenarioKind(_ -> ClusterShape.createFixedShape(), RetainedWillScenario::new),
           new FocusedScenarioKind(
-              _ -> ClusterShape.createFixedShape().withObjectStore(), TieringScenario::new));
+              _ -> ClusterShape.createFixedShape().withObjectStore(), TieringScenario::new),
+          new FocusedScenarioKind(ClusterShape::drawShape, LostTimelineScenario::new));
 
   private static FocusedScenarioKind createSeparated(
       int storageCount, Function<Simulation, FocusedScenario> factory) {

@@ -59,6 +59,7 @@ final class AgeChecker extends Checker {
   private boolean hadRebootWithWrongClock;
 
   private boolean areVolumesMissing;
+  private boolean wereTimelinesLost;
 
   AgeChecker(History history, SimulatedCluster cluster, Coverage coverage) {
     super("P8");
@@ -70,6 +71,7 @@ final class AgeChecker extends Checker {
 
   @Override
   public void onEvent(Event event) {
+    wereTimelinesLost |= event instanceof Event.TimelinesLost;
     areVolumesMissing =
         event instanceof Event.VolumesMissing
             || (areVolumesMissing && !(event instanceof Event.FaultsRepaired));
@@ -140,10 +142,9 @@ final class AgeChecker extends Checker {
     ClusterClock clock = node.getProcess().getClock();
     long errorMillis =
         clock.getElapsedMillis() - SimulatedHost.toTrueTimeMillis(history.getNowNanos());
-    // Such voters have lost the sum of all steps. They form no cluster, and so serve nothing.
+    // Such nodes have lost the sum of all steps. They serve nothing before they register.
     boolean isUnformed =
-        areVolumesMissing
-            && node.hasRole(NodeRole.CONTROLLER)
+        (wereTimelinesLost || (areVolumesMissing && node.hasRole(NodeRole.CONTROLLER)))
             && node.getMetadata().getNodes().isEmpty();
     if (isUndecidable || !clock.hasBounds() || isUnformed) {
       return;

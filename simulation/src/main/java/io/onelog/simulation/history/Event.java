@@ -173,6 +173,9 @@ public sealed interface Event {
   /** From here until {@link FaultsRepaired}, every voter runs on an empty directory. */
   record VolumesMissing() implements Event {}
 
+  /** Every node has stopped, and has lost its copy of the timeline. */
+  record TimelinesLost() implements Event {}
+
   /** How far a new consumer got without a quorum, and what was committed before the outage. */
   record SurvivorRead(TopicPartition partition, long position, long committedOffset)
       implements Event {
