@@ -189,6 +189,12 @@ public interface Replica extends RecordSource {
   void readState(long index, Consumer<@Nullable ByteBuffer> callback);
 
   /**
+   * Returns whether retention has removed entry {@code index} from both the disk and the object
+   * store.
+   */
+  boolean isEntryDeleted(long index);
+
+  /**
    * Answers Kafka's OffsetForLeaderEpoch, also for epochs without entries. The latest epoch ends at
    * {@link #getEndOffset}. Returns null if {@code epoch} exceeds {@link #getLeaderEpoch}.
    */

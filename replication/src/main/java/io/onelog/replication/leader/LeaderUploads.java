@@ -74,6 +74,12 @@ public final class LeaderUploads implements UploadableLog {
   }
 
   @Override
+  public long getTrimOffset() {
+    long keptOffset = log.findFirstKeptOffset(log.getLogStartOffset());
+    return getRemoteIndex().getEndOffset() > keptOffset ? keptOffset : log.getLogStartOffset();
+  }
+
+  @Override
   public long getCommitIndex() {
     return log.getCommitIndex();
   }
@@ -104,14 +110,17 @@ public final class LeaderUploads implements UploadableLog {
   @Override
   public void readPendingEntries(Consumer<@Nullable ByteBuffer> callback) {
     long startOffset = log.getLogStartOffset();
-    if (getRemoteIndex().getEndOffset() > startOffset) {
+    long keptOffset = log.findFirstKeptOffset(startOffset);
+    if (getRemoteIndex().getEndOffset() > keptOffset) {
       readEntries(
           Math.max(getRemoteIndex().getLastIndex() + 1, storedLog.getFirstIndex()), callback);
+    } else if (keptOffset < startOffset && keptOffset < storedLog.getStartOffset()) {
+      readEntries(storedLog.getFirstIndex(), callback);
     } else {
       reader.readLocalEntries(
           read ->
               storedLog.readByOffset(
-                  startOffset, context.getLimits().chunkBytes(), IoClass.HISTORICAL, read),
+                  keptOffset, context.getLimits().chunkBytes(), IoClass.HISTORICAL, read),
           callback);
     }
   }

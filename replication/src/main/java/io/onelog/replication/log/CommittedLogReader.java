@@ -155,11 +155,12 @@ public final class CommittedLogReader {
   /** See {@link Replica#readState}. */
   public void readState(long index, Consumer<@Nullable ByteBuffer> stateCallback) {
     Consumer<@Nullable ByteBuffer> entriesCallback =
-        entries ->
-            stateCallback.accept(
-                entries == null
-                    ? null
-                    : new Entry().wrap(entries, entries.position()).sliceState());
+        entries -> {
+          Entry entry = entries == null ? null : new Entry().wrap(entries, entries.position());
+          // The object store answers for a deleted entry with the next one.
+          stateCallback.accept(
+              entry == null || entry.getIndex() != index ? null : entry.sliceState());
+        };
     if (index > log.getCommitIndex()) {
       loop.execute(() -> stateCallback.accept(null));
     } else if (index < log.getFirstIndex() && index <= remoteTier.getIndex().getLastIndex()) {

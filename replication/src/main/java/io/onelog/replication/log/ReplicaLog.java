@@ -7,6 +7,7 @@ import io.onelog.metadata.StreamConfig;
 import io.onelog.replication.ShardStateMachine;
 import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.context.ReplicationEvent;
+import io.onelog.replication.remote.RemoteIndex;
 import io.onelog.storage.Entry;
 import io.onelog.storage.SegmentSummary;
 import io.onelog.storage.ShardLog;
@@ -206,12 +207,23 @@ public final class ReplicaLog {
     }
   }
 
+  /** The record at {@code startOffset} may refer to the entries without records that precede it. */
+  public long findFirstKeptOffset(long startOffset) {
+    return stateMachine.getRetentionPolicy().findFirstNeededOffset(startOffset) == startOffset - 1
+        ? startOffset - 1
+        : startOffset;
+  }
+
+  /** Returns whether neither the disk nor the object store holds entry {@code index} any longer. */
+  public boolean isEntryDeleted(long index) {
+    RemoteIndex remote = remoteTier.getIndex();
+    return index < storedLog.getFirstIndex()
+        && (index > remote.getLastIndex()
+            || index < remote.ranges().getFirst().entries().firstIndex());
+  }
+
   private long findLastObsoleteIndex(long logStart, long retainedIndex) {
-    // The record at the log start may refer to entries without records that end an earlier segment.
-    long startOffset =
-        stateMachine.getRetentionPolicy().findFirstNeededOffset(logStart) == logStart - 1
-            ? logStart - 1
-            : logStart;
+    long startOffset = findFirstKeptOffset(logStart);
     long lastObsoleteIndex = 0;
     List<SegmentSummary> segments = storedLog.getSegments();
     for (SegmentSummary segment : segments) {

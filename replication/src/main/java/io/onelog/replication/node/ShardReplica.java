@@ -297,6 +297,11 @@ final class ShardReplica implements Replica {
   }
 
   @Override
+  public boolean isEntryDeleted(long index) {
+    return log.isEntryDeleted(index);
+  }
+
+  @Override
   public long readCachedRecords(long offset, int maxBytes, EntryVisitor visitor) {
     return reader.readCachedRecords(offset, maxBytes, visitor);
   }

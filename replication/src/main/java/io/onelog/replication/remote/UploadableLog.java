@@ -27,6 +27,14 @@ public interface UploadableLog {
 
   long getLogStartOffset();
 
+  /**
+   * Returns the offset at or below which ranges may be dropped. It is below the log start if the
+   * first record refers to the end of the range before it.
+   */
+  default long getTrimOffset() {
+    return getLogStartOffset();
+  }
+
   long getCommitIndex();
 
   /** Returns the offset after the records that are uploaded or deleted. */

@@ -270,6 +270,11 @@ final class InMemoryReplica implements Replica {
   }
 
   @Override
+  public boolean isEntryDeleted(long index) {
+    return false;
+  }
+
+  @Override
   public void readState(long index, Consumer<ByteBuffer> callback) {
     owner.loop.schedule(
         IO_DELAY, () -> callback.accept(shard.entries.get((int) index - 1).sliceState()));

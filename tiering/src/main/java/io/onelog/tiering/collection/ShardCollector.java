@@ -59,11 +59,11 @@ public final class ShardCollector {
   /** Runs one collection. {@code onDone} also runs if the leadership has ended. */
   public void collectObjects(Runnable onDone, Consumer<IOException> onFailure) {
     RemoteIndex index = log.getRemoteIndex();
-    if (index.ranges().isEmpty() || log.getLogStartOffset() <= index.startOffset()) {
+    if (index.ranges().isEmpty() || log.getTrimOffset() <= index.startOffset()) {
       deleteExpiredObjects(index, onDone, onFailure);
       return;
     }
-    RemoteIndex trimmed = index.withStartOffset(log.getLogStartOffset());
+    RemoteIndex trimmed = index.withStartOffset(log.getTrimOffset());
     log.commitRemoteIndex(
         trimmed,
         isCommitted -> {

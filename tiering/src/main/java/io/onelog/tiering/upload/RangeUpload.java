@@ -114,7 +114,7 @@ public final class RangeUpload {
   }
 
   private void appendRange(RemoteRange range) {
-    RemoteIndex index = log.getRemoteIndex().withStartOffset(log.getLogStartOffset());
+    RemoteIndex index = log.getRemoteIndex().withStartOffset(log.getTrimOffset());
     if (!log.isLeader() || range.entries().endOffset() <= index.startOffset()) {
       listener.onAbandoned();
       return;

@@ -11,7 +11,6 @@ import io.onelog.session.server.protocol.ScanPosition;
 import io.onelog.session.server.protocol.Selection;
 import io.onelog.session.server.protocol.SourceMessage;
 import io.onelog.storage.Entry;
-import io.onelog.storage.SegmentSummary;
 import io.onelog.stream.mapping.MqttMessage;
 import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.mapping.RecordDecoder;
@@ -219,9 +218,7 @@ final class RetainedReader {
     private void addCopies(
         List<Replacement> matches, @Nullable ByteBuffer changes, long nextOffset) {
       if (changes == null) {
-        List<SegmentSummary> segments = replica.getSegments();
-        if (!segments.isEmpty()
-            && matches.getFirst().copyIndex() < segments.getFirst().firstIndex()) {
+        if (replica.isEntryDeleted(matches.getFirst().copyIndex())) {
           finishCopyPage(nextOffset);
         } else {
           callback.accept(null);
