@@ -1,7 +1,7 @@
 # Unsettled leads of 0.2.0
 
 Testers (models) saw each of these once or twice on a commit from be27a1b2 to d7487775, or inferred it from the code. None was reproduced with a control or refuted: time ran out.
-[Entry 2103](2103-operator-leads.md) settles those about the operator's commands.
+[Entry 2103](2103-operator-leads.md) settles those about the operator's commands, and [entry 2083](2083-scan-as-of-its-start.md) the last one.
 
 | Lead | Evidence | Suspected cause |
 |---|---|---|

@@ -19,5 +19,6 @@ A ready leader now logs that start.
 
 **Tests**, which fail without the change: `RetentionTest.shouldCountUnreadRecordsIfLeaderCrashesAsTheirDeletionTakesEffect` and `shouldResumeWritesIfBacklogOfFullFollowerExceedsItsReserve`,
 and `CompactionRemovalTest.shouldResumeWritesIfMemberDiesWhileLaggingFollowerIsFull`.
+With the report after the entry, the focused scenario `unread-reports` failed in its seeds 5, 41 and 53.
 
 Production code: 360 lines added, 150 deleted.
