@@ -32,9 +32,11 @@ kept sending heartbeats, and so kept a third of the shards. Every device has som
 | `AdminCommandsIT`, `RollingUpgradeIT`, at a lowered priority | 0 |
 | `ExitCodesIT`, at a lowered priority, with four restarts | 2, each of the restarted node within 10 s of its registration: loop delays of 208 against 27 ms, and of 57 against 8 ms |
 
+A benchmark at load average 90 had another one, 4.5 s after the cluster formed. All five were for the loop delay of a new process, so that now counts only after 30 s.
+With three nodes, such a demotion also blocks that of a node which is really slow. A node that keeps up now yields to a slower one, unless it has relapsed.
+
 [The failover results](../docs/performance-failover.md#slow-and-lost-nodes) have the gain.
 
 **Checker.** `SlowNodePhase`. Of seeds 0 to 119, 12 fail without the handover (15, 26, 30, ...), and seed 110 fails without the comparison with peers.
 
-**Remains.** A demoted node's own devices stay slow. A node that is slow from the first probe and alone in its rack passes as distant. With three nodes, a second slow one waits until
-the first has recovered.
+**Remains.** A demoted node's own devices stay slow. A node that is slow from the first probe and alone in its rack passes as distant. 

@@ -13,4 +13,6 @@ Within one profile, each move lowers the sum of the squared loads, and needs a d
 
 Small, quiet streams stay balanced by counts, because they have no signal yet and may grow. So do the sessions, whose cost is memory.
 
-**Not measured.** The gain on a real cluster. **Remains.** Reads, unequal processors and the shards of one loop are not weighed.
+On four real nodes with a profile interval of 15 s, three shards of one leader each got about 1 MB/s. Two of them moved to other leaders and replicas, and nothing moved in the next 30 s.
+
+**Not measured.** The gain in latency or capacity. **Remains.** Reads, unequal processors and the shards of one loop are not weighed.

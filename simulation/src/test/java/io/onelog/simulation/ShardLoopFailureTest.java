@@ -69,7 +69,9 @@ class ShardLoopFailureTest {
     scenario.finishExactlyOnce();
   }
 
+  /** The loops of a node that has just started are not compared. */
   private void runWithBusyLoops(List<Integer> nodeIds) {
+    scenario.runLoad(Duration.ofSeconds(30));
     for (int round = 0; round < 20; round++) {
       nodeIds.forEach(id -> getShardLoop(id).setStalled(true));
       scenario.runLoad(Duration.ofMillis(400));

@@ -23,6 +23,7 @@ final class LatencyHistory {
   private static final class Window {
     final ArrayDeque<LatencyReport> reports = new ArrayDeque<>();
     long receivedNanos;
+    long totalReportCount;
 
     /** Returns the delay that {@code reportCount} reports have reached. */
     long findDelayNanos(int reportCount, ToLongFunction<LatencyReport> getDelay) {
@@ -36,10 +37,17 @@ final class LatencyHistory {
   void addReport(int nodeId, LatencyReport report, long nowNanos) {
     Window window = windows.computeIfAbsent(nodeId, _ -> new Window());
     window.receivedNanos = nowNanos;
+    window.totalReportCount++;
     window.reports.add(report);
     if (window.reports.size() > REPORT_COUNT) {
       window.reports.remove();
     }
+  }
+
+  /** Returns the reports of {@code nodeId} since it last started or was dead. */
+  long countReports(int nodeId) {
+    Window window = windows.get(nodeId);
+    return window == null ? 0 : window.totalReportCount;
   }
 
   /** Forgets the nodes that are dead, or have not reported since {@code minReceivedNanos}. */

@@ -29,6 +29,9 @@ public final class SlowNodeDetector {
   /** A pause that is too short to count as a failure touches at most three reports. */
   private static final int DEMOTION_REPORT_COUNT = 4;
 
+  /** For about 30 s, a new process loads and compiles code on its loops. */
+  private static final int WARM_UP_REPORT_COUNT = 60;
+
   private static final int MIN_PEER_COUNT = 2;
   private static final int MAX_DOUBLING_COUNT = 6;
 
@@ -82,11 +85,20 @@ public final class SlowNodeDetector {
         membership.demotions().isEmpty()
             ? Set.of()
             : findOutliers(metadata, LatencyHistory.REPEATED_REPORT_COUNT).keySet();
+    boolean isOutlierWaiting =
+        metadata.getNodes().stream()
+            .anyMatch(
+                node ->
+                    outliers.containsKey(node.id())
+                        && !membership.isDemoted(node.id())
+                        && isLeading(metadata, node.id())
+                        && !NodeRules.mayDemote(metadata, node));
     List<ControllerRecord> records = new ArrayList<>();
     for (NodeInfo node : metadata.getNodes()) {
       Demotion finding = outliers.get(node.id());
       if (membership.isDemoted(node.id())) {
-        if (advanceRecovery(node, finding != null, suspectIds.contains(node.id()))) {
+        if (advanceRecovery(
+            node, finding != null, suspectIds.contains(node.id()), isOutlierWaiting)) {
           records.add(new ControllerRecord.SetDemotion(node.id(), node.incarnation(), null));
         }
       } else if (finding != null
@@ -136,12 +148,18 @@ public final class SlowNodeDetector {
    * Returns whether the demoted {@code node} has been healthy for long enough. Delays that are too
    * rare for a demotion only suspend the count.
    */
-  private boolean advanceRecovery(NodeInfo node, boolean isOutlier, boolean isSuspect) {
+  private boolean advanceRecovery(
+      NodeInfo node, boolean isOutlier, boolean isSuspect, boolean isOutlierWaiting) {
     Recovery recovery = requireNonNull(recoveries.get(node.id()));
     if (isOutlier || !node.alive()) {
       recovery.healthyNanos = 0;
     } else if (!isSuspect) {
       recovery.healthyNanos += getCheckInterval().toNanos();
+    }
+    // A slower node need not wait for this one. Without the limit to first demotions, a slowness
+    // that follows the leaderships would move them back and forth.
+    if (isOutlierWaiting && !isSuspect && recovery.healthyNanos > 0 && recovery.relapseCount == 0) {
+      return true;
     }
     return recovery.healthyNanos >= config.recoveryTime().toNanos() << recovery.relapseCount;
   }
@@ -156,7 +174,9 @@ public final class SlowNodeDetector {
           (cause == Demotion.Cause.DISK ? config.minSyncDelay() : config.minDelay()).toNanos();
       delays.forEach(
           (nodeId, delayNanos) -> {
-            if (delayNanos >= minDelayNanos) {
+            if (delayNanos >= minDelayNanos
+                && (cause != Demotion.Cause.LOOPS
+                    || history.countReports(nodeId) >= WARM_UP_REPORT_COUNT)) {
               findPeerDelayNanos(metadata, nodeId, peerDelays)
                   .filter(peerNanos -> delayNanos / config.outlierFactor() >= peerNanos)
                   .map(

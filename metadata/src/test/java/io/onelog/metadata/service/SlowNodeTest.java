@@ -55,6 +55,7 @@ class SlowNodeTest extends ClusterTestBase {
   void shouldDemoteNodeWithSlowLoop() {
     SimulatedLoop loop = cluster.getNode(1).process().createLoop("shard-1");
     cluster.getNode(1).service().watchLoop(loop);
+    simulator.runFor(Duration.ofSeconds(30));
 
     for (int count = 0; count < 15; count++) {
       loop.setStalled(true);
@@ -105,13 +106,15 @@ class SlowNodeTest extends ClusterTestBase {
   }
 
   @Test
-  void shouldKeepMostNodesAsLeaders() {
-    pauseRepeatedly(1, Duration.ofSeconds(5));
-    pauseRepeatedly(2, Duration.ofSeconds(8));
-    assertThat(getDemotions()).containsOnlyKeys(1);
+  void shouldExchangeDemotedNodeForSlowerOneUnlessItHasRelapsed() {
+    for (int nodeId : List.of(1, 2, 1)) {
+      pauseRepeatedly(nodeId, Duration.ofSeconds(6));
+      assertThat(getDemotions()).containsOnlyKeys(nodeId);
+    }
 
-    pauseRepeatedly(2, Duration.ofSeconds(15));
-    assertThat(getDemotions()).containsOnlyKeys(2);
+    pauseRepeatedly(2, TIMEOUT);
+
+    assertThat(getDemotions()).containsOnlyKeys(1);
   }
 
   @Test
