@@ -16,6 +16,8 @@ A leader closed a silent connection after 3 s, and handed its shards over after 
 controller can first declare a dead peer dead, but the silence had already given it that time. `Messenger.isSilent` now reports 1.5 to 2 s of silence,
 and the handover starts 0.6 s later, by which time every other node has noticed a peer that is silent for all.
 
+On a busy machine, `--fault cut-link` at 2,000 readings/s stalled the gateway's devices for 3.1 s, against 6.7 s on release 0.2.0 (one run each).
+
 A relay through a third node was again not built, for the reason in [entry 820](820-cut-link-stalls-gateway.md).
 
 **Tests.** `SiteTest` requires acknowledgments in the fourth second after the cut, and fails without the change. Two cases of `InSyncSetTest` made a follower

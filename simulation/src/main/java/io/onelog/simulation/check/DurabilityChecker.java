@@ -127,10 +127,10 @@ final class DurabilityChecker extends Checker {
           stream == null
               ? null
               : node.getMetadata().getShard(new ShardId(stream.id(), partition.partition()));
-      if (shard == null
-          || countSites(shard.move() == null ? shard.replicas() : shard.move().source())
-              < SITE_COUNT
-          || countSites(shard.getTargetReplicas()) == 1) {
+      if (shard != null
+          && (countSites(shard.move() == null ? shard.replicas() : shard.move().source())
+                  < SITE_COUNT
+              || countSites(shard.getTargetReplicas()) == 1)) {
         twoSiteNanos.put(partition, cluster.getSimulator().getNowNanos());
       }
     }
