@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.onelog.metadata.StreamKind;
 import io.onelog.simulation.cluster.ClusterShape;
 import io.onelog.simulation.cluster.SimulatedCluster;
+import io.onelog.simulation.cluster.SimulatedNode;
 import io.onelog.simulation.history.Coverage;
 import io.onelog.simulation.history.Event;
 import io.onelog.simulation.history.Event.ProbeCommandSeen.Stage;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OutcomeChecker extends Checker {
   private static final String NO_CLIENT = "";
+  private static final long MAX_REMOVAL_LAG_MILLIS = 10_000;
 
   private record Position(TopicPartition partition, long offset) {}
 
@@ -91,7 +93,7 @@ final class OutcomeChecker extends Checker {
         outcomesByProbeNumber.isEmpty() ? Integer.MAX_VALUE : outcomesByProbeNumber.firstKey();
     Map<Integer, Set<Stage>> unreported = new TreeMap<>(stagesByProbeNumber.tailMap(firstNumber));
     unreported.keySet().removeAll(outcomesByProbeNumber.keySet());
-    return unreported.size() > unnumberedProbeOutcomeCount
+    return unreported.size() > unnumberedProbeOutcomeCount && !isExpiryRemovalStopped()
         ? "the probe's commands "
             + unreported
             + " have only "
@@ -111,6 +113,18 @@ final class OutcomeChecker extends Checker {
                     .getOrDefault(position, Map.of())
                     .forEach((clientId, outcome) -> checkOutcome(command, clientId, outcome)));
     outcomesByProbeNumber.forEach((number, event) -> checkProbeOutcome(event, getStages(number)));
+  }
+
+  /** Without agreement on the time, an offline device keeps its expired commands. */
+  private boolean isExpiryRemovalStopped() {
+    return cluster.getNodes().stream()
+        .filter(SimulatedNode::isRunning)
+        .map(node -> node.getProcess().getClock())
+        .anyMatch(
+            clock ->
+                clock.getDeliveryReference().nowMillis()
+                        - clock.getMessageRemovalReference().nowMillis()
+                    > MAX_REMOVAL_LAG_MILLIS);
   }
 
   private void checkOutcome(SimulatedMessage command, String clientId, String outcome) {
