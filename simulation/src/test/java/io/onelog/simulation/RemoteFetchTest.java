@@ -2,6 +2,7 @@ package io.onelog.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.onelog.simulation.client.kafka.ReplayProbe;
 import io.onelog.simulation.cluster.ClusterShape;
 import io.onelog.testkit.SimulatedObjectStore;
 import java.time.Duration;
@@ -58,6 +59,25 @@ class RemoteFetchTest extends TieringFixture {
     }
 
     assertThat(getLeader().getLeaderEpoch()).isEqualTo(leaderEpoch);
+  }
+
+  /** The simulation's checkers judge the probe's answers. */
+  @Test
+  void shouldNeverSkipRecordsWhileRequestsFail() {
+    ReplayProbe probe = scenario.simulation.getWorkload().addClient("replay", ReplayProbe::new);
+    store.setFaultProbability(SimulatedObjectStore.Fault.REFUSED, 0.3);
+    store.setFaultProbability(SimulatedObjectStore.Fault.CORRUPT_READ, 0.3);
+
+    for (int count = 0; count < 600; count++) {
+      probe.generateLoad();
+      scenario.simulator.runFor(Duration.ofMillis(50));
+    }
+
+    store.clearFaults();
+    scenario.finishExactlyOnce();
+    assertThat(scenario.getCount("onelog.tiering.read.failures")).isGreaterThan(20);
+    assertThat(scenario.getCount("history.replays_checked")).isGreaterThan(20);
+    assertThat(scenario.getCount("history.time_lookups_checked")).isGreaterThan(20);
   }
 
   @Test

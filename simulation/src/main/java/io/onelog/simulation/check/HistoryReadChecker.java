@@ -59,7 +59,7 @@ final class HistoryReadChecker extends Checker {
   private final SplittableRandom random = new SplittableRandom(1);
   private final Map<TopicPartition, NavigableMap<Long, SeenRecord>> logs = new HashMap<>();
   private final Map<ShardId, Long> startOffsets = new HashMap<>();
-  private final Map<Node, QueryClient> clients = new IdentityHashMap<>();
+  private final IdentityHashMap<Node, QueryClient> clients = new IdentityHashMap<>();
   private Event.@Nullable RecordSeen lastSeen;
 
   HistoryReadChecker(History history, SimulatedCluster cluster, Coverage coverage) {
