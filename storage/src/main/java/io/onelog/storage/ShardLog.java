@@ -2,6 +2,7 @@ package io.onelog.storage;
 
 import io.onelog.core.ShardId;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -136,6 +137,12 @@ public interface ShardLog {
    * minOffset}.
    */
   void findByTimestamp(long timestamp, long minOffset, IoClass ioClass, ReadCallback callback);
+
+  /**
+   * Counts {@code byteCount} bytes that were read from another source toward the rate limit of
+   * {@code ioClass}. Returns how long the reader pauses before its next read.
+   */
+  Duration chargeExternalRead(IoClass ioClass, int byteCount);
 
   /**
    * Records the commit point, which becomes durable within about {@link

@@ -73,7 +73,13 @@ public final class CommittedLogReader {
           offset,
           maxBytes,
           ioClass,
-          new ReadHandlers(entriesHandler, listener::onReadFailed, listener::onReadFailed));
+          new ReadHandlers(
+              entries -> {
+                remoteTier.chargeRead(ioClass, entries.remaining());
+                entriesHandler.accept(entries);
+              },
+              listener::onReadFailed,
+              listener::onReadFailed));
       return;
     }
     Runnable notFoundHandler =

@@ -18,6 +18,7 @@ import io.onelog.storage.IoClass;
 import io.onelog.storage.ReadCallback;
 import io.onelog.storage.SegmentSummary;
 import io.onelog.storage.ShardLog;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,8 @@ public final class RemoteTier {
 
   /** That of the stored snapshot, or an earlier one. */
   private RemoteIndex storedIndex = RemoteIndex.EMPTY;
+
+  private long nextHistoricalReadNanos = Long.MIN_VALUE;
 
   RemoteTier(ReplicationContext context, ShardLog log, ShardStateMachine stateMachine) {
     this.context = context;
@@ -161,13 +164,32 @@ public final class RemoteTier {
     return store != null && store.isAvailable().getAsBoolean();
   }
 
-  /** As {@link RemoteLogReader#readByOffset}. */
+  /**
+   * As {@link RemoteLogReader#readByOffset}. Historical reads share the disk reads' rate limit,
+   * because they take the same network and loops from live traffic.
+   */
   void readByOffset(long offset, int maxBytes, IoClass ioClass, ReadCallback callback) {
-    startRead(
-        callback,
-        reader ->
-            reader.readByOffset(
-                log.getShardId(), appliedIndex, offset, maxBytes, ioClass, callback));
+    Runnable read =
+        () ->
+            startRead(
+                callback,
+                reader ->
+                    reader.readByOffset(
+                        log.getShardId(), appliedIndex, offset, maxBytes, ioClass, callback));
+    long nowNanos = context.getLoop().getMonotonicNanos();
+    if (ioClass == IoClass.HISTORICAL && nextHistoricalReadNanos > nowNanos) {
+      context.getLoop().schedule(Duration.ofNanos(nextHistoricalReadNanos - nowNanos), read);
+    } else {
+      read.run();
+    }
+  }
+
+  /** Counts the {@code byteCount} bytes of entries that a read of {@code ioClass} has returned. */
+  void chargeRead(IoClass ioClass, int byteCount) {
+    Duration pause = log.chargeExternalRead(ioClass, byteCount);
+    if (pause.isPositive()) {
+      nextHistoricalReadNanos = context.getLoop().getMonotonicNanos() + pause.toNanos();
+    }
   }
 
   /** As {@link RemoteLogReader#readByIndex}. */

@@ -20,6 +20,7 @@ import io.onelog.storage.segment.EntryQuery;
 import io.onelog.storage.segment.Segment;
 import io.onelog.storage.wal.TailCache;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -231,6 +232,11 @@ final class DiskShardLog implements ShardLog {
       long timestamp, long minOffset, IoClass ioClass, ReadCallback callback) {
     EntryQuery query = new EntryQuery(UNBOUNDED, minOffset, timestamp);
     services.submitRead(ioClass, new ReadRequest(state, query, false, 0, callback));
+  }
+
+  @Override
+  public Duration chargeExternalRead(IoClass ioClass, int byteCount) {
+    return services.computeReadPause(ioClass, byteCount);
   }
 
   @Override

@@ -48,6 +48,10 @@ final class ReadQueue {
     damagedReads = environment.metrics().counter("onelog.storage.read.damaged");
   }
 
+  ReaderPool getPool() {
+    return pool;
+  }
+
   void submit(ReadRequest request) {
     loop.execute(
         () -> {

@@ -102,6 +102,11 @@ final class ReaderPool {
   /** Returns how long the reader that has read {@code byteCount} pauses before its next read. */
   Duration recordRead(int byteCount) {
     diskBytes.increment(byteCount);
+    return computePause(byteCount);
+  }
+
+  /** As {@link #recordRead}, for bytes that need not come from the disk. */
+  Duration computePause(int byteCount) {
     return pacer == null ? Duration.ZERO : latency.computePause(pacer, byteCount);
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.onelog.core.Environment;
 import io.onelog.storage.IoClass;
 import io.onelog.storage.StorageConfig;
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Map;
 
@@ -33,5 +34,9 @@ record StoreServices(
 
   void submitRead(IoClass ioClass, ReadRequest request) {
     requireNonNull(readQueues.get(ioClass)).submit(request);
+  }
+
+  Duration computeReadPause(IoClass ioClass, int byteCount) {
+    return requireNonNull(readQueues.get(ioClass)).getPool().computePause(byteCount);
   }
 }
