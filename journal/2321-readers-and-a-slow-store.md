@@ -23,4 +23,11 @@ Sessions learn a source's local start from its first refusal. Reads below it wai
 **What went wrong.** With a cache smaller than one block and its footer, each evicted the other for ever, so the cache now keeps the last two items.
 With more readers than the cache has requests' worth of room, a demand load takes one block only.
 
+At first, reads from the store had no rate limit. Four consumers then read 2.0 GB/s from MinIO beside 100,000 readings/s, and the commands' p99.9 was 261 ms,
+against 54 ms at 1.5 GB/s from the disk. They now share the disk's limit. That run was not repeated. Two smaller ones on a busy machine still had a few seconds
+with a p99 of 100 to 160 ms, which the collector's pauses of at most 22 ms do not explain.
+
+**Copies.** Records from disk now go once into pooled direct buffers, which the socket takes over. Three alternating runs on an overloaded machine could not
+resolve the gain: the loops took 1.27 to 1.40 core-seconds per GB before, and 1.20 to 1.55 after.
+
 **Checks.** `RemoteFetchTest` and `RemoteBacklogTest` hang the store beside local readers. The simulator's `history-reads` checker follows replays, lookups by time and searches.
