@@ -169,6 +169,9 @@ public final class SingleFault implements FaultPlan {
       // Without a repair, the audit cannot finish before a node returns.
       load.waitForEnd();
       brokers.startNodes(List.of(targetIds.getLast()));
+      String address = brokers.getHttpAddress(targetIds.getLast());
+      BrokerProcesses.waitUntil(
+          address + " to restart", () -> context.api().passesProbe(address, "live"));
     }
   }
 
