@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.ShardId;
 import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.Replica;
@@ -241,7 +242,24 @@ final class TieringChecker extends Checker {
                 leader.getLogStartOffset()));
       }
     }
+    if (isRetentionPaused()) {
+      extraKeys.removeIf(
+          key ->
+              metadata.getStreams().stream()
+                  .noneMatch(stream -> key.contains(stream.uuid().toString())));
+    }
     return extraKeys.isEmpty() ? null : "no log needs " + extraKeys;
+  }
+
+  /** Without a majority of clocks no age grows, so the objects of deleted streams remain. */
+  private boolean isRetentionPaused() {
+    return cluster.getNodes(NodeRole.STORAGE).stream()
+        .filter(SimulatedNode::isRunning)
+        .map(node -> node.getProcess().getClock())
+        .anyMatch(
+            clock ->
+                clock.getElapsedMillis() - clock.getRetentionReference().nowMillis()
+                    > SimulatedLimits.DELETED_STREAM_RETENTION.toMillis());
   }
 
   private NavigableMap<String, byte[]> getObjects() {
