@@ -81,10 +81,21 @@ final class LeaderTransfer {
   void onProgress() {
     if (successor != null
         && !handoverSubmitted
-        && Math.min(successor.getDurableIndex(), log.getCommitIndex()) == log.getLastIndex()) {
+        && (Math.min(successor.getDurableIndex(), log.getCommitIndex()) == log.getLastIndex()
+            || isHandoverUrgent())) {
       handoverSubmitted = true;
       submitResignation(successor.getNodeId(), ReplicationEvent.HANDOVERS);
     }
+  }
+
+  /**
+   * A session shard appends some entries even while it refuses writes, so a follower behind a slow
+   * link may never hold the whole log. The election is safe without that, as after a crash.
+   */
+  private boolean isHandoverUrgent() {
+    return context.hasElapsed(
+            handoverChangedAtNanos, context.getTimeouts().responseTimeout().dividedBy(2))
+        && isDemoted(context.getNodeId());
   }
 
   void onTick(boolean hasDiskSpace, boolean isReplaying) {
