@@ -20,6 +20,8 @@ kept sending heartbeats, and so kept a third of the shards. Every device has som
 - Both observers first had to see the delay in four of six reports. With 5% loss at 4,000 readings/s, the two connections stalled at different times, and the demotion took 7 s.
   Now half of the observers must see it in four reports, and most of them in two. The next run, with loss in both directions, took 1.9 s.
 - Comparing equal ranks demoted a node when all became slow at once, because reports are not aligned and one node reaches its fourth first. Peers now count from their third.
+- A handover waits until the successor has the whole log, but session shards append even while they refuse writes. Behind a round trip of 200 ms, the stream shards had left after 3.5 s and the last
+  session shard after 12 s, and commands missed their gate for 8 to 10 s of 10. A demoted leader now resigns after 0.5 s in any case, which gives 4 s.
 - New streams still made the demoted node a leader, for a second each time. The simulator found that.
 - A new node was demoted 3 s after it registered, in both runs of `ResizeIT` on a loaded machine, while it loaded classes. Only a node that leads something is demoted now.
 - `onelog node wait` first ignored demotions, and so returned while a node led nothing. A demotion is pending work.
@@ -35,7 +37,10 @@ kept sending heartbeats, and so kept a third of the shards. Every device has som
 A benchmark at load average 90 had another one, 4.5 s after the cluster formed. All five were for the loop delay of a new process, so that now counts only after 30 s.
 With three nodes, such a demotion also blocks that of a node which is really slow. A node that keeps up now yields to a slower one, unless it has relapsed.
 
-[The failover results](../docs/performance-failover.md#slow-and-lost-nodes) have the gain.
+Before those two changes, one run each with packet loss and with delay, at load averages of 80 and 116, never returned within the gates. Their logs were not kept.
+
+[The failover results](../docs/performance-failover.md#slow-and-lost-nodes) have the gain. On a quiet machine with `slow-cpu` at 200,000 readings/s, three runs each, commands missed their gate
+until second 9, 5 and 11 of 12 before, and until second 3 in each run after. That set-up, with three gateway processes, was overloaded: on both builds, some acknowledgments were over 14 s late, also after the fault.
 
 **Checker.** `SlowNodePhase`. Of seeds 0 to 119, 12 fail without the handover (15, 26, 30, ...), and seed 110 fails without the comparison with peers.
 
