@@ -43,3 +43,24 @@ high watermark instead, which is a false end of the log when they lag or are cut
 
 The simulator found one mistake. A node that had started on an erased disk answered a forwarded request before it knew the cluster version, and stopped. Such a boot now
 drops the requests, and their senders repeat them when the node's incarnation changes.
+
+It found a second one later. A member whose site node froze was expired by a coordinator that had not changed, and so had not restarted its timeout. The loss of a node
+with site ports now restarts all timeouts. Reviewing that showed that a cut link to the coordinator would expire a member too, so a third node relays.
+
+## Measurements
+
+One 32-vCPU machine, `scripts/benchmark dense --nodes 6 --sites 3 --response-timeout 3 --fault silent-site --kafka-defaults`, alternating runs, all with a clean audit.
+The wait is the longest of a command to a device in a surviving site.
+
+| Load and fault | Clients | Wait, s | Consumers within their gate |
+|---|---|---|---|
+| 100,000/s, 33 s of silence | Ordinary port (7d230225) | 30.3, 30.2, 30.2 | Only after the fault |
+| | Site ports (84035c3a) | 1.38, 1.28, 1.36 | After 6 s, with the lost site's devices |
+| 200,000/s, 12 s of silence, in the controller's site | Ordinary port with `client.rack` (e46a6c3c) | 18.9, 15.7, 15.8 | Never |
+| | Site ports (6d83b025) | 2.33, 1.56, 1.67 | Never |
+
+At 200,000/s the machine was overloaded in both variants, with up to 12.5% steal time, so those runs say little about consumers. They do show that follower fetch alone
+does not help a producer, which waits until the site returns. At 100,000/s the brokers took 6.8 to 8.1 cores with site ports, and 7.4 to 8.6 without.
+
+Serving Kafka from the gateways was not built or measured. A gateway has no replica, so every group would pull its records from the leaders: with five groups
+and three sites, 3.3 copies of the stream between sites where followers need none. A node without replicas does exactly that today.

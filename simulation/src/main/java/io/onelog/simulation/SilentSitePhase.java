@@ -86,17 +86,23 @@ final class SilentSitePhase {
     produceFor(producer, LOAD_TIME);
     long loadEndNanos = simulator.getNowNanos();
     Map<TopicPartition, Long> endOffsets = listEndOffsets();
+    // Tiny fetch limits can make a backlog take longer, so the timeout applies to the next record.
+    Map<TopicPartition, Long> nextOffsets = new LinkedHashMap<>(endOffsets);
+    consumer
+        .getPositions()
+        .forEach((partition, position) -> nextOffsets.merge(partition, position + 1, Math::min));
     Supplier<@Nullable String> problem =
         () -> {
           String pendingWrite = producer.findPendingWork(loadEndNanos);
           return pendingWrite == null
-              ? findLag(consumer, endOffsets)
+              ? findLag(consumer, nextOffsets)
               : "the producer " + pendingWrite;
         };
     if (!simulator.tryRunUntil(() -> problem.get() == null, RECOVERY_TIMEOUT.minus(LOAD_TIME))) {
       throw new Violation(
           "site", problem.get() + ", 10 s after rack" + silentIndex + " went silent");
     }
+    simulation.waitWhileProgressing("site", () -> findLag(consumer, endOffsets));
     consumerContext.process().crash();
 
     simulation.waitUntilResolved("site", () -> producer.findPendingWork(Long.MAX_VALUE));
