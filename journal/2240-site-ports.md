@@ -64,3 +64,9 @@ does not help a producer, which waits until the site returns. At 100,000/s the b
 
 Serving Kafka from the gateways was not built or measured. A gateway has no replica, so every group would pull its records from the leaders: with five groups
 and three sites, 3.3 copies of the stream between sites where followers need none. A node without replicas does exactly that today.
+
+## A frozen node of the client's own site
+
+A Java producer with 200 records/s continued after 3.33 to 3.35 s with `request.timeout.ms=2000` (four runs), and after 2.83 to 2.87 s with 1500 (three runs), which the
+docs therefore recommend. On the ordinary port it took 2.1 s with 2000. The cause of the further 1.3 s is not known. Having healthy nodes prompt a Metadata refresh was
+rejected on paper: the client may send that request to the frozen node.

@@ -34,7 +34,7 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** Creates stock Kafka clients. Every setting that differs from the client's default is here. */
 public final class KafkaClients {
-  private static final int REQUEST_TIMEOUT_MS = 2_000;
+  private static final int REQUEST_TIMEOUT_MS = 1_500;
   private static final long CONNECTION_TIMEOUT_MS = 1_000;
   private static final int HEARTBEAT_INTERVAL_MS = 1_000;
   private static final int MAX_POLL_RECORDS = 5_000;

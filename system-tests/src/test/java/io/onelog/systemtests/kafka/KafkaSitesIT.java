@@ -41,7 +41,7 @@ class KafkaSitesIT {
   private static final Map<String, Object> JAVA_TIMEOUTS =
       Map.of(
           "request.timeout.ms",
-          2_000,
+          1_500,
           "socket.connection.setup.timeout.ms",
           1_000L,
           "socket.connection.setup.timeout.max.ms",
