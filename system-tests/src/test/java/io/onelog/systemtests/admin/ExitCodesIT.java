@@ -81,9 +81,9 @@ class ExitCodesIT {
       1 1 1 1 3 cluster start-without 0 --wait-timeout=0
       1 1 1 1 3 node can-stop 0
       1 1 1 1 3 node can-stop 0 --wait --wait-timeout=0
-      5 5 5 5 3 node reserve-stop 9
+      5 5 5 3 3 node reserve-stop 9
       1 0 0 3 3 node cancel-stop 0
-      1 0 0 0 3 upgrade status
+      1 0 0 3 3 upgrade status
       1 0 0 3 3 upgrade finalize
       1 0 0 3 3 node balance on
       1 0 0 3 3 node move readings 0 --to=0,1,2
