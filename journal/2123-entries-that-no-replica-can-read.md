@@ -16,4 +16,4 @@ the `LOST` entries of a last copy. Followers get them as an ordinary repair.
 
 `UnreadableEntriesIT` damages one record on three real nodes, and requires that exactly its offset is skipped. `ScrubTest` requires that nothing is given up
 while an unnamed dead replica may hold it. The simulator damages one disk at a time, so it checks only that no report outlasts the faults.
-The change adds about 640 lines of production code.
+The change adds about 640 lines of production code, and deletes 16.
