@@ -239,7 +239,7 @@ final class TieringChecker extends Checker {
             listKeys(
                 requireNonNull(ShardDirectory.find(metadata, shardId)),
                 leader.getRemoteIndex().ranges(),
-                leader.getLogStartOffset()));
+                findNeededOffset(leader)));
       }
     }
     if (isRetentionPaused()) {
@@ -249,6 +249,16 @@ final class TieringChecker extends Checker {
                   .noneMatch(stream -> key.contains(stream.uuid().toString())));
     }
     return extraKeys.isEmpty() ? null : "no log needs " + extraKeys;
+  }
+
+  /** The first record may refer to a retained message's copy at the end of the range before it. */
+  private static long findNeededOffset(Replica leader) {
+    long startOffset = leader.getLogStartOffset();
+    boolean needsPreviousRange =
+        leader.getRemoteIndex().startOffset() < startOffset
+            && leader.getStateMachine().getRetentionPolicy().findFirstNeededOffset(startOffset)
+                == startOffset - 1;
+    return needsPreviousRange ? startOffset - 1 : startOffset;
   }
 
   /** Without a majority of clocks no age grows, so the objects of deleted streams remain. */
