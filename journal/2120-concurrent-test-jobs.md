@@ -20,3 +20,14 @@ The static checks compile into another directory. They therefore replace no clas
 Two tests failed while the run queue held 100 to 350 threads: `BenchCommandTest`, with a timeout of 1 s, and `ScaleScenariosIT`, whose follower did not catch up
 within the run. Neither test was changed. `ScaleScenariosIT` no longer starts together with the 14 fault clusters, and modules that
 run in simulated time have the lowest priority. The longest jobs were `simulation` (740 s), `static` (514 s), one fault job (487 s) and `InstallationIT` (471 s).
+
+**Distance to the goal of 12 minutes.** It is missed.
+
+| Run, on 32 cores | Jobs | Slots | Duration | Sum of the jobs |
+|---|---|---|---|---|
+| c52b533d, beside other builds | 90 | 11 | 1,204 s | 11,528 s |
+| 63230a99, on a fresh machine | 94 | 15 | 1,085 s | |
+| 47e26efe, beside other builds | 104 | 15 | 1,097 s | 13,922 s |
+
+With 15 slots that sum cannot take less than 928 s. The fault jobs saturate the cores, with a run queue of 250, while the later system tests mostly wait.
+More slots for those alone are untried. `simulation` takes 854 s, because its seeds run at the lowest priority beside the fault jobs. No complete run has been made on a small machine.

@@ -18,3 +18,4 @@ The first extractor also listed the Kafka protocol's constants, and missed field
 `RollingUpgradeIT` with a real previous build can find that. A version stays a draft, which is not compared, while several changes share it.
 
 **The first cluster versions, 1 and 2, were fixed in 69f98f07.** Every later build must roll from that one.
+Version 3 was fixed in the commit that added this sentence.

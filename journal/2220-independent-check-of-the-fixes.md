@@ -89,4 +89,8 @@ One new time constant affects an answer: a session can end up to `SessionClock.M
 | A read of retained copies was merged with reads of payloads, and starved them | a random seed | `LogReadQueue` |
 | A slow scan lacked 2 of 300 retained messages | real processes, once | not seen again after commit 4c6e08a5, which has two candidate fixes |
 | Elapsed time lost 31 s after two steps and a restart | a new scenario | `ElapsedTimeTracker` |
-| `node wait` never ended in one of 125 scripts | real processes | [2400](2400-late-endpoint-misses-connection.md), presumably |
+| `node wait` never ended in one of 124 scripts | real processes | [2400](2400-late-endpoint-misses-connection.md), presumably |
+| Retained copies were lost with an object store | random seeds | commit f9acc6f6 |
+| A group on a site port rebalanced after a pause | a random seed | commit 6d83b025 |
+
+On 9ac31508, 123 of the 126 reproductions pass. The other three concern keep-alive 0, Sparkplug's order and DescribeLogDirs.
