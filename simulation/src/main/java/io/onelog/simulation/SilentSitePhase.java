@@ -86,11 +86,13 @@ final class SilentSitePhase {
     produceFor(producer, LOAD_TIME);
     long loadEndNanos = simulator.getNowNanos();
     Map<TopicPartition, Long> endOffsets = listEndOffsets();
-    // Tiny fetch limits can make a backlog take longer, so the timeout applies to the next record.
     Map<TopicPartition, Long> nextOffsets = new LinkedHashMap<>(endOffsets);
-    consumer
-        .getPositions()
-        .forEach((partition, position) -> nextOffsets.merge(partition, position + 1, Math::min));
+    // With tiny responses a backlog can take longer, so the timeout applies to the next record.
+    if ("2KiB".equals(cluster.getShape().tuning().get("kafka.fetch.max_response_bytes"))) {
+      consumer
+          .getPositions()
+          .forEach((partition, position) -> nextOffsets.merge(partition, position + 1, Math::min));
+    }
     Supplier<@Nullable String> problem =
         () -> {
           String pendingWrite = producer.findPendingWork(loadEndNanos);
