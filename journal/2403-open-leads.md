@@ -8,6 +8,8 @@ The checker also lets a deleted stream's objects remain while no age grows. `Sil
 **Seen and not explained.**
 
 - Two fault jobs with TLS, `FAIL_CONTROLLER_READS` and `KILL_DURING_MOVES`, failed once on 63230a99, and their output was not kept. Sixteen repetitions passed.
+- `RatisConsensusLogTest.shouldAdmitVoterWhosePredecessorNeverCaughtUp` waited 60 s for the replacement's first entry, once, on a saturated machine. It takes 4 s otherwise, so this may be a stall of the product.
+- A frozen node of one fault job exited on SIGHUP, in the second in which the shell that had started the tests ended. The kernel sends that to an orphaned process group with a stopped member, so keep that shell open.
 - One seed without a store had an acknowledged message on one disk, in a build from before the fix in [entry 2402](2402-acknowledgment-at-commit-of-copy.md). It was not replayed with the fix.
 - Busy session shards keep appending during a handover, so a return to the preferred replica can time out on a slow link.
 - A Java producer leaves its own site's frozen node 1.3 s after its request timeout.
