@@ -1,5 +1,6 @@
 package io.onelog.cli;
 
+import io.onelog.cli.admin.DeviceListCommand;
 import io.onelog.cli.admin.SessionCommands;
 import io.onelog.cli.credentials.DeviceChangeCommand;
 import io.onelog.cli.credentials.ImportCommand;
@@ -10,6 +11,7 @@ import picocli.CommandLine.Command;
     name = "device",
     description = "Manages the credentials and sessions of devices.",
     subcommands = {
+      DeviceListCommand.class,
       SessionCommands.ShowSession.class,
       SessionCommands.DisconnectSession.class,
       SessionCommands.DeleteSession.class,

@@ -24,6 +24,7 @@ class AdministrationTest {
   private final InMemoryShard shard = cluster.getSessionShard("d1");
   private final List<SessionDescription> answers = new ArrayList<>();
   private int refusalCount;
+  private int pendingStartIndex;
 
   @Test
   void shouldTellSentMessagesFromQueuedOnes() {
@@ -46,6 +47,24 @@ class AdministrationTest {
         .map(SessionDescription.PendingDelivery::state)
         .startsWith(DeliveryState.SENT, DeliveryState.QUEUED);
     assertThat(device.closeReason).isNull();
+  }
+
+  @Test
+  void shouldListPendingMessagesFromStartIndex() {
+    device.connect(0).subscribe(TOPIC, 1).disconnect();
+    for (int i = 0; i < 21; i++) {
+      cluster.publish(TOPIC, 1, "c" + i);
+    }
+    publishExpiringMessage(5);
+    cluster.runForSeconds(6);
+
+    pendingStartIndex = 20;
+    assertThat(applyAction(Action.DESCRIBE).pending())
+        .map(SessionDescription.PendingDelivery::state)
+        .containsExactly(DeliveryState.QUEUED, DeliveryState.EXPIRED);
+    pendingStartIndex = 22;
+    assertThat(applyAction(Action.DESCRIBE).pending()).isEmpty();
+    assertThat(applyAction(Action.DESCRIBE).pendingCount()).isEqualTo(22);
   }
 
   @Test
@@ -146,7 +165,12 @@ class AdministrationTest {
   private void requestAction(Action action) {
     ((SessionShard) shard.getLeaderStateMachine())
         .getAdministration()
-        .applyAction("d1", action, report -> answers.add(report.session()), () -> refusalCount++);
+        .applyAction(
+            "d1",
+            action,
+            pendingStartIndex,
+            report -> answers.add(report.session()),
+            () -> refusalCount++);
     cluster.settle();
   }
 

@@ -5,6 +5,7 @@ import static io.onelog.cli.client.Quantities.formatTime;
 
 import io.onelog.cli.client.ApiClient;
 import io.onelog.cli.client.ApiCommand;
+import io.onelog.cli.client.CommandException;
 import io.onelog.cli.client.Confirmation;
 import io.onelog.cli.client.ExitCodes;
 import io.onelog.cli.client.Output;
@@ -12,14 +13,18 @@ import io.onelog.cli.client.Table;
 import io.onelog.server.api.RecordView;
 import io.onelog.server.api.SessionView;
 import io.onelog.session.Subscription;
+import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The subcommands of {@code onelog device} that concern a client id's MQTT session. */
 public final class SessionCommands {
   private static final String PATH = "/v1/sessions/%s";
-  private static final int MAX_PAYLOAD_CHARACTERS = 60;
+
+  /** Captures the first 60 grapheme clusters of a longer payload. */
+  private static final Pattern LONG_PAYLOAD = Pattern.compile("(?s)\\A(\\X{60}+).+");
 
   private SessionCommands() {}
 
@@ -31,10 +36,22 @@ public final class SessionCommands {
     @Parameters(paramLabel = "CLIENT_ID", description = "The MQTT client id.")
     private String clientId = "";
 
+    @Option(
+        names = "--skip",
+        paramLabel = "N",
+        description = "Omits the N oldest pending commands.")
+    private int skippedCount;
+
     @Override
     protected int runCommand(ApiClient client, Output output) {
+      if (skippedCount < 0) {
+        throw new CommandException(
+            ExitCodes.USAGE, "--skip must not be negative, got " + skippedCount);
+      }
       SessionView session =
-          client.fetchDocument(ApiClient.formatPath(PATH, clientId), SessionView.class);
+          client.fetchDocument(
+              ApiClient.formatPath(PATH + "?pending_start_index=%s", clientId, skippedCount),
+              SessionView.class);
       Table subscriptions = new Table("SUBSCRIPTION", "QOS");
       for (Subscription subscription : session.subscriptions()) {
         subscriptions.addRow(subscription.filter(), subscription.qos());
@@ -45,7 +62,10 @@ public final class SessionCommands {
           session,
           () ->
               output.printSections(
-                  createSummary(session), subscriptions, createPendingTable(session), backlog));
+                  createSummary(session, skippedCount),
+                  subscriptions,
+                  createPendingTable(session),
+                  backlog));
       return ExitCodes.OK;
     }
   }
@@ -95,7 +115,7 @@ public final class SessionCommands {
     }
   }
 
-  private static Table createSummary(SessionView session) {
+  private static Table createSummary(SessionView session, int skippedCount) {
     String gateway =
         session.gatewayNode() == null
             ? "yes, but its gateway is out of contact"
@@ -115,7 +135,8 @@ public final class SessionCommands {
             "Pending messages",
             session.pendingCount()
                 + (listedCount < session.pendingCount()
-                    ? " (the oldest " + listedCount + " are listed)"
+                    ? " (%d are listed after the oldest %d; see --skip)"
+                        .formatted(listedCount, skippedCount)
                     : ""))
         .addRow("Dropped as expired", session.expiredCount());
   }
@@ -131,9 +152,7 @@ public final class SessionCommands {
           "%s/%d@%d".formatted(message.stream(), message.shard(), message.offset()),
           record == null ? null : formatTime(record.timestampMs()),
           record == null ? null : record.topic(),
-          payload.length() > MAX_PAYLOAD_CHARACTERS
-              ? payload.substring(0, MAX_PAYLOAD_CHARACTERS) + "..."
-              : payload);
+          LONG_PAYLOAD.matcher(payload).replaceFirst("$1..."));
     }
     return table;
   }

@@ -6,6 +6,7 @@ import io.onelog.core.codec.Since;
 import io.onelog.core.codec.TypeId;
 import io.onelog.replication.EntrySpan;
 import io.onelog.session.server.shard.leader.SessionAdministration;
+import io.onelog.session.server.shard.listing.SessionFilter;
 import io.onelog.transport.Message;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +36,11 @@ public sealed interface Query {
    * Answered with {@link QueryResult.SessionResult} by the leader of the client's session shard.
    */
   @TypeId(3)
-  record ApplySessionAction(ShardId shardId, String clientId, SessionAdministration.Action action)
+  record ApplySessionAction(
+      ShardId shardId,
+      String clientId,
+      SessionAdministration.Action action,
+      @Since(ClusterVersion.V3) int pendingStartIndex)
       implements Query {}
 
   /**
@@ -72,6 +77,12 @@ public sealed interface Query {
   /** Answered with {@link QueryResult.Completed} once the shard's leader has begun. */
   @TypeId(1300)
   record AcceptSpanLoss(ShardId shardId, List<EntrySpan> spans, List<Integer> lostNodeIds)
+      implements Query {}
+
+  /** Answered with {@link QueryResult.Sessions} by the leader of a session shard. */
+  @TypeId(1825)
+  @Since(ClusterVersion.V3)
+  record ListSessions(ShardId shardId, SessionFilter filter, String after, int maxCount)
       implements Query {}
 
   /** A shard, and the topic of the device's own key in its stream, if there is one. */

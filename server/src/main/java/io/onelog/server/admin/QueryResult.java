@@ -9,6 +9,7 @@ import io.onelog.metadata.GroupProtection;
 import io.onelog.metadata.clock.ClockReport;
 import io.onelog.replication.EntrySpan;
 import io.onelog.session.server.shard.leader.SessionAdministration;
+import io.onelog.session.server.shard.listing.SessionPage;
 import io.onelog.transport.Message;
 import java.util.List;
 import java.util.Map;
@@ -118,6 +119,11 @@ public sealed interface QueryResult {
   /** The requested change is committed. */
   @TypeId(40)
   record Completed() implements QueryResult {}
+
+  /** One shard's part of a listing. */
+  @TypeId(1826)
+  @Since(ClusterVersion.V3)
+  record Sessions(SessionPage page) implements QueryResult {}
 
   /** Carries an answer between nodes. */
   @TypeId(481)

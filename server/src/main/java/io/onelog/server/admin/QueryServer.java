@@ -19,6 +19,7 @@ import io.onelog.metadata.service.MetadataService;
 import io.onelog.replication.Replica;
 import io.onelog.session.server.shard.leader.SessionAdministration;
 import io.onelog.session.server.shard.leader.SessionShard;
+import io.onelog.session.server.shard.listing.SessionLister;
 import io.onelog.stream.protocol.ShardBatch;
 import io.onelog.stream.server.shard.ProduceResult;
 import io.onelog.transport.Messenger;
@@ -122,6 +123,8 @@ public final class QueryServer {
       case Query.ApplySessionAction action ->
           storage.executeOnOwner(
               action.shardId(), owner -> applySessionAction(owner, action, loopCallback));
+      case Query.ListSessions list ->
+          storage.executeOnOwner(list.shardId(), owner -> listSessions(owner, list, loopCallback));
       case Query.AcceptSpanLoss loss ->
           storage.executeOnOwner(
               loss.shardId(), owner -> loopCallback.accept(owner.acceptSpanLoss(loss)));
@@ -261,8 +264,31 @@ public final class QueryServer {
     sessions.applyAction(
         query.clientId(),
         query.action(),
+        query.pendingStartIndex(),
         report -> callback.accept(new QueryResult.SessionResult(report)),
         () -> callback.accept(new QueryResult.Unavailable("the session's shard has no quorum")));
+  }
+
+  private static void listSessions(
+      ShardLoopAccess owner, Query.ListSessions query, Consumer<QueryResult> callback) {
+    Replica replica = owner.findLeader(query.shardId());
+    SessionLister lister =
+        replica != null && replica.getStateMachine() instanceof SessionShard shard
+            ? shard.getLister()
+            : null;
+    if (lister == null) {
+      callback.accept(NOT_LEADER);
+      return;
+    }
+    lister.listSessions(
+        query.filter(),
+        query.after(),
+        query.maxCount(),
+        page -> callback.accept(new QueryResult.Sessions(page)),
+        () ->
+            callback.accept(
+                new QueryResult.Unavailable(
+                    "the shard has no quorum, or too many listings are in progress")));
   }
 
   private static void appendBatch(

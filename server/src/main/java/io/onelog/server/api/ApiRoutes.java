@@ -21,6 +21,7 @@ public final class ApiRoutes {
     new StreamRoutes(context).addRoutes(routes);
     new GroupRoutes(context).addRoutes(routes);
     new SessionRoutes(context).addRoutes(routes);
+    new SessionListRoutes(context).addRoutes(routes);
     new PublishRoutes(context).addRoutes(routes);
     new ReadRoutes(context).addRoutes(routes);
     new ConsoleRoutes(context).addRoutes(routes);

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Asks other nodes on behalf of a request. Every method blocks. Thread-safe. */
@@ -32,6 +33,8 @@ public final class ClusterQueries {
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
   private static final Duration HANDOVER_DELAY = Duration.ofMillis(300);
+  private static final QueryResult NO_LEADER =
+      new QueryResult.Unavailable("the shard has no leader");
 
   private final MainLoop mainLoop;
   private final MetadataClient metadata;
@@ -124,18 +127,52 @@ public final class ClusterQueries {
       int leaderId = mainLoop.getMetadata().getLeaderId(shardId);
       QueryResult answer =
           leaderId == ShardInfo.NO_NODE
-              ? new QueryResult.Unavailable("the shard has no leader")
+              ? NO_LEADER
               : queryNode(leaderId, queryFactory.get(), QUERY_TIMEOUT);
       if (answerType.isInstance(answer)) {
         return answerType.cast(answer);
       }
-      QueryResult failure =
-          isIdempotent && answer instanceof QueryResult.Unknown(String reason)
-              ? new QueryResult.Unavailable(reason)
-              : answer;
+      QueryResult failure = isIdempotent ? markRepeatable(answer) : answer;
       if (!(failure instanceof QueryResult.Unavailable)
           || System.nanoTime() - startNanos > RETRY_TIMEOUT.toNanos()) {
         throw createException(failure);
+      }
+      waitFor(RETRY_DELAY);
+    }
+  }
+
+  /**
+   * Sends the leader of each shard its idempotent query, all at once, and follows changes of
+   * leaders. Returns every answer, in any order, or throws.
+   */
+  <T extends QueryResult> List<T> queryLeaders(Map<ShardId, Query> queries, Class<T> answerType) {
+    long startNanos = System.nanoTime();
+    Map<ShardId, Query> unanswered = new TreeMap<>(queries);
+    List<T> results = new ArrayList<>();
+    while (true) {
+      Map<ShardId, QueryResult> answers =
+          mainLoop.awaitResult(
+              callback ->
+                  sendQueries(
+                      unanswered, metadata.getMetadata()::getLeaderId, REPORT_TIMEOUT, callback));
+      boolean isOverdue = System.nanoTime() - startNanos > RETRY_TIMEOUT.toNanos();
+      answers.forEach(
+          (shardId, answer) -> {
+            if (answerType.isInstance(answer)) {
+              results.add(answerType.cast(answer));
+              unanswered.remove(shardId);
+            } else if (isOverdue) {
+              throw new ApiException(
+                  Code.UNAVAILABLE,
+                  "%s/%d: %s"
+                      .formatted(
+                          StreamNames.getName(mainLoop.getMetadata(), shardId.streamId()),
+                          shardId.index(),
+                          createException(markRepeatable(answer)).getMessage()));
+            }
+          });
+      if (unanswered.isEmpty()) {
+        return results;
       }
       waitFor(RETRY_DELAY);
     }
@@ -188,22 +225,43 @@ public final class ClusterQueries {
 
   private void sendQueries(
       Map<Integer, Query> queries, Duration timeout, Consumer<Map<Integer, QueryResult>> callback) {
-    Map<Integer, QueryResult> answers = new TreeMap<>();
+    sendQueries(queries, nodeId -> nodeId, timeout, callback);
+  }
+
+  private <K extends Comparable<K>> void sendQueries(
+      Map<K, Query> queries,
+      ToIntFunction<K> nodeIdLookup,
+      Duration timeout,
+      Consumer<Map<K, QueryResult>> callback) {
+    Map<K, QueryResult> answers = new TreeMap<>();
     if (queries.isEmpty()) {
       callback.accept(answers);
     }
-    queries.forEach(
-        (nodeId, query) ->
-            client.sendQuery(
-                nodeId,
-                query,
-                timeout,
-                answer -> {
-                  answers.put(nodeId, answer);
-                  if (answers.size() == queries.size()) {
-                    callback.accept(answers);
-                  }
-                }));
+    // The caller may change queries as soon as the callback has run.
+    new TreeMap<>(queries)
+        .forEach(
+            (key, query) -> {
+              Consumer<QueryResult> onAnswer =
+                  answer -> {
+                    answers.put(key, answer);
+                    if (answers.size() == queries.size()) {
+                      callback.accept(answers);
+                    }
+                  };
+              int nodeId = nodeIdLookup.applyAsInt(key);
+              if (nodeId == ShardInfo.NO_NODE) {
+                onAnswer.accept(NO_LEADER);
+              } else {
+                client.sendQuery(nodeId, query, timeout, onAnswer);
+              }
+            });
+  }
+
+  /** For an idempotent query, an unknown outcome only means that it must be repeated. */
+  private static QueryResult markRepeatable(QueryResult answer) {
+    return answer instanceof QueryResult.Unknown(String reason)
+        ? new QueryResult.Unavailable(reason)
+        : answer;
   }
 
   private static ApiException createException(QueryResult failure) {

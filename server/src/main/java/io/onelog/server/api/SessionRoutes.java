@@ -1,6 +1,7 @@
 package io.onelog.server.api;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
@@ -54,6 +55,14 @@ final class SessionRoutes {
         request.getAuthorizedName(
             "client_id",
             action == Action.DESCRIBE ? Permission.DESCRIBE_CLIENT : Permission.MANAGE_CLIENT);
+    int pendingStartIndex =
+        request
+            .getLongQueryParameter("pending_start_index", 0, Integer.MAX_VALUE)
+            .orElse(0L)
+            .intValue();
+    if (pendingStartIndex > 0) {
+      context.requireVersion(ClusterVersion.V3, "pending_start_index");
+    }
     ClusterMetadata metadata = context.mainLoop().getMetadata();
     StreamInfo sessions = StreamNames.requireSessionStream(metadata);
     ShardId shardId =
@@ -64,7 +73,7 @@ final class SessionRoutes {
             .queries()
             .queryLeader(
                 shardId,
-                new Query.ApplySessionAction(shardId, clientId, action),
+                new Query.ApplySessionAction(shardId, clientId, action, pendingStartIndex),
                 action == Action.DESCRIBE,
                 QueryResult.SessionResult.class)
             .report();

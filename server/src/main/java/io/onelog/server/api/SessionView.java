@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param gatewayNode the node that holds the connection, if it is in contact with the session
  * @param connectedAtMs when the latest connection began
  * @param disconnectedAtMs null while connected
- * @param pendingCount the unacknowledged messages in the inbox, of which {@code pending} lists the
- *     oldest
+ * @param pendingCount the unacknowledged messages in the inbox, of which {@code pending} lists one
+ *     page, the oldest first
  * @param expiredCount the messages that have left the inbox because they expired
  * @param backlog where further messages wait in the log because the inbox was full
  */

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import io.onelog.server.http.ApiException.Code;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -109,6 +110,41 @@ public final class ApiRequest {
 
   public Optional<String> getQueryParameter(String name) {
     return Optional.ofNullable(queryParameters.get(name));
+  }
+
+  /** Returns the query parameter {@code name}, which must be true or false if it is present. */
+  public Optional<Boolean> getBooleanQueryParameter(String name) {
+    String text = queryParameters.get(name);
+    if (text != null && !text.matches("true|false")) {
+      throw new ApiException(
+          Code.INVALID_REQUEST, "%s must be true or false, got '%s'".formatted(name, text));
+    }
+    return Optional.ofNullable(text).map(Boolean::valueOf);
+  }
+
+  /** Returns the query parameter {@code name}, which must be within the inclusive bounds. */
+  public Optional<Long> getLongQueryParameter(String name, long min, long max) {
+    String text = queryParameters.get(name);
+    if (text != null
+        && (!text.matches("[0-9]{1,18}")
+            || Long.parseLong(text) < min
+            || Long.parseLong(text) > max)) {
+      throw new ApiException(
+          Code.INVALID_REQUEST,
+          "%s must be an integer from %d to %d, got '%s'".formatted(name, min, max, text));
+    }
+    return Optional.ofNullable(text).map(Long::valueOf);
+  }
+
+  /** Refuses a query parameter outside {@code names}, because a misspelled filter selects all. */
+  public void checkQueryParameterNames(List<String> names) {
+    for (String name : queryParameters.keySet()) {
+      if (!names.contains(name)) {
+        throw new ApiException(
+            Code.INVALID_REQUEST,
+            "unknown query parameter '%s'; expected one of %s".formatted(name, names));
+      }
+    }
   }
 
   /**

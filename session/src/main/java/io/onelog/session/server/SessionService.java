@@ -27,6 +27,7 @@ import io.onelog.session.server.shard.delivery.MessageCache;
 import io.onelog.session.server.shard.leader.LeaderServices;
 import io.onelog.session.server.shard.leader.SessionShard;
 import io.onelog.session.server.shard.leader.ShardLeader;
+import io.onelog.session.server.shard.listing.ListingQueue;
 import io.onelog.session.server.shard.outbox.CommandCache;
 import io.onelog.session.server.shard.outbox.EventEncoder;
 import io.onelog.session.server.shard.outbox.EventServices;
@@ -96,7 +97,8 @@ public final class SessionService {
                     config.limits().messageCacheBytes()
                         / 4
                         / Math.max(1, messenger.getShardLoopCount())),
-                new EventEncoder()));
+                new EventEncoder()),
+            new ListingQueue(environment.loop()));
     context =
         new SessionShardContext(
             environment.loop(),

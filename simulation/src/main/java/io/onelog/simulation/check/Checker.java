@@ -21,6 +21,7 @@ public abstract class Checker {
   /** Returns one checker for each promise, and those that go with them. */
   public static List<Checker> createAll(
       History history, SimulatedCluster cluster, Coverage coverage) {
+    NodeQueries queries = new NodeQueries();
     return List.of(
         new ProtocolChecker(),
         new ConvergenceChecker(history, cluster),
@@ -43,7 +44,8 @@ public abstract class Checker {
         new TimeChecker(history, cluster, coverage),
         new AgeChecker(history, cluster, coverage),
         new TieringChecker(cluster, coverage),
-        new HistoryReadChecker(history, cluster, coverage),
+        new HistoryReadChecker(history, cluster, queries, coverage),
+        new SessionListingChecker(cluster, queries, coverage),
         new UpgradeChecker(cluster),
         new IdentityChecker(cluster),
         new PlacementChecker(cluster));

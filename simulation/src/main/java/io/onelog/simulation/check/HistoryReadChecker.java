@@ -3,13 +3,10 @@ package io.onelog.simulation.check;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.onelog.core.ShardId;
-import io.onelog.core.codec.ClusterVersion;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.Replica;
-import io.onelog.server.Node;
 import io.onelog.server.admin.Query;
-import io.onelog.server.admin.QueryClient;
 import io.onelog.server.admin.QueryResult;
 import io.onelog.server.admin.ReadPosition;
 import io.onelog.server.admin.TimeRange;
@@ -23,7 +20,6 @@ import io.onelog.simulation.history.SimulatedMessage;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -39,7 +35,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class HistoryReadChecker extends Checker {
   private static final Duration SEARCH_INTERVAL = Duration.ofMillis(400);
-  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(10);
   private static final int MAX_PAGE_COUNT = 4;
 
   private record SeenRecord(long offset, long timestamp, SimulatedMessage message) {}
@@ -59,13 +54,15 @@ final class HistoryReadChecker extends Checker {
   private final SplittableRandom random = new SplittableRandom(1);
   private final Map<TopicPartition, NavigableMap<Long, SeenRecord>> logs = new HashMap<>();
   private final Map<ShardId, Long> startOffsets = new HashMap<>();
-  private final IdentityHashMap<Node, QueryClient> clients = new IdentityHashMap<>();
+  private final NodeQueries queries;
   private Event.@Nullable RecordSeen lastSeen;
 
-  HistoryReadChecker(History history, SimulatedCluster cluster, Coverage coverage) {
+  HistoryReadChecker(
+      History history, SimulatedCluster cluster, NodeQueries queries, Coverage coverage) {
     super("history-reads");
     this.history = history;
     this.cluster = cluster;
+    this.queries = queries;
     this.coverage = coverage;
     cluster.addCommitObserver((_, replica) -> observeStartOffset(replica));
     if (cluster.getShape().searchesRecords()) {
@@ -160,12 +157,8 @@ final class HistoryReadChecker extends Checker {
   /** Each page goes to a random node. */
   private void readPage(Search search, long offset, int remainingPageCount) {
     SimulatedNode node = Draws.drawElement(random, cluster.getNodes(NodeRole.STORAGE));
-    Node running = node.getNode();
     ShardId shardId = findShardId(search.partition());
-    if (running == null
-        || shardId == null
-        || !node.isRunning()
-        || !running.getVersionGate().isActive(ClusterVersion.V3)) {
+    if (shardId == null) {
       return;
     }
     Query query =
@@ -176,20 +169,14 @@ final class HistoryReadChecker extends Checker {
             search.key() == null ? null : search.key().getBytes(UTF_8),
             search.maxRecordCount(),
             search.range());
-    node.getProcess()
-        .execute(
-            () ->
-                clients
-                    .computeIfAbsent(running, Node::startQueries)
-                    .sendQuery(
-                        node.getId(),
-                        query,
-                        QUERY_TIMEOUT,
-                        result -> {
-                          if (result instanceof QueryResult.Records page) {
-                            checkPage(search, offset, page, remainingPageCount);
-                          }
-                        }));
+    queries.sendQuery(
+        node,
+        query,
+        result -> {
+          if (result instanceof QueryResult.Records page) {
+            checkPage(search, offset, page, remainingPageCount);
+          }
+        });
   }
 
   private void checkPage(

@@ -59,6 +59,7 @@ class ExitCodesIT {
       5 5 5 3 3 group protect absent
       5 5 5 3 3 group release absent --yes
       5 5 5 3 3 group delete absent --yes
+      1 0 0 3 3 device list
       5 5 5 3 3 device show absent
       5 5 5 3 3 device disconnect absent
       5 5 5 3 3 device delete-session absent --yes

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param gateway null if the session is disconnected, or its gateway has lost contact
  * @param connectedAtMs when the latest connection began
  * @param disconnectedAtMs when it ended; meaningless while {@code isConnected}
- * @param pendingCount the unfinished inbox entries, of which {@code pending} lists the oldest
+ * @param pendingCount the unfinished inbox entries, of which {@code pending} lists one page
  * @param expiredCount the entries that have been dropped from the inbox as expired
  * @param backlog by stream shard, the first record that has yet to enter the inbox, from the log or
  *     from the queue of a filter
@@ -56,16 +56,23 @@ public record SessionDescription(
    * Describes {@code session}.
    *
    * @param sendSequence the inbox sequence below which its current connection was sent entries
+   * @param pendingStartIndex the number of oldest entries that are not listed
    * @param expiredSequences the entries that can no longer be sent
    */
   public static SessionDescription describeSession(
-      Session session, @Nullable Endpoint gateway, long sendSequence, Set<Long> expiredSequences) {
+      Session session,
+      @Nullable Endpoint gateway,
+      long sendSequence,
+      int pendingStartIndex,
+      Set<Long> expiredSequences) {
     Inbox inbox = session.getInbox();
     List<PendingDelivery> pending = new ArrayList<>();
     int pendingCount = 0;
     for (long sequence : inbox.listSequences()) {
       InboxEntry entry = inbox.getEntry(sequence);
-      if (entry != null && pendingCount++ < MAX_LISTED_DELIVERIES) {
+      if (entry != null
+          && pendingCount++ >= pendingStartIndex
+          && pending.size() < MAX_LISTED_DELIVERIES) {
         pending.add(
             new PendingDelivery(
                 entry.source(),

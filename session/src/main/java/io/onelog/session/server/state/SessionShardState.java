@@ -43,6 +43,7 @@ public final class SessionShardState {
   private int snapshotNumber;
   private SessionOperation.@Nullable SetTakeoverBounds takeoverBounds;
   private @Nullable SessionEncoder encoder;
+  private @Nullable ClientIdIndex clientIdIndex;
 
   /** Creates an empty shard that keeps its subscriptions in the loop's {@code index}. */
   public SessionShardState(int shardIndex, SubscriptionIndex index) {
@@ -115,6 +116,18 @@ public final class SessionShardState {
 
   public Collection<Session> getSessions() {
     return sessionsById.values();
+  }
+
+  /** Returns the index, which every new and ended session updates until it is dropped. */
+  public ClientIdIndex getOrCreateClientIdIndex() {
+    if (clientIdIndex == null) {
+      clientIdIndex = new ClientIdIndex(getSessions(), sessionsByClientId::containsKey);
+    }
+    return clientIdIndex;
+  }
+
+  public void dropClientIdIndex() {
+    clientIdIndex = null;
   }
 
   public int getBacklogCursorCount() {
@@ -291,6 +304,9 @@ public final class SessionShardState {
     session.getBacklog().forEach(cursor -> size.addCursors(cursor.source().streamId(), 1));
     sessionsByClientId.put(session.getClientId(), session);
     sessionsById.put(session.getSessionId(), session);
+    if (clientIdIndex != null) {
+      clientIdIndex.addClientId(session.getClientId());
+    }
     session.getSubscriptions().forEach(queues::addSubscription);
     trackUnreadMessages(session, 0);
   }
@@ -383,6 +399,9 @@ public final class SessionShardState {
     session.shardSize = null;
     sessionsByClientId.remove(session.getClientId());
     sessionsById.remove(session.getSessionId());
+    if (clientIdIndex != null) {
+      clientIdIndex.removeClientId(session.getClientId());
+    }
     sessionsWithUnreadMessages.remove(session.getSessionId());
     referenceCount -= session.getInbox().getReferenceCount();
     session.getSubscriptions().forEach(queues::removeSubscription);

@@ -210,8 +210,8 @@ public final class Dispatcher {
   }
 
   /** See {@link ExpiredEntrySearch#startSearch}. */
-  public void findExpiredEntries(Session session, int maxCount, Consumer<Set<Long>> onResult) {
-    ExpiredEntrySearch.startSearch(context, expiries, session, maxCount, onResult);
+  public void findExpiredEntries(Session session, int startIndex, Consumer<Set<Long>> onResult) {
+    ExpiredEntrySearch.startSearch(context, expiries, session, startIndex, onResult);
   }
 
   public void setWritable(Receiver receiver, boolean writable) {

@@ -7,6 +7,7 @@ import io.onelog.session.server.protocol.SourceMessage;
 import io.onelog.session.server.shard.SessionShardContext;
 import io.onelog.session.server.state.InboxEntry;
 import io.onelog.session.server.state.Session;
+import io.onelog.session.server.state.SessionDescription;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -15,8 +16,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * Finds which of a session's oldest inbox entries have expired. An entry does not store its expiry,
- * so this reads their records.
+ * Finds which inbox entries in one page of a session's description have expired. An entry does not
+ * store its expiry, so this reads their records.
  */
 final class ExpiredEntrySearch {
   /** An unavailable stream shard must not keep an operator from seeing the session. */
@@ -42,22 +43,22 @@ final class ExpiredEntrySearch {
     timer = context.loop().schedule(READ_TIMEOUT, this::finishSearch);
   }
 
-  /**
-   * Gives {@code onResult} the sequences of the expired ones among the first {@code maxCount}
-   * entries.
-   */
+  /** Gives {@code onResult} the sequences of the expired ones in the page at {@code startIndex}. */
   static void startSearch(
       SessionShardContext context,
       ExpiryResolver expiries,
       Session session,
-      int maxCount,
+      int startIndex,
       Consumer<Set<Long>> onResult) {
-    if (session.getInbox().getEntryCount() == 0) {
+    if (session.getInbox().getEntryCount() <= startIndex) {
       onResult.accept(Set.of());
       return;
     }
     ExpiredEntrySearch search = new ExpiredEntrySearch(context, expiries, session, onResult);
-    Arrays.stream(session.getInbox().listSequences()).limit(maxCount).forEach(search::readEntry);
+    Arrays.stream(session.getInbox().listSequences())
+        .skip(startIndex)
+        .limit(SessionDescription.MAX_LISTED_DELIVERIES)
+        .forEach(search::readEntry);
   }
 
   private void readEntry(long sequence) {

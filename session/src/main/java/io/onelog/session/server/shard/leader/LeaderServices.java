@@ -3,6 +3,7 @@ package io.onelog.session.server.shard.leader;
 import io.onelog.session.server.shard.connection.EventSender;
 import io.onelog.session.server.shard.delivery.DeliveryWindow;
 import io.onelog.session.server.shard.delivery.MessageCache;
+import io.onelog.session.server.shard.listing.ListingQueue;
 import io.onelog.session.server.shard.outbox.EventServices;
 import io.onelog.session.server.shard.sharing.ShareTransport;
 
@@ -12,4 +13,5 @@ public record LeaderServices(
     ShareTransport shareTransport,
     MessageCache.Capacity cacheCapacity,
     DeliveryWindow deliveryWindow,
-    EventServices events) {}
+    EventServices events,
+    ListingQueue listings) {}

@@ -71,24 +71,30 @@ public final class SessionAdministration {
    * Applies {@code action} to the session of {@code clientId}. At most one callback runs; neither
    * does if leadership ends first, and the outcome is then unknown.
    *
+   * @param pendingStartIndex the number of oldest inbox entries that the report does not list
    * @param onRefused runs if nothing was done, because the shard may have a newer leader or cannot
    *     commit
    */
   public void applyAction(
-      String clientId, Action action, Consumer<Report> onCommitted, Runnable onRefused) {
+      String clientId,
+      Action action,
+      int pendingStartIndex,
+      Consumer<Report> onCommitted,
+      Runnable onRefused) {
     Session session = state.findSession(clientId);
     if (action != Action.DESCRIBE || session == null) {
-      confirmAndApply(clientId, action, _ -> Set.of(), onCommitted, onRefused);
+      confirmAndApply(clientId, action, pendingStartIndex, _ -> Set.of(), onCommitted, onRefused);
       return;
     }
     // The client id may have another session by the end of the search.
     dispatcher.findExpiredEntries(
         session,
-        SessionDescription.MAX_LISTED_DELIVERIES,
+        pendingStartIndex,
         expired ->
             confirmAndApply(
                 clientId,
                 action,
+                pendingStartIndex,
                 found -> found.equals(session) ? expired : Set.of(),
                 onCommitted,
                 onRefused));
@@ -97,6 +103,7 @@ public final class SessionAdministration {
   private void confirmAndApply(
       String clientId,
       Action action,
+      int pendingStartIndex,
       Function<Session, Set<Long>> expiredSequenceLookup,
       Consumer<Report> onCommitted,
       Runnable onRefused) {
@@ -114,7 +121,8 @@ public final class SessionAdministration {
           SessionDescription description =
               session == null || session.isShareGroup()
                   ? null
-                  : applyToSession(session, action, expiredSequenceLookup.apply(session));
+                  : applyToSession(
+                      session, action, pendingStartIndex, expiredSequenceLookup.apply(session));
           Report report = new Report(description, getCredentialState(clientId));
           log.runAfterCommit(() -> onCommitted.accept(report));
         });
@@ -134,15 +142,17 @@ public final class SessionAdministration {
   }
 
   private SessionDescription applyToSession(
-      Session session, Action action, Set<Long> expiredSequences) {
+      Session session, Action action, int pendingStartIndex, Set<Long> expiredSequences) {
     Attachment attachment = attachments.findActiveAttachment(session);
     SessionDescription description =
         attachment == null
-            ? SessionDescription.describeSession(session, null, 0, expiredSequences)
+            ? SessionDescription.describeSession(
+                session, null, 0, pendingStartIndex, expiredSequences)
             : SessionDescription.describeSession(
                 session,
                 attachment.channel.getGateway(),
                 receivers.getReceiver(attachment).sendSequence,
+                pendingStartIndex,
                 expiredSequences);
     if (action != Action.DESCRIBE && session.isConnected()) {
       connects.endConnection(session, EndReason.ADMINISTRATIVE_ACTION);

@@ -12,6 +12,7 @@ import io.onelog.session.server.shard.MemoryAdmission;
 import io.onelog.session.server.shard.OperationLog;
 import io.onelog.session.server.shard.SessionShardContext;
 import io.onelog.session.server.shard.delivery.InboxPolicy;
+import io.onelog.session.server.shard.listing.SessionLister;
 import io.onelog.session.server.shard.retention.HoldReporter;
 import io.onelog.session.server.state.SessionShardSnapshot;
 import io.onelog.session.server.state.SessionShardState;
@@ -61,6 +62,11 @@ public final class SessionShard implements ShardStateMachine {
   /** Returns null unless this replica leads. */
   public @Nullable SessionAdministration getAdministration() {
     return leader == null ? null : leader.getAdministration();
+  }
+
+  /** Returns null unless this replica leads. */
+  public @Nullable SessionLister getLister() {
+    return leader == null ? null : leader.getLister();
   }
 
   /** Answers {@code query} from this replica's state, which may be older than its leader's. */

@@ -42,6 +42,7 @@ import io.onelog.session.server.shard.delivery.MessageCache;
 import io.onelog.session.server.shard.delivery.ReceiverTable;
 import io.onelog.session.server.shard.delivery.StreamCursors;
 import io.onelog.session.server.shard.delivery.SubscribeHandler;
+import io.onelog.session.server.shard.listing.SessionLister;
 import io.onelog.session.server.shard.outbox.Outbox;
 import io.onelog.session.server.shard.outbox.OutcomeRecorder;
 import io.onelog.session.server.shard.outbox.RoutingRecorder;
@@ -91,6 +92,7 @@ public final class ShardLeader implements ShareTransport.Leader {
   private final ShareMembers members;
   private final ShareGroups groups;
   private final SessionAdministration administration;
+  private final SessionLister lister;
   private final ExpirySweeper sweeper;
   private final HoldReporter holds;
   private final LeaderEvents events;
@@ -172,6 +174,7 @@ public final class ShardLeader implements ShareTransport.Leader {
     administration =
         new SessionAdministration(
             replica, state, log, attachments, receivers, dispatcher, lifecycle, connects);
+    lister = new SessionLister(context.loop(), services.listings(), replica, state, log);
     subscribes = new SubscribeHandler(context, state, memory, log, cursors, dispatcher, members);
     sweeper = new ExpirySweeper(context, replica, state, log, cursors, outcomes);
     events =
@@ -331,6 +334,10 @@ public final class ShardLeader implements ShareTransport.Leader {
     log.onTick();
   }
 
+  SessionLister getLister() {
+    return lister;
+  }
+
   SessionAdministration getAdministration() {
     return administration;
   }
@@ -375,6 +382,7 @@ public final class ShardLeader implements ShareTransport.Leader {
   void close() {
     closed = true;
     log.close();
+    lister.releaseIndex();
     sweeper.close();
     events.close();
     channels.values().forEach(GatewayChannel::close);
