@@ -75,6 +75,11 @@ export class Chart {
     this.#drawPlot();
   }
 
+  clearPoints() {
+    this.#points = [];
+    this.#drawPlot();
+  }
+
   /** @param {number | null} pointerX */
   #movePointer(pointerX) {
     this.#pointerX = pointerX;

@@ -2,9 +2,9 @@
 
 import { Chart } from "./chart.js";
 import { createElement, createPill, getElement, updateElement } from "./dom.js";
-import { formatBytes, formatCompact, formatCount, formatDuration } from "./format.js";
+import { UNKNOWN, formatBytes, formatCompact, formatCount, formatDuration } from "./format.js";
 import { computeRates } from "./rates.js";
-import { renderTables } from "./tables.js";
+import { clearTables, renderTables } from "./tables.js";
 
 const PERCENTILES = ["Median", "99th percentile"];
 
@@ -21,6 +21,51 @@ getElement("charts").append(...Object.values(charts).map((chart) => chart.elemen
 /** @type {Overview | null} */
 let previousOverview = null;
 
+/** Removes everything that the dashboard has shown. */
+export function clearDashboard() {
+  previousOverview = null;
+  document.title = "Onelog";
+  getElement("health").replaceChildren();
+  ["cluster-name", "problems", "tiles"].forEach((id) => updateElement(id));
+  Object.values(charts).forEach((chart) => chart.clearPoints());
+  clearTables();
+}
+
+/** @param {string} status */
+export function showHealth(status) {
+  document.title = status === "unknown" ? "Onelog" : `Onelog: ${status}`;
+  getElement("health").replaceChildren(createPill(status));
+}
+
+/**
+ * A node that reaches no other one cannot tell their failure from its own isolation.
+ * @param {Overview} overview
+ */
+function isIsolated({ health, nodes }) {
+  const peers = nodes.filter((node) => node.id !== health.answered_by);
+  return peers.some((node) => node.state === "unreachable") && !peers.some((node) => node.state === "up");
+}
+
+/** @param {Overview} overview */
+function renderHealth(overview) {
+  const { status, answered_by: nodeId, problems, warnings } = overview.health;
+  const notices = [...problems, ...warnings].map((p) => createElement("p", `notice ${p.severity}`, p.message));
+  if (!isIsolated(overview)) {
+    showHealth(status);
+    updateElement("problems", ...notices);
+    return;
+  }
+  showHealth("unknown");
+  const explanation =
+    `Node ${nodeId} reaches no other node: it is cut off, it has just resumed, or the others are down. ` +
+    "This page shows only its view; compare it with the console of another node.";
+  updateElement(
+    "problems",
+    createElement("p", "notice unavailable", explanation),
+    createElement("details", "", createElement("summary", "", `What node ${nodeId} reports`), ...notices),
+  );
+}
+
 /** @param {Overview} overview */
 export function renderDashboard(overview) {
   const { health, nodes } = overview;
@@ -33,13 +78,11 @@ export function renderDashboard(overview) {
   const lags = overview.groups?.groups.map((group) => group.lag) ?? [null];
   const greatestLag = lags.reduce((max, lag) => (max === null || lag === null ? null : Math.max(max, lag)), 0);
 
-  document.title = `Onelog: ${health.status}`;
-  updateElement("health", createPill(health.status));
+  renderHealth(overview);
   updateElement("cluster-name", `Cluster ${health.cluster_id}, via node ${health.answered_by}`);
-  const findings = [...health.problems, ...health.warnings];
-  updateElement("problems", ...findings.map((p) => createElement("p", `notice ${p.severity}`, p.message)));
+  const upCount = nodes.filter((node) => node.state === "up").length;
   const tiles = [
-    ["Nodes up", `${nodes.filter((node) => node.state === "up").length} of ${nodes.length}`],
+    ["Nodes up", `${isIsolated(overview) ? UNKNOWN : upCount} of ${nodes.length}`],
     ["Connected devices", formatCount(sumGauges("mqtt_connections"))],
     ["Records per second", formatCount(rates.appends)],
     ["Acknowledgment p99", formatDuration(rates.acknowledgmentMs[1])],

@@ -1,60 +1,99 @@
-// The lookup of one device's session.
+// One device: its session, which is kept current, and its latest events and records.
 
-import { fetchSession } from "./api.js";
-import { createCode, createElement, createPill, createTable, getInput, updateElement } from "./dom.js";
+import { STALE_AFTER_MS, fetchSession } from "./api.js";
+import { createButton, createCode, createElement, createPill, createTable, getElement, getInput } from "./dom.js";
+import { describeConnections, describeOutcomes } from "./events.js";
 import { UNKNOWN, formatCount, formatDuration, formatTime } from "./format.js";
+import { Panel } from "./panel.js";
+import { createPayload } from "./payload.js";
+import { describeRecords, fetchLatestRecords } from "./records.js";
 
-const MAX_PAYLOAD_CHARACTERS = 200;
+/** The API lists so many pending messages at a time. */
+const PENDING_PAGE_SIZE = 20;
 
-/** Numbers the lookups, so that a slow answer does not replace a later one. */
-let lookupCount = 0;
+/** @typedef {{ session: Session, startIndex: number }} SessionResult */
 
-/** @type {string | null} The client id to refresh; null while a lookup runs. */
-let shownClientId = null;
+export const sessionPanel = new Panel("device", describeSession, STALE_AFTER_MS);
+const connectionsPanel = new Panel("device-connections", describeConnections);
+const outcomesPanel = new Panel("device-outcomes", describeOutcomes);
+const recordsPanel = new Panel("device-records", describeRecords);
 
-export function lookUpDevice() {
-  return showDevice(getInput("client-id").value);
-}
-
-export function refreshDevice() {
-  if (shownClientId !== null) {
-    void showDevice(shownClientId);
-  }
-}
-
-export function forgetDevice() {
-  shownClientId = null;
-  lookupCount++;
-}
+let shownClientId = "";
 
 /** @param {string} clientId */
-async function showDevice(clientId) {
-  shownClientId = null;
-  const lookupNumber = ++lookupCount;
-  const content = await fetchSession(clientId).then(describeSession, (error) => [
-    createElement("p", "error", error.message),
-  ]);
-  if (lookupNumber === lookupCount) {
-    shownClientId = clientId;
-    updateElement("device", ...content);
-  }
+export function showDevice(clientId) {
+  shownClientId = clientId;
+  getInput("client-id").value = clientId;
+  getElement("device-history").hidden = false;
+  loadSession(0);
+  loadHistory();
+  getElement("device-section").scrollIntoView();
 }
 
-/** @param {PendingMessage} message */
-function formatPayload({ record }) {
-  if (!record?.value) {
-    return UNKNOWN;
+export function loadHistory() {
+  const clientId = shownClientId;
+  const stream = getInput("device-stream").value;
+  connectionsPanel.load(() => fetchLatestRecords("onelog.presence", clientId));
+  outcomesPanel.load(() => fetchLatestRecords("onelog.deliveries", clientId));
+  recordsPanel.load(() => fetchLatestRecords(stream, clientId));
+}
+
+export function clearDevice() {
+  shownClientId = "";
+  getElement("device-history").hidden = true;
+  [sessionPanel, connectionsPanel, outcomesPanel, recordsPanel].forEach((panel) => panel.clear());
+}
+
+/** @param {number} startIndex of the first pending message to show */
+function loadSession(startIndex) {
+  const clientId = shownClientId;
+  sessionPanel.load(async () => {
+    let session = await fetchSession(clientId, startIndex);
+    // The device may have acknowledged the messages of this page.
+    if (startIndex > 0 && session.pending.length === 0) {
+      startIndex = 0;
+      session = await fetchSession(clientId, startIndex);
+    }
+    return { session, startIndex };
+  });
+}
+
+/** @param {SessionResult} result */
+function createPendingPager({ session, startIndex }) {
+  const endIndex = startIndex + session.pending.length;
+  if (session.pending.length === session.pending_count) {
+    return "";
   }
-  const text = record.value.text ?? `base64:${record.value.base64}`;
-  return createCode(text.length > MAX_PAYLOAD_CHARACTERS ? `${text.slice(0, MAX_PAYLOAD_CHARACTERS)}…` : text);
+  const position = `Showing ${startIndex + 1} to ${endIndex} of ${formatCount(session.pending_count)}, the oldest first.`;
+  const pager = createElement("div", "toolbar", createElement("span", "muted", position));
+  if (startIndex > 0) {
+    pager.append(createButton("secondary", "Older", () => loadSession(startIndex - PENDING_PAGE_SIZE)));
+  }
+  if (endIndex < session.pending_count) {
+    pager.append(createButton("secondary", "Newer", () => loadSession(endIndex)));
+  }
+  return pager;
 }
 
 /** @param {Session} session */
-function describeSession(session) {
+function getState(session) {
+  if (!session.is_connected) {
+    return "disconnected";
+  }
+  return session.gateway_node === null ? "gateway_out_of_contact" : "connected";
+}
+
+/**
+ * @param {SessionResult} result
+ * @param {boolean} isStale
+ * @returns {import("./dom.js").Content[]}
+ */
+function describeSession(result, isStale) {
+  const { session } = result;
   /** @type {[string, import("./dom.js").Content][]} */
   const facts = [
     ["Client id", createCode(session.client_id)],
-    ["State", createPill(session.is_connected ? "connected" : "disconnected")],
+    ["State", createPill(isStale ? "unknown" : getState(session))],
     ["Principal", createCode(session.principal)],
     ["Stored credential", session.credential],
     ["Gateway node", String(session.gateway_node ?? UNKNOWN)],
@@ -66,6 +105,7 @@ function describeSession(session) {
   ];
   const backlogNote = session.backlog.length > 0 ? ", and more may wait in the log" : "";
   return [
+    isStale ? createElement("p", "notice unavailable", "This session is out of date; retrying.") : "",
     createElement(
       "dl",
       "",
@@ -79,11 +119,12 @@ function describeSession(session) {
       { title: "QoS", isNumber: true, render: (s) => String(s.qos) },
     ]),
     createElement("h3", "", `Pending commands: ${formatCount(session.pending_count)}${backlogNote}`),
-    createTable(session.pending, "None.", [
+    createPendingPager(result),
+    createTable(session.pending, session.backlog.length > 0 ? "None in the inbox." : "None.", [
       { title: "State", render: (m) => createPill(m.state) },
       { title: "Time", render: (m) => formatTime(m.record?.timestamp_ms ?? null) },
       { title: "Topic", render: (m) => createCode(m.record?.topic ?? UNKNOWN) },
-      { title: "Payload", render: formatPayload },
+      { title: "Payload", render: (m) => createPayload(m.record) },
       { title: "Record", render: (m) => createCode(`${m.stream}/${m.shard}@${m.offset}`) },
       { title: "QoS", isNumber: true, render: (m) => String(m.qos) },
     ]),

@@ -9,6 +9,20 @@
 
 const MAX_TABLE_ROWS = 500;
 
+/** Control and format characters, except for the joiners within an emoji. */
+const INVISIBLE_CHARACTER =
+  /(?!(?<=\p{Extended_Pictographic}(?:\ufe0f|\p{Emoji_Modifier})?)\u200d\p{Extended_Pictographic})[\p{Cc}\p{Cf}]/gu;
+
+/** @type {WeakMap<HTMLElement, string>} The markup of each element's latest update, to detect an equal one. */
+const shownMarkup = new WeakMap();
+
+/** @type {Map<string, Content[]>} By element id, the content that waits for the end of a selection. */
+const deferredUpdates = new Map();
+
+document.addEventListener("selectionchange", () =>
+  [...deferredUpdates].forEach(([id, children]) => updateElement(id, ...children)),
+);
+
 /** @param {string} id */
 export function getElement(id) {
   const element = document.getElementById(id);
@@ -40,8 +54,19 @@ export function createElement(tag, className, ...children) {
  * @param {string} text
  */
 export function createCode(text) {
-  const visible = text.replace(/[\p{Cc}\p{Cf}]/gu, (c) => `\\u{${c.codePointAt(0)?.toString(16)}}`);
+  const visible = text.replace(INVISIBLE_CHARACTER, (c) => `\\u{${c.codePointAt(0)?.toString(16)}}`);
   return createElement("code", "", visible);
+}
+
+/**
+ * @param {string} className
+ * @param {Content} label
+ * @param {() => void} action
+ */
+export function createButton(className, label, action) {
+  const button = createElement("button", className, label);
+  button.addEventListener("click", action);
+  return button;
 }
 
 /** @param {string} state an API constant, which is also a CSS class */
@@ -59,8 +84,15 @@ export function createTable(rows, emptyText, columns) {
   if (rows.length === 0) {
     return createElement("p", "muted", emptyText);
   }
-  const createRow = (/** @type {string} */ tag, /** @type {(c: Column<T>) => Content} */ render) =>
-    createElement("tr", "", ...columns.map((c) => createElement(tag, c.isNumber ? "number" : "", render(c))));
+  const createRow = (/** @type {string} */ tag, /** @type {(c: Column<T>) => Content} */ render) => {
+    const cells = columns.map((column) => {
+      const cell = createElement(tag, column.isNumber ? "number" : "", render(column));
+      // A narrow screen shows the title beside each cell.
+      cell.dataset.title = column.title;
+      return cell;
+    });
+    return createElement("tr", "", ...cells);
+  };
   const table = createElement(
     "table",
     "",
@@ -73,15 +105,57 @@ export function createTable(rows, emptyText, columns) {
     : table;
 }
 
+/** @param {HTMLElement} element */
+function hasSelection(element) {
+  const selection = getSelection();
+  return selection !== null && !selection.isCollapsed && selection.containsNode(element, true);
+}
+
 /**
- * Replaces the content of element `id`, unless that would discard text that the user has selected.
+ * Lets the next update of element `id` through.
+ * @param {string} id
+ */
+export function clearSelection(id) {
+  if (hasSelection(getElement(id))) {
+    getSelection()?.removeAllRanges();
+  }
+}
+
+/**
+ * Replaces the content of element `id`. While that would discard selected text, the element is marked as paused.
  * @param {string} id
  * @param {Content[]} children
  */
 export function updateElement(id, ...children) {
   const element = getElement(id);
-  const selection = getSelection();
-  if (!selection || selection.isCollapsed || !element.contains(selection.anchorNode)) {
+  const markup = children.map((child) => (child instanceof Element ? child.outerHTML : child)).join("");
+  const isChanged = markup !== shownMarkup.get(element);
+  if (isChanged && hasSelection(element)) {
+    deferredUpdates.set(id, children);
+    element.dataset.paused ??= `Paused at ${new Date().toLocaleTimeString()} while text is selected`;
+    return;
+  }
+  deferredUpdates.delete(id);
+  delete element.dataset.paused;
+  if (isChanged) {
+    const listDetails = () => [...element.querySelectorAll("details")];
+    const openKeys = listDetails().flatMap((details) => (details.open ? [details.dataset.key] : []));
+    shownMarkup.set(element, markup);
     element.replaceChildren(...children);
+    listDetails().forEach((details) => (details.open = openKeys.includes(details.dataset.key)));
+  }
+}
+
+/**
+ * Replaces the options only when they change, because that closes an open list.
+ * @param {string} id of a select element
+ * @param {string[]} values
+ * @param {(value: string) => string} formatLabel
+ */
+export function updateOptions(id, values, formatLabel = (value) => value) {
+  const select = /** @type {HTMLSelectElement} */ (getElement(id));
+  if (JSON.stringify(values) !== JSON.stringify([...select.options].map((option) => option.value))) {
+    const selected = select.value;
+    select.replaceChildren(...values.map((value) => new Option(formatLabel(value), value, false, value === selected)));
   }
 }

@@ -1,19 +1,19 @@
 // Switches between the login form and the dashboard, and polls the node.
 
-import { ApiError, fetchOverview, forgetLogin, hasLogin, logIn, logOut } from "./api.js";
-import { renderDashboard } from "./dashboard.js";
-import { forgetDevice, lookUpDevice, refreshDevice } from "./device.js";
-import { createPill, getElement, getInput } from "./dom.js";
+import { ApiError, STALE_AFTER_MS, fetchOverview, forgetLogin, getErrorMessage, hasLogin, logIn, logOut } from "./api.js";
+import { clearDashboard, renderDashboard, showHealth } from "./dashboard.js";
+import { deviceListPanel, listDevices } from "./device-list.js";
+import { clearDevice, loadHistory, sessionPanel, showDevice } from "./device.js";
+import { getElement, getInput } from "./dom.js";
+import { recordsPanel, showStreamRecords } from "./records.js";
 
 const POLL_INTERVAL_MS = 2000;
 
-/** Longer than a node waits for the reports of the others. */
-const STALE_AFTER_MS = 4000;
+/** Changes when a login begins or ends, which stops the polls of the previous one. */
+let loginGeneration = 0;
 
-/** @param {unknown} error */
-function getMessage(error) {
-  return error instanceof ApiError ? error.message : "the node does not answer";
-}
+/** @type {"steady" | "stalled" | "confirming"} After a stall, bad health is shown only once a second answer has it. */
+let contact = "steady";
 
 /** @param {"login" | "dashboard"} view */
 function showView(view) {
@@ -31,45 +31,85 @@ function showConnectionError(message) {
   getElement("dashboard").classList.toggle("stale", message !== null);
 }
 
-/** @param {string} message */
+/**
+ * Removes everything that the user was shown or has entered. It needs no answer from the node.
+ * @param {string} message
+ */
 function showLogin(message) {
-  forgetLogin();
-  forgetDevice();
+  loginGeneration++;
+  contact = "steady";
+  getSelection()?.removeAllRanges();
+  clearDashboard();
+  clearDevice();
+  deviceListPanel.clear();
+  recordsPanel.clear();
+  [...document.forms].forEach((form) => form.reset());
   showView("login");
   showConnectionError(null);
-  ["health", "cluster-name", "device"].forEach((id) => getElement(id).replaceChildren());
   getElement("login-error").textContent = message;
   getInput("user-name").focus();
 }
 
 /** @param {string} reason */
 function showStale(reason) {
-  getElement("health").replaceChildren(createPill("unknown"));
-  document.title = "Onelog";
+  showHealth("unknown");
   showConnectionError(`${reason}. The figures are out of date; retrying.`);
+  sessionPanel.markStale();
 }
 
-/** Repeats until a login is needed. A hidden tab sends nothing. */
-async function pollOverview() {
-  const staleTimer = setTimeout(() => showStale("the node is slow to answer"), STALE_AFTER_MS);
+/** @param {Overview} overview */
+function showOverview(overview) {
+  // A node that resumes takes the timeouts of its own pause for failures of its peers.
+  if (contact === "stalled" && overview.health.status !== "healthy") {
+    contact = "confirming";
+    showStale("the node answers again, and its view is being confirmed");
+    return;
+  }
+  contact = "steady";
+  showView("dashboard");
+  showConnectionError(null);
+  renderDashboard(overview);
+  sessionPanel.refresh();
+}
+
+function handleSlowAnswer() {
+  // The answer of a node that is always slow must still be shown.
+  contact = contact === "confirming" ? contact : "stalled";
+  showStale("the node is slow to answer");
+}
+
+/**
+ * Repeats until the login ends. A hidden tab sends nothing.
+ * @param {number} generation the value of `loginGeneration` at the first poll
+ */
+async function pollOverview(generation = loginGeneration) {
+  const isCurrent = () => generation === loginGeneration;
+  if (!isCurrent()) {
+    return;
+  }
+  const staleTimer = setTimeout(() => isCurrent() && handleSlowAnswer(), STALE_AFTER_MS);
   try {
-    if (!document.hidden) {
-      const overview = await fetchOverview();
-      showView("dashboard");
-      showConnectionError(null);
-      renderDashboard(overview);
-      refreshDevice();
+    if (document.hidden) {
+      showStale("the tab was in the background");
+    } else {
+      showOverview(await fetchOverview());
     }
   } catch (error) {
-    if (error instanceof ApiError && (error.status === 401 || (error.status === 403 && hasLogin()))) {
-      showLogin(hasLogin() ? error.message : "");
+    if (!isCurrent()) {
       return;
     }
-    showStale(getMessage(error));
+    if (error instanceof ApiError && (error.status === 401 || (error.status === 403 && hasLogin()))) {
+      const message = hasLogin() ? error.message : "";
+      forgetLogin();
+      showLogin(message);
+      return;
+    }
+    contact = "stalled";
+    showStale(getErrorMessage(error));
   } finally {
     clearTimeout(staleTimer);
   }
-  setTimeout(pollOverview, POLL_INTERVAL_MS);
+  setTimeout(() => pollOverview(generation), POLL_INTERVAL_MS);
 }
 
 async function submitLogin() {
@@ -78,10 +118,11 @@ async function submitLogin() {
   try {
     await logIn(getInput("user-name").value, password);
   } catch (error) {
-    getElement("login-error").textContent = getMessage(error);
+    getElement("login-error").textContent = getErrorMessage(error);
     return;
   }
-  await pollOverview();
+  getElement("logout").hidden = false;
+  await pollOverview(++loginGeneration);
 }
 
 /**
@@ -96,7 +137,13 @@ function handleSubmit(formId, action) {
 }
 
 handleSubmit("login", submitLogin);
-handleSubmit("device-form", lookUpDevice);
-// Reloading discards everything that the user was shown.
-getElement("logout").addEventListener("click", () => logOut().finally(() => location.reload()));
+handleSubmit("records-form", showStreamRecords);
+handleSubmit("devices-form", listDevices);
+handleSubmit("device-form", () => showDevice(getInput("client-id").value));
+handleSubmit("device-history-form", loadHistory);
+getElement("device-stream").addEventListener("change", loadHistory);
+getElement("logout").addEventListener("click", () => {
+  logOut();
+  showLogin("");
+});
 await pollOverview();

@@ -1,6 +1,16 @@
 // The tables of catch-up progress, nodes, streams, shards and groups.
 
-import { createCode, createElement, createPill, createTable, getElement, getInput, updateElement } from "./dom.js";
+import {
+  clearSelection,
+  createCode,
+  createElement,
+  createPill,
+  createTable,
+  getElement,
+  getInput,
+  updateElement,
+  updateOptions,
+} from "./dom.js";
 import { UNKNOWN, formatBytes, formatCount, formatDuration } from "./format.js";
 
 const SHARD_STATES = ["ok", "under_replicated", "unwritable", "leaderless"];
@@ -9,7 +19,10 @@ const MAX_SHARD_CELLS = 256;
 /** @type {Shard[]} */
 let latestShards = [];
 
-getElement("shard-selection").addEventListener("change", renderShards);
+getElement("shard-selection").addEventListener("change", () => {
+  clearSelection("shards");
+  renderShards();
+});
 getElement("shard-legend").append(
   ...SHARD_STATES.map((s) => createElement("span", "", createElement("span", `cell ${s}`), s.replace("_", " "))),
 );
@@ -23,9 +36,15 @@ export function renderTables(overview, coresByNode) {
   renderCatchUp(overview.catch_up);
   renderNodes(overview.nodes, coresByNode);
   renderStreams(overview.streams);
-  renderShardSelection();
+  renderSelections(overview.streams);
   renderShards();
   renderGroups(overview.groups);
+}
+
+export function clearTables() {
+  latestShards = [];
+  ["catch-up", "nodes", "streams", "shards", "groups"].forEach((id) => updateElement(id));
+  ["shard-selection", "records-stream", "device-stream"].forEach((id) => updateOptions(id, []));
 }
 
 /** @param {CatchUp} catchUp */
@@ -82,7 +101,7 @@ function renderNodes(nodes, coresByNode) {
     },
     { title: "Cores", isNumber: true, render: (n) => coresByNode.get(n.id)?.toFixed(2) ?? UNKNOWN },
     { title: "Uptime", isNumber: true, render: (n) => formatDuration(n.load?.uptime_ms ?? null) },
-    { title: "Build", isNumber: true, render: (n) => n.build || UNKNOWN },
+    { title: "Build", render: (n) => createCode(n.build || UNKNOWN) },
   ]);
   updateElement("nodes", table);
 }
@@ -112,16 +131,14 @@ function renderStreams(streams) {
   updateElement("streams", table);
 }
 
-/** Replaces the options only when they change, because that closes an open list. */
-function renderShardSelection() {
-  const select = /** @type {HTMLSelectElement} */ (getElement("shard-selection"));
-  const names = ["", ...new Set(latestShards.map((shard) => shard.stream))];
-  if (names.join() !== [...select.options].map((option) => option.value).join()) {
-    const selected = select.value;
-    select.replaceChildren(
-      ...names.map((name) => new Option(name ? `of ${name}` : "with a problem", name, false, name === selected)),
-    );
-  }
+/** @param {Stream[]} streams */
+function renderSelections(streams) {
+  const shardStreams = ["", ...new Set(latestShards.map((shard) => shard.stream))];
+  updateOptions("shard-selection", shardStreams, (name) => (name ? `of ${name}` : "with a problem"));
+  // Most devices write to the stream readings, so it is the first choice.
+  const names = streams.map((stream) => stream.name).sort((a, b) => Number(b === "readings") - Number(a === "readings"));
+  updateOptions("records-stream", names);
+  updateOptions("device-stream", names);
 }
 
 /** @param {Shard} shard */
@@ -154,7 +171,7 @@ function renderGroups(listing) {
   const groups = [...(listing?.groups ?? [])].sort((a, b) => a.id.localeCompare(b.id));
   const table = createTable(groups, listing ? "There are no consumer groups." : "No storage node answered.", [
     { title: "Group", render: (g) => createCode(g.id) },
-    { title: "Streams", render: (g) => createCode(g.streams.join(", ")) },
+    { title: "Streams", render: (g) => createElement("span", "names", ...g.streams.map(createCode)) },
     { title: "", render: (g) => (g.held_records > 0 ? createPill("holds_retention") : "") },
     { title: "Members", isNumber: true, render: (g) => formatCount(g.members.length) },
     { title: "Lag", isNumber: true, render: (g) => formatCount(g.lag) },

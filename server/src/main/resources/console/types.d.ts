@@ -90,7 +90,61 @@ interface PendingMessage {
   offset: number;
   qos: number;
   state: string;
-  record: { timestamp_ms: number; topic: string | null; value: { text?: string; base64?: string } | null } | null;
+  record: StoredRecord | null;
+}
+
+interface Bytes {
+  text?: string;
+  base64?: string;
+}
+
+interface StoredRecord {
+  shard: number;
+  offset: number;
+  timestamp_ms: number;
+  topic: string | null;
+  key: Bytes | null;
+  value: Bytes | null;
+  is_truncated: boolean;
+}
+
+/** By shard index, an offset or the token of a search. */
+type Offsets = Record<string, number | string>;
+
+interface RecordPage {
+  records: StoredRecord[];
+  next_offsets: Offsets;
+  is_at_end: boolean;
+  unavailable_shards: number[];
+}
+
+/** A value of `onelog.presence` or `onelog.deliveries`. */
+interface DeviceEvent {
+  time_ms?: number;
+  reason?: string;
+  event?: string;
+  gateway?: number;
+  connection_id?: string;
+  outcome?: string;
+  reason_code?: number;
+  stream?: string;
+  shard?: number;
+  offset?: number;
+  end_offset?: number;
+  correlation_data?: Bytes | null;
+  published_at_ms?: number | null;
+}
+
+interface SessionPage {
+  sessions: {
+    client_id: string;
+    is_connected: boolean;
+    connected_at_ms: number;
+    disconnected_at_ms: number | null;
+    pending_count: number;
+    has_backlog: boolean;
+  }[];
+  next_after: string | null;
 }
 
 interface Session {

@@ -136,7 +136,7 @@ public record Health(
         Status.DEGRADED,
         "nodes_dead",
         hasDeadReplicas
-            ? "cluster.repair_delay or a drain starts to rebuild the replicas of a node that is declared dead"
+            ? "a node has cluster.repair_delay to return before it is replaced; declared dead"
             : "declared dead",
         selectNodes(snapshot, NodeView.State.DEAD));
     addProblem(

@@ -134,7 +134,7 @@ class HealthTest {
   }
 
   @Test
-  void shouldRecommendDrainOfDeadNode() {
+  void shouldNameRepairDelayInsteadOfDrainForDeadNode() {
     var builder = new ClusterMetadataBuilder().addNodes(4).addInitialStreams(4);
     builder.putNode(new NodeInfo(builder.build().getNode(3).descriptor(), 1, false));
 
@@ -143,6 +143,9 @@ class HealthTest {
             new ClusterSnapshot(0, true, DiskStatus.EMPTY, builder.build(), Map.of()));
 
     assertThat(health.problems()).anyMatch(problem -> problem.code().equals("nodes_dead"));
-    assertThat(health.problems()).anyMatch(problem -> problem.message().contains("drain"));
+    assertThat(health.problems())
+        .map(Health.Problem::message)
+        .noneMatch(message -> message.contains("drain"))
+        .anyMatch(message -> message.contains("cluster.repair_delay"));
   }
 }

@@ -14,9 +14,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -78,6 +80,8 @@ class ConsoleIT {
           .all()
           .get();
     }
+    createFleet();
+    createLongStream();
     String commandLine =
         String.join(
             " ",
@@ -87,9 +91,9 @@ class ConsoleIT {
             PASSWORD_FILE.toString(),
             HexFormat.of().formatHex(MARKUP.getBytes(UTF_8)),
             DIRECTORY.toString());
-    try (Device device = MqttLibrary.PAHO_5.createDevice();
+    try (Device device = MqttLibrary.PAHO_5.createDevice("online");
         Program browser = new Program(commandLine)) {
-      device.connect(CLUSTER.getNode(0));
+      device.connect(CLUSTER.getNode(1));
       device.subscribe(device.getCommandsTopic(), 1);
       device.publish(MARKUP, 1, MARKUP);
       await()
@@ -97,8 +101,13 @@ class ConsoleIT {
           .until(
               () -> {
                 device.publish(device.getCommandsTopic(), 1, "on");
-                return browser.readOutput().contains("waiting for node 2 to die");
+                return browser.readOutput().contains("the figures are shown");
               });
+      awaitLine(browser, "waiting for node 0 to hang");
+      CLUSTER.getNode(0).freeze();
+      awaitLine(browser, "waiting for node 0 to resume");
+      CLUSTER.getNode(0).resume();
+      awaitLine(browser, "waiting for node 2 to die");
       CLUSTER.getNode(2).kill();
 
       assertThat(browser.awaitOutput()).endsWith("done");
@@ -132,6 +141,7 @@ class ConsoleIT {
           GET /v1/groups                    | ""
           GET /v1/groups/g                  | ""
           DELETE /v1/groups/g               | ""
+          GET /v1/sessions                  | ""
           GET /v1/sessions/d                | ""
           POST /v1/sessions/d/disconnect    | ""
           DELETE /v1/sessions/d             | ""
@@ -178,6 +188,65 @@ class ConsoleIT {
 
     adminCli.readOutput("user", "delete", "support");
     assertThat(support.sendRequest("GET /v1/sessions/d9", "").status()).isEqualTo(401);
+  }
+
+  @Test
+  void shouldListOnlyPrefixesThatUsersRulesCover() throws Exception {
+    createUser("depot");
+    adminCli.readOutput("rule", "add", "user:depot", "describe", "client:depot7-*", "client:exact");
+    Api depot = anonymous.withPassword("depot", PASSWORD);
+
+    for (String prefix : List.of("depot7-", "depot7-1", "depot7-*")) {
+      assertThat(depot.sendRequest("GET /v1/sessions?prefix=" + prefix, "").status())
+          .isEqualTo(200);
+    }
+    for (String prefix : List.of("", "*", "depot7", "exact")) {
+      assertThat(depot.sendRequest("GET /v1/sessions?prefix=" + prefix, "").status())
+          .isEqualTo(403);
+    }
+  }
+
+  /** Creates the sessions and records that devices.js expects. */
+  private static void createFleet() throws Exception {
+    for (int index = 10; index < 65; index++) {
+      try (Device device = MqttLibrary.HIVEMQ_5.createDevice("charger-" + index)) {
+        device.connect(CLUSTER.getNode(0));
+        device.disconnect();
+      }
+    }
+    try (Device device = MqttLibrary.PAHO_5.createDevice("charger-10")) {
+      device.connect(CLUSTER.getNode(0));
+      device.subscribe(device.getCommandsTopic(), 1);
+      device.publish(device.getCommandsTopic(), 1, "acknowledged");
+      device.takeMessages(1);
+      for (int index = 1; index <= 25; index++) {
+        device.publish(device.getReadingsTopic(), 1, "reading " + index);
+      }
+      device.disconnect();
+    }
+    try (Device dispatcher = MqttLibrary.PAHO_5.createDevice()) {
+      dispatcher.connect(CLUSTER.getNode(0));
+      for (int index = 1; index < 25; index++) {
+        dispatcher.publish("devices/charger-10/commands", 1, "command " + index);
+      }
+      dispatcher.publish("devices/charger-10/commands", 1, "x" + "👩‍🔧".repeat(150) + "end");
+    }
+  }
+
+  /** Creates a stream in which the key "rare" precedes the console's first search window. */
+  private static void createLongStream() throws Exception {
+    adminCli.readOutput("stream", "create", "long", "--shards=1");
+    try (var producer = new KafkaClients(CLUSTER).createProducer("none")) {
+      for (int index = 0; index < 5000; index++) {
+        var _ =
+            producer.send(
+                new ProducerRecord<>("long", index % 4999 == 0 ? "rare" : "frequent", "v" + index));
+      }
+    }
+  }
+
+  private static void awaitLine(Program browser, String line) {
+    await().atMost(TIMEOUT.multipliedBy(2)).until(() -> browser.readOutput().contains(line));
   }
 
   private static void createUser(String name) throws IOException, InterruptedException {
