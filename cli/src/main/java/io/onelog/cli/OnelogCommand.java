@@ -19,6 +19,7 @@ import io.onelog.cli.client.Output;
 import io.onelog.cli.client.TerminalText;
 import io.onelog.cli.membership.ClusterCommand;
 import io.onelog.cli.membership.NodeCommand;
+import io.onelog.cli.membership.RestoreClusterCommand;
 import io.onelog.cli.membership.UpgradeCommand;
 import io.onelog.cli.membership.VoterCommand;
 import io.onelog.cli.tls.TlsCommand;
@@ -59,6 +60,7 @@ public final class OnelogCommand implements CommandLine.IVersionProvider {
           LogCommand.class,
           TlsCommand.class,
           ClusterCommand.class,
+          RestoreClusterCommand.class,
           NodeCommand.class,
           VoterCommand.class,
           UpgradeCommand.class,

@@ -295,6 +295,15 @@ public final class ClusterMetadata {
     return identifierSkips;
   }
 
+  /** Returns the backup from which this cluster was formed, or null. */
+  public @Nullable RestorePoint getRestorePoint() {
+    return identifierSkips.reversed().stream()
+        .map(IdentifierSkip::restorePoint)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
   public boolean isStreamIdSkipped(int streamId) {
     return isStreamDeleted(streamId)
         && identifierSkips.stream().anyMatch(skip -> skip.containsStreamId(streamId));

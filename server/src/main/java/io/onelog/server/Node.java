@@ -17,6 +17,7 @@ import io.onelog.metadata.clock.ClockReport;
 import io.onelog.metadata.clock.ClockSynchronizer;
 import io.onelog.metadata.consensus.ConsensusLog;
 import io.onelog.metadata.service.MetadataService;
+import io.onelog.metadata.state.ControllerBackup;
 import io.onelog.mqtt.ClientHistory;
 import io.onelog.replication.ReplicaManager;
 import io.onelog.server.admin.QueryClient;
@@ -25,6 +26,8 @@ import io.onelog.server.admin.RetentionMonitor;
 import io.onelog.server.admin.StorageAccess;
 import io.onelog.server.config.NodeConfig;
 import io.onelog.session.client.CredentialClient;
+import io.onelog.tiering.TieringService;
+import io.onelog.tiering.restore.RestoreFiles;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import io.onelog.transport.NetworkMessenger;
@@ -111,6 +114,20 @@ public final class Node {
     credentials =
         new CredentialClient(
             environment.loop(), config.modules().session(), messenger, metadata.getClient());
+    ControllerBackup backup =
+        hasDataDirectory() ? RestoreFiles.readBackup(requireNonNull(fileSystem)) : null;
+    TieringService tiering =
+        objectStore == null || !hasDataDirectory()
+            ? null
+            : new TieringService(
+                environment,
+                config.modules().tiering(),
+                objectStore,
+                metadata.getClient(),
+                config.nodeId(),
+                metadata::findCurrentState,
+                requireNonNull(fileSystem)::createExecutor,
+                config.objectStore().isReadOnly());
     storage =
         config.hasRole(NodeRole.STORAGE)
             ? new StorageRole(
@@ -118,7 +135,7 @@ public final class Node {
                 environment,
                 loopFactory,
                 requireNonNull(fileSystem),
-                objectStore,
+                tiering,
                 messenger,
                 metadata)
             : null;
@@ -142,7 +159,11 @@ public final class Node {
           .getIdentityManager()
           .addDivergenceListener(() -> deviceRelease.releaseForStop(() -> {}));
     }
-    metadata.start();
+    if (backup == null) {
+      metadata.start();
+    } else {
+      new RestoredStart(metadata, requireNonNull(fileSystem)).start(backup, storage);
+    }
   }
 
   public MetadataService getMetadataService() {

@@ -3,9 +3,9 @@ package io.onelog.server;
 import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
 import io.onelog.core.disk.FileSystem;
+import io.onelog.core.disk.IoExecutor;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.core.loop.LoopCalls;
-import io.onelog.core.object.ObjectStore;
 import io.onelog.kafka.KafkaService;
 import io.onelog.kafka.compression.KafkaDecompressor;
 import io.onelog.metadata.MetadataView;
@@ -24,7 +24,10 @@ import io.onelog.session.server.source.UnreadRecordGuard;
 import io.onelog.storage.log.SharedStore;
 import io.onelog.storage.log.WalMark;
 import io.onelog.tiering.TieringService;
+import io.onelog.tiering.backup.BackupObject;
 import io.onelog.tiering.keys.KeyIndexFiles;
+import io.onelog.tiering.restore.LogLoader;
+import io.onelog.tiering.restore.RestoreFiles;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.NetworkMessenger;
 import java.io.IOException;
@@ -56,6 +59,8 @@ final class StorageRole {
   private final ReadableView readableView;
   private final KafkaService kafka;
   private final StorageAccess access;
+  private final SharedStore store;
+  private final NetworkMessenger messenger;
   private final RetentionMonitor retentionMonitor;
 
   StorageRole(
@@ -63,7 +68,7 @@ final class StorageRole {
       Environment environment,
       LoopFactory loopFactory,
       FileSystem fileSystem,
-      @Nullable ObjectStore objectStore,
+      @Nullable TieringService tiering,
       NetworkMessenger messenger,
       MetadataService metadata)
       throws IOException {
@@ -75,7 +80,8 @@ final class StorageRole {
     IdentityManager identity = metadata.getIdentityManager();
     DiskIdentity.Evidence evidence = identity.getDurableIdentity().evidence();
     config.budget().checkStoredWal(SharedStore.readStoredWalBytes(fileSystem));
-    SharedStore store =
+    this.messenger = messenger;
+    store =
         SharedStore.openOrReplace(
             environment,
             fileSystem,
@@ -91,17 +97,6 @@ final class StorageRole {
             messenger,
             metadata.getClient(),
             metadata.getClient()::submit);
-    TieringService tiering =
-        objectStore == null
-            ? null
-            : new TieringService(
-                environment,
-                modules.tiering(),
-                objectStore,
-                metadata.getClient(),
-                config.nodeId(),
-                fileSystem::createExecutor,
-                config.objectStore().isReadOnly());
     KeyIndexFiles keyIndexFiles =
         new KeyIndexFiles(mainLoop, fileSystem, metadata.getClient(), config.nodeId());
     List<ShardLoopAccess> loopAccesses = new ArrayList<>();
@@ -176,6 +171,31 @@ final class StorageRole {
         : IntStream.rangeClosed(1, shardLoopCount)
             .mapToObj(number -> main.withLoop(loopFactory.createLoop("shard-" + number)))
             .toList();
+  }
+
+  /** Turns a downloaded backup into logs, and then runs {@code onLoaded}. */
+  void loadRestoredLogs(FileSystem fileSystem, IoExecutor executor, Runnable onLoaded)
+      throws IOException {
+    List<BackupObject.ShardHead> heads = RestoreFiles.readHeads(fileSystem);
+    LoopCalls.awaitAll(
+        mainLoop,
+        IntStream.range(0, shardLoops.size()).boxed().toList(),
+        index -> shardLoops.get(index).getLoop(),
+        (index, onDone) ->
+            new LogLoader(
+                    shardLoops.get(index).getLoop(),
+                    store.getView(index),
+                    fileSystem,
+                    executor,
+                    heads.stream()
+                        .filter(
+                            head ->
+                                messenger.getShardLoopIndex(head.logId().withoutLogGeneration())
+                                    == index)
+                        .toList(),
+                    onDone)
+                .loadLogs(),
+        onLoaded);
   }
 
   List<ShardLoop> getShardLoops() {

@@ -1,8 +1,10 @@
 package io.onelog.tiering;
 
+import io.onelog.core.loop.EventLoop;
 import io.onelog.replication.remote.RemoteIndex;
 import io.onelog.replication.remote.UploadableLog;
 import io.onelog.tiering.access.StoreClient;
+import io.onelog.tiering.backup.ShardBackupWriter;
 import io.onelog.tiering.collection.ShardCollector;
 import io.onelog.tiering.layout.RangeFinder;
 import io.onelog.tiering.layout.ShardDirectory;
@@ -14,9 +16,15 @@ final class LedShard {
   final UploadableLog log;
   final ShardDirectory directory;
   final ShardCollector collector;
+  final ShardBackupWriter backupWriter;
   boolean isBusy;
   long retryAtNanos;
   long collectAtNanos;
+  long backUpAtNanos;
+
+  /** When the latest backup began, or else when backups became possible. */
+  long backedUpAtNanos;
+
   private final RangeFinder finder;
   private long pendingBytes;
   private long pendingSinceNanos = NOT_PENDING;
@@ -27,6 +35,7 @@ final class LedShard {
 
   /** A random {@code firstSequence} keeps a copy of the cluster from writing the same keys. */
   LedShard(
+      EventLoop loop,
       UploadableLog log,
       ShardDirectory directory,
       StoreClient client,
@@ -35,7 +44,9 @@ final class LedShard {
     this.log = log;
     this.directory = directory;
     this.finder = finder;
-    this.collector = new ShardCollector(client, finder, log, directory);
+    this.backupWriter = new ShardBackupWriter(loop, client, log, directory, this::takeSequence);
+    this.collector =
+        new ShardCollector(client, finder, log, directory, backupWriter::getRemoteStartOffset);
     this.nextSequence = firstSequence;
   }
 

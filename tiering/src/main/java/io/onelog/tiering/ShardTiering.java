@@ -20,19 +20,22 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Schedules the uploads and collections of the shards that one loop leads. No write waits for it.
- * Shards take turns, within a limit on the tasks and on the bytes that they hold in memory.
+ * Schedules the uploads, backups and collections of the shards that one loop leads. No write waits
+ * for it. Shards take turns, within a limit on the tasks and on the bytes that they hold in memory.
  */
 public final class ShardTiering {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardTiering.class);
   private static final Duration MAX_TICK_INTERVAL = Duration.ofSeconds(1);
   private static final int MAX_TASK_COUNT = 8;
+  private static final Duration MAX_BACKUP_DELAY = Duration.ofMinutes(3);
 
   /** The consecutive failures of one kind of task that make a problem. */
   private static final int LASTING_FAILURE_COUNT = 3;
@@ -49,6 +52,7 @@ public final class ShardTiering {
   private final Counter failures;
   private final FailureStreak uploadFailures = new FailureStreak("an upload");
   private final FailureStreak collectionFailures = new FailureStreak("a collection");
+  private final FailureStreak backupFailures = new FailureStreak("a backup");
 
   /** The shard that has waited longest for a task comes first. */
   private final SequencedMap<UploadableLog, LedShard> shards = new LinkedHashMap<>();
@@ -93,9 +97,16 @@ public final class ShardTiering {
     long pendingBytes = 0;
     long maxWaitNanos = 0;
     List<String> missingKeys = new ArrayList<>();
+    String backupProblem = null;
     for (LedShard shard : shards.values()) {
       shard.measurePendingRecords(nowNanos);
       shard.expandOldestManifest();
+      if (!client.getMonitor().mayUpload()) {
+        shard.backedUpAtNanos = nowNanos;
+      } else if (nowNanos - shard.backedUpAtNanos
+          > config.getBackupInterval().plus(MAX_BACKUP_DELAY).toNanos()) {
+        backupProblem = "the backup of shardId=" + shard.log.getShardId() + " is overdue";
+      }
       pendingBytes += shard.getPendingBytes();
       maxWaitNanos = Math.max(maxWaitNanos, shard.getWaitNanos(nowNanos));
       missingKeys.addAll(shard.collector.listMissingKeys());
@@ -104,13 +115,16 @@ public final class ShardTiering {
       uploadFailures.clearFailures();
     }
     if (shards.isEmpty()) {
+      backupFailures.clearFailures();
       collectionFailures.clearFailures();
     }
     report =
         new TieringReport(
-            uploadFailures.isLasting()
-                ? uploadFailures.getProblem()
-                : collectionFailures.getProblem(),
+            Stream.of(uploadFailures, backupFailures, collectionFailures)
+                .filter(FailureStreak::isLasting)
+                .findFirst()
+                .map(FailureStreak::getProblem)
+                .orElse(backupProblem),
             pendingBytes,
             Math.max(0, Duration.ofNanos(maxWaitNanos).minus(config.uploadInterval()).toMillis()),
             missingKeys);
@@ -118,15 +132,19 @@ public final class ShardTiering {
   }
 
   private void addShard(UploadableLog log, long nowNanos) {
-    if (shards.containsKey(log) || log.getShardId().streamId() == StreamInfo.SESSION_STREAM_ID) {
+    if (shards.containsKey(log)) {
       return;
     }
     ShardDirectory directory = ShardDirectory.find(view.getMetadata(), log.getShardId());
     if (directory != null) {
       LedShard shard =
-          new LedShard(log, directory, client, finder, loop.getRandom().nextInt(Integer.MAX_VALUE));
+          new LedShard(
+              loop, log, directory, client, finder, loop.getRandom().nextInt(Integer.MAX_VALUE));
       shard.collectAtNanos =
           nowNanos + loop.getRandom().nextLong(config.collectionInterval().toNanos());
+      shard.backUpAtNanos =
+          nowNanos + loop.getRandom().nextLong(config.uploadInterval().toNanos() / 2);
+      shard.backedUpAtNanos = nowNanos;
       shards.put(log, shard);
     }
   }
@@ -146,6 +164,8 @@ public final class ShardTiering {
       }
       if (nowNanos >= shard.collectAtNanos && client.getMonitor().mayDelete()) {
         startCollection(shard);
+      } else if (isBackupDue(shard, nowNanos) && shard.backupWriter.prepareBackup()) {
+        startBackup(shard, nowNanos);
       } else if (isUploadDue(shard, nowNanos)) {
         shard.measurePendingRecords(nowNanos);
         if (shard.getPendingBytes() > 0) {
@@ -153,6 +173,35 @@ public final class ShardTiering {
         }
       }
     }
+  }
+
+  /** A backup copies the entries that no range holds, so it waits for a backlog of uploads. */
+  private boolean isBackupDue(LedShard shard, long nowNanos) {
+    return nowNanos >= shard.backUpAtNanos && shard.getPendingBytes() <= 2L * config.rangeBytes();
+  }
+
+  private void startBackup(LedShard shard, long startNanos) {
+    beginTask(shard, 0);
+    Consumer<Boolean> onEnded =
+        isWritten -> {
+          if (isWritten) {
+            shard.backedUpAtNanos = startNanos;
+            backupFailures.clearFailures();
+          }
+          shard.backUpAtNanos =
+              isWritten
+                  ? Math.max(
+                      startNanos + config.getBackupInterval().toNanos(),
+                      loop.getMonotonicNanos() + config.uploadInterval().toNanos())
+                  : loop.getMonotonicNanos() + config.checkInterval().toNanos();
+          endTask(shard, 0);
+        };
+    shard.backupWriter.writeBackup(
+        onEnded,
+        cause -> {
+          backupFailures.addFailure(cause);
+          onEnded.accept(false);
+        });
   }
 
   private boolean isUploadDue(LedShard shard, long nowNanos) {

@@ -4,11 +4,13 @@ import io.onelog.core.Environment;
 import io.onelog.core.disk.IoExecutor;
 import io.onelog.core.object.ObjectStore;
 import io.onelog.metadata.MetadataView;
+import io.onelog.metadata.state.ControllerStateMachine;
 import io.onelog.replication.node.ReplicationService;
 import io.onelog.replication.remote.RemoteStore;
 import io.onelog.stream.record.Decompressor;
 import io.onelog.tiering.access.StoreClient;
 import io.onelog.tiering.access.StoreMonitor;
+import io.onelog.tiering.backup.ControllerBackupWriter;
 import io.onelog.tiering.collection.DeletedStreamCollector;
 import io.onelog.tiering.format.ObjectWriter;
 import io.onelog.tiering.layout.RangeFinder;
@@ -18,19 +20,22 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** The tiering of one storage node. It is assembled on the main loop. */
+/** The tiering and backups of one storage node or voter. It is assembled on the main loop. */
 public final class TieringService {
   private final TieringServiceConfig config;
   private final ObjectStore store;
   private final Function<String, IoExecutor> executors;
   private final StoreMonitor monitor;
   private final boolean isReadOnly;
+  private @Nullable ControllerBackupWriter controllerBackups;
   private final List<ShardTiering> loops = new CopyOnWriteArrayList<>();
 
   /**
    * Starts the checks of the store, and the collection of deleted streams.
    *
+   * @param controllerStates supplies the state of this node's voter while that is current
    * @param executors creates a thread of the given name
    * @param isReadOnly whether the node neither writes to the store nor deletes from it
    */
@@ -40,6 +45,7 @@ public final class TieringService {
       ObjectStore store,
       MetadataView view,
       int nodeId,
+      Supplier<@Nullable ControllerStateMachine> controllerStates,
       Function<String, IoExecutor> executors,
       boolean isReadOnly) {
     this.config = config;
@@ -54,6 +60,12 @@ public final class TieringService {
           new DeletedStreamCollector(
               environment.loop(), client, view, nodeId, config.deletedStreamRetention());
       environment.loop().schedulePeriodic(config.collectionInterval(), collector::startCollection);
+      controllerBackups =
+          new ControllerBackupWriter(
+              environment.loop(), client, nodeId, config.getBackupInterval(), controllerStates);
+      environment
+          .loop()
+          .schedulePeriodic(config.checkInterval(), controllerBackups::startBackupIfDue);
     }
   }
 
@@ -88,8 +100,12 @@ public final class TieringService {
 
   /** Thread-safe. */
   public TieringReport getReport() {
+    String problem = monitor.getProblem();
+    if (problem == null && controllerBackups != null) {
+      problem = controllerBackups.getProblem();
+    }
     return loops.stream()
         .map(ShardTiering::getReport)
-        .reduce(new TieringReport(monitor.getProblem(), 0, 0, List.of()), TieringReport::merge);
+        .reduce(new TieringReport(problem, 0, 0, List.of()), TieringReport::merge);
   }
 }

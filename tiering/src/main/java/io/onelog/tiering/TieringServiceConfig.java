@@ -46,4 +46,9 @@ public record TieringServiceConfig(
           Duration.ofDays(1),
           RemoteReadConfig.DEFAULT,
           KeyIndexConfig.DEFAULT);
+
+  /** Returns the time between two backups of a shard or of the controller. */
+  public Duration getBackupInterval() {
+    return uploadInterval.multipliedBy(2);
+  }
 }

@@ -20,6 +20,7 @@ import io.onelog.metadata.protocol.CommandResponse;
 import io.onelog.metadata.protocol.Heartbeat;
 import io.onelog.metadata.protocol.MetadataDelta;
 import io.onelog.metadata.protocol.UpdatePart;
+import io.onelog.metadata.state.ControllerBackup;
 import io.onelog.metadata.state.ControllerEntry;
 import io.onelog.metadata.state.ControllerRecord;
 import io.onelog.metadata.state.ControllerRecord.SetLiveness;
@@ -52,6 +53,7 @@ final class ActiveController {
   private final FailureDetector detector;
   private final NodeSupervisor supervisor;
   private final Supplier<List<NodeDescriptor>> logHolders;
+  private final @Nullable ControllerBackup backup;
   private final ProposalQueue proposals;
   private final ElectionCoordinator elections;
   private final UpdatePublisher publisher;
@@ -80,7 +82,9 @@ final class ActiveController {
       UpdatePublisher publisher,
       VoterReconciler voterReconciler,
       IntPredicate isNodeStarting,
-      Supplier<List<NodeDescriptor>> logHolders) {
+      Supplier<List<NodeDescriptor>> logHolders,
+      @Nullable ControllerBackup backup) {
+    this.backup = backup;
     EventLoop loop = environment.loop();
     this.random = loop.getRandom();
     this.config = config;
@@ -97,8 +101,10 @@ final class ActiveController {
             environment,
             config,
             log,
-            stateMachine.getRunningTimeMs(),
-            stateMachine.getActivityTimeMs());
+            Math.max(
+                stateMachine.getRunningTimeMs(), backup == null ? 0 : backup.getRunningTimeMs()),
+            Math.max(
+                stateMachine.getActivityTimeMs(), backup == null ? 0 : backup.getActivityTimeMs()));
     this.elections = new ElectionCoordinator(loop, config, proposals, isNodeStarting);
     this.nodeFailures = environment.metrics().counter("onelog.metadata.node.failures");
     this.electionCount = environment.metrics().counter("onelog.metadata.elections");
@@ -148,6 +154,9 @@ final class ActiveController {
    * replaced.
    */
   void answerHeartbeat(int nodeId, Heartbeat heartbeat) {
+    if (stateMachine.mayReuseIncarnations()) {
+      return;
+    }
     if (hasForgottenLogHolder()) {
       if (hasSkippedIdentifiers) {
         skipRecord = null;
@@ -212,10 +221,13 @@ final class ActiveController {
       proposals.proposeOnce(
           new ControllerRecord.InitializeCluster(
               clusterId,
-              config.clusterSettings(),
+              backup == null ? config.clusterSettings() : backup.getInitialSettings(),
               voterReconciler.getInitialVoters(),
               newestVersion));
       return;
+    }
+    if (backup != null && stateMachine.isRestoring()) {
+      backup.listDueRecords(stateMachine).forEach(proposals::proposeOnce);
     }
     detector.detectOwnPause();
     ClusterMetadata metadata = stateMachine.getMetadata();

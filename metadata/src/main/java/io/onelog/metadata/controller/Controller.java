@@ -12,6 +12,7 @@ import io.onelog.metadata.protocol.CommandRequest;
 import io.onelog.metadata.protocol.Heartbeat;
 import io.onelog.metadata.protocol.LogEndReport;
 import io.onelog.metadata.protocol.UpdatePart;
+import io.onelog.metadata.state.ControllerBackup;
 import io.onelog.metadata.state.ControllerEntry;
 import io.onelog.metadata.state.ControllerRecord.CommandBatch;
 import io.onelog.metadata.state.ControllerStateMachine;
@@ -53,6 +54,7 @@ public final class Controller implements ConsensusLog.Listener {
   private final Counter replacedVoters;
   private final Set<Integer> reportedForeignNodeIds = new HashSet<>();
   private @Nullable ActiveController active;
+  private @Nullable ControllerBackup backup;
   private Runnable startCallback = () -> {};
 
   /** Whether the log belongs to the durable voter id, which is not so while that id is replaced. */
@@ -144,6 +146,16 @@ public final class Controller implements ConsensusLog.Listener {
     }
   }
 
+  /** Makes a cluster that this voter forms continue from {@code newBackup}. */
+  public void setBackup(ControllerBackup newBackup) {
+    backup = newBackup;
+  }
+
+  /** Returns the state that this voter has applied, which the caller must not change. */
+  public ControllerStateMachine getAppliedState() {
+    return stateMachine;
+  }
+
   public boolean isLeader() {
     return active != null;
   }
@@ -220,7 +232,8 @@ public final class Controller implements ConsensusLog.Listener {
             new UpdatePublisher(environment.loop(), messenger, stateMachine, clusterId, term),
             new VoterReconciler(stateMachine, log, voterTracker),
             identityManager::isNodeStarting,
-            identityManager::listLogHolders);
+            identityManager::listLogHolders,
+            backup);
     if (identityManager.getDurableIdentity().evidence().isLossAccepted()) {
       active.requireIdentifierSkip();
     }

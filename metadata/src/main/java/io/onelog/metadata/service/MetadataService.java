@@ -23,6 +23,7 @@ import io.onelog.metadata.load.LatencyReporter;
 import io.onelog.metadata.load.LoadReporter;
 import io.onelog.metadata.protocol.AbsenceDeclaration;
 import io.onelog.metadata.protocol.AddressDeclaration;
+import io.onelog.metadata.state.ControllerBackup;
 import io.onelog.metadata.state.ControllerEntry;
 import io.onelog.metadata.state.ControllerStateMachine;
 import io.onelog.transport.Messenger;
@@ -185,6 +186,22 @@ public final class MetadataService {
   /** See {@link Messenger#getIncompatibleNodes}. */
   public Map<Integer, String> getIncompatibleNodes() {
     return messenger.getIncompatibleNodes();
+  }
+
+  /**
+   * Makes a cluster that this node forms continue from {@code backup}. It precedes {@link #start}.
+   */
+  public void setBackup(ControllerBackup backup) {
+    if (controller != null) {
+      controller.setBackup(backup);
+    }
+  }
+
+  /** Returns the state of this node's voter, or null unless it has one that is current. */
+  public @Nullable ControllerStateMachine findCurrentState() {
+    return controller != null && isVoter() && client.isControllerReachable() && !isVoterLagging()
+        ? controller.getAppliedState()
+        : null;
   }
 
   /** Returns whether this node leads the controller. */

@@ -8,8 +8,10 @@ import io.onelog.core.codec.TypeId;
 import io.onelog.metadata.ClusterSettings;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.Demotion;
+import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.LoadProfile;
 import io.onelog.metadata.NodeDescriptor;
+import io.onelog.metadata.RestorePoint;
 import io.onelog.metadata.VoterSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -114,5 +116,26 @@ public sealed interface ControllerRecord {
    */
   @TypeId(120)
   record SkipIdentifiers(int count, @AddedIn(formatVersion = 6) List<NodeDescriptor> storageNodes)
+      implements ControllerRecord {}
+
+  /** Precedes the first registration in a cluster that is formed from a backup. */
+  @Since(ClusterVersion.V3)
+  @TypeId(1850)
+  record BeginRestore(long retiredIncarnation) implements ControllerRecord {}
+
+  /** Adds a group of the backup. All of them together may exceed the size of an entry. */
+  @Since(ClusterVersion.V3)
+  @TypeId(1851)
+  record RestoreGroup(GroupInfo group) implements ControllerRecord {}
+
+  /**
+   * Adds the rest of the backup, and starts the election of every shard.
+   *
+   * @param snapshot the controller's snapshot without groups
+   * @param skipCount the clusters that may have issued identifiers since the snapshot
+   */
+  @Since(ClusterVersion.V3)
+  @TypeId(1852)
+  record CompleteRestore(byte[] snapshot, int skipCount, RestorePoint point)
       implements ControllerRecord {}
 }

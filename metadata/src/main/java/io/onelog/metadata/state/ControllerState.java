@@ -19,6 +19,7 @@ import io.onelog.metadata.IdentifierSkip;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ReaderState;
+import io.onelog.metadata.RestorePoint;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamDeletion;
 import io.onelog.metadata.StreamInfo;
@@ -256,11 +257,28 @@ final class ControllerState {
   /**
    * The skipped ids count as those of deleted streams. Also publishes {@link #retiredIncarnation}.
    */
-  void skipStreamIds(int count) {
+  void skipStreamIds(int count, @Nullable RestorePoint restorePoint) {
     IdentifierSkip skip =
-        new IdentifierSkip(nextStreamId, nextStreamId + count, retiredIncarnation);
+        new IdentifierSkip(nextStreamId, nextStreamId + count, retiredIncarnation, restorePoint);
     identifierSkips = Stream.concat(identifierSkips.stream(), Stream.of(skip)).toList();
     nextStreamId = skip.endStreamId();
+    invalidateMetadata();
+  }
+
+  /**
+   * Adopts the streams, users and counters of {@code backup}. The nodes, voters and groups stay,
+   * and so does everything that refers to an index of this cluster's consensus log.
+   */
+  void importBackup(ControllerState backup) {
+    backup.streams.listStreams().forEach(this::putStream);
+    backup.deletedTopics.listTopics().forEach(deletedTopics::addTopic);
+    settings = backup.settings;
+    nextProducerId = backup.nextProducerId;
+    nextStreamId = backup.nextStreamId;
+    retiredLeaderEpoch = backup.retiredLeaderEpoch;
+    retiredProducerIdLimit = backup.retiredProducerIdLimit;
+    recentDeletions = backup.recentDeletions;
+    identifierSkips = backup.identifierSkips;
     invalidateMetadata();
   }
 
@@ -364,6 +382,13 @@ final class ControllerState {
     deletedTopics.removeGroups(
         removedGroups.stream().map(GroupInfo::groupId).collect(Collectors.toSet()));
     unreadReports.recordRemovals(this, removedGroups);
+  }
+
+  /** Removes the groups without any of the effects of their deletion. */
+  void clearGroups() {
+    groups.clear();
+    groupImage = null;
+    totalGroupSize = null;
   }
 
   ReaderState getReaders() {

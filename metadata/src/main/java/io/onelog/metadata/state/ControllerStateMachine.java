@@ -60,6 +60,16 @@ public final class ControllerStateMachine {
     return state.getMetadata();
   }
 
+  /** Returns whether the cluster was formed for a restore that is not complete. */
+  public boolean isRestoring() {
+    return RestoreRules.isRestoring(state);
+  }
+
+  /** Returns whether a node that registers now could get an incarnation of the restored cluster. */
+  public boolean mayReuseIncarnations() {
+    return isRestoring() && state.retiredIncarnation == 0;
+  }
+
   public VoterSet getVoters() {
     return state.getMembership().voters();
   }
@@ -135,7 +145,12 @@ public final class ControllerStateMachine {
         case ControllerRecord.ExpireGroups expiry ->
             GroupProtectionRules.expireGroups(state, expiry);
         case ControllerRecord.SkipIdentifiers skip ->
-            DataLossRules.skipIdentifiers(state, skip.count(), skip.storageNodes());
+            DataLossRules.skipIdentifiers(state, skip.count(), skip.storageNodes(), null);
+        case ControllerRecord.BeginRestore begin -> RestoreRules.beginRestore(state, begin);
+        case ControllerRecord.RestoreGroup restore ->
+            RestoreRules.restoreGroup(state, restore.group());
+        case ControllerRecord.CompleteRestore complete ->
+            RestoreRules.completeRestore(state, complete);
         case ControllerRecord.StartMove move -> MoveRules.startPlannedMove(state, move);
         case ControllerRecord.CompleteVoterChange change ->
             VoterRules.completeChange(state, change);

@@ -10,12 +10,14 @@ import io.onelog.metadata.CommandResult.Status;
 import io.onelog.metadata.NodeDescriptor;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.RestorePoint;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.StreamKind;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** Elections and identifiers without nodes whose commits an operator has given up. */
 public final class DataLossRules {
@@ -97,7 +99,11 @@ public final class DataLossRules {
   /**
    * Starts an election of every shard. The initial streams need their fixed ids, and so come first.
    */
-  static void skipIdentifiers(ControllerState state, int count, List<NodeDescriptor> storageNodes) {
+  static void skipIdentifiers(
+      ControllerState state,
+      int count,
+      List<NodeDescriptor> storageNodes,
+      @Nullable RestorePoint restorePoint) {
     if (state.getNextStreamId() == 0) {
       return;
     }
@@ -113,7 +119,7 @@ public final class DataLossRules {
                 .mapToLong(NodeInfo::incarnation)
                 .reduce(state.retiredIncarnation, Math::max)
             + count;
-    state.skipStreamIds(count);
+    state.skipStreamIds(count, restorePoint);
     List<Integer> storageIds = listStorageIds(metadata);
     for (StreamInfo stream : metadata.getStoredStreams()) {
       state.putStream(

@@ -7,13 +7,16 @@ import io.onelog.core.codec.ClusterVersion;
 import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.log.CommittedLogReader;
 import io.onelog.replication.log.ReplicaLog;
+import io.onelog.replication.log.ShardSnapshot;
 import io.onelog.replication.remote.RemoteIndex;
 import io.onelog.replication.remote.RemoteRange;
+import io.onelog.replication.remote.ReplicaImage;
 import io.onelog.replication.remote.UploadableLog;
 import io.onelog.storage.EntryType;
 import io.onelog.storage.IoClass;
 import io.onelog.storage.SegmentSummary;
 import io.onelog.storage.ShardLog;
+import io.onelog.storage.Snapshot;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
@@ -159,6 +162,45 @@ public final class LeaderUploads implements UploadableLog {
   public void setExpandedRanges(RemoteIndex index, List<RemoteRange> ranges) {
     expandedIndex = index;
     expandedRanges = ranges;
+  }
+
+  @Override
+  public long getSnapshotIndex() {
+    return storedLog.getSnapshotIndex();
+  }
+
+  @Override
+  public void requestSnapshot() {
+    log.getSnapshotWriter().requestSnapshot();
+  }
+
+  @Override
+  public void readImage(Consumer<@Nullable ReplicaImage> callback) {
+    storedLog.readSnapshot(
+        stored -> callback.accept(stored == null || !isLeader() ? null : createImage(stored)));
+  }
+
+  /**
+   * Compaction's copies are entries that no range holds. Other logs need entries only if tiered.
+   */
+  private ReplicaImage createImage(Snapshot stored) {
+    ShardSnapshot snapshot = ShardSnapshot.decode(stored);
+    long firstIndex = stored.index() + 1;
+    if (log.getStateMachine().getRetentionPolicy().keepsCompactedRecords()) {
+      firstIndex = Math.min(firstIndex, storedLog.getFirstIndex());
+    } else if (isTiered()) {
+      firstIndex =
+          Math.clamp(
+              storedLog.getFirstIndex(), snapshot.getRemoteIndex().getLastIndex() + 1, firstIndex);
+    }
+    return new ReplicaImage(
+        stored,
+        snapshot.getEndOffset(),
+        snapshot.getRemoteIndex().startOffset(),
+        firstIndex,
+        storedLog.getEpochHistory().stream()
+            .filter(start -> start.firstIndex() <= stored.index())
+            .toList());
   }
 
   /**

@@ -71,4 +71,13 @@ public interface UploadableLog {
    * retained entries, and starts with a range of level 0.
    */
   void setExpandedRanges(RemoteIndex index, List<RemoteRange> ranges);
+
+  /** Returns the index of the stored snapshot, which is committed. */
+  long getSnapshotIndex();
+
+  /** Makes a snapshot due, unless one is being taken. */
+  void requestSnapshot();
+
+  /** Reads the stored snapshot. {@code callback} gets null if there is none, or it is damaged. */
+  void readImage(Consumer<@Nullable ReplicaImage> callback);
 }

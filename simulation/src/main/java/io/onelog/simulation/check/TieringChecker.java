@@ -18,6 +18,7 @@ import io.onelog.simulation.cluster.SimulatedNode;
 import io.onelog.simulation.history.Coverage;
 import io.onelog.simulation.history.Event;
 import io.onelog.testkit.SimulatedObjectStore;
+import io.onelog.tiering.layout.BackupKeys;
 import io.onelog.tiering.layout.ObjectName;
 import io.onelog.tiering.layout.RangeManifest;
 import io.onelog.tiering.layout.ShardDirectory;
@@ -216,6 +217,13 @@ final class TieringChecker extends Checker {
     }
     Set<String> extraKeys = new TreeSet<>(getObjects().keySet());
     extraKeys.removeIf(key -> key.startsWith("nodes/") || key.startsWith(StoreKeys.OWNERS_PREFIX));
+    // A live stream keeps its latest backups, and a deleted one none.
+    extraKeys.removeIf(key -> key.startsWith(BackupKeys.CONTROLLER_PREFIX));
+    extraKeys.removeIf(
+        key ->
+            key.startsWith(BackupKeys.SHARDS_PREFIX)
+                && metadata.getStoredStreams().stream()
+                    .anyMatch(stream -> key.contains(stream.uuid().toString())));
     for (StreamInfo stream : metadata.getStreams()) {
       // The clients of other streams never stop.
       if (!ClusterShape.TOPICS.contains(stream.name())

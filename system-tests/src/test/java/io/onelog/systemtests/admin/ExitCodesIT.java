@@ -79,6 +79,7 @@ class ExitCodesIT {
       1 1 1 1 3 node set-address 0 127.0.0.1:1 --wait-timeout=0
       1 0 0 0 0 node restore --data-dir=backup
       1 0 0 0 0 cluster init --data-dir=backup
+      2 2 2 2 2 restore --fence
       1 1 1 1 3 cluster start-without 0 --wait-timeout=0
       1 1 1 1 3 node can-stop 0
       1 1 1 1 3 node can-stop 0 --wait --wait-timeout=0

@@ -314,4 +314,8 @@ public final class ClusterNode {
         new ProcessBuilder("sh", "-c", "kill -s %s %d".formatted(signal, process.pid())).start();
     assertThat(kill.waitFor()).as("exit code of kill -s %s for %s", signal, this).isZero();
   }
+
+  public Path getConfigFile() {
+    return getPath("config");
+  }
 }

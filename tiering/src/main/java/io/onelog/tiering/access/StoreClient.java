@@ -8,6 +8,7 @@ import io.onelog.core.object.ObjectStore;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -121,6 +122,38 @@ public final class StoreClient {
           () -> store.deleteObjects(keys, loop::execute, onDeleted, onFailure),
           onFailure);
     }
+  }
+
+  /**
+   * Deletes the keys under {@code prefix} that pass {@code filter}, or none while this node may
+   * not.
+   */
+  public void deleteSelectedObjects(
+      String prefix,
+      Predicate<String> filter,
+      Runnable onSuccess,
+      Consumer<IOException> onFailure) {
+    deleteSelectedObjects(prefix, "", filter, onSuccess, onFailure);
+  }
+
+  private void deleteSelectedObjects(
+      String prefix,
+      String afterKey,
+      Predicate<String> filter,
+      Runnable onSuccess,
+      Consumer<IOException> onFailure) {
+    listKeys(
+        prefix,
+        afterKey,
+        page ->
+            deleteObjects(
+                monitor.mayDelete() ? page.stream().filter(filter).toList() : List.of(),
+                page.size() < ObjectStore.MAX_KEY_COUNT
+                    ? onSuccess
+                    : () ->
+                        deleteSelectedObjects(prefix, page.getLast(), filter, onSuccess, onFailure),
+                onFailure),
+        onFailure);
   }
 
   private record Fingerprint(long sizeBytes, long checksum) {

@@ -1,6 +1,7 @@
 package io.onelog.tiering.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.Environment;
 import io.onelog.core.codec.ClusterVersion;
@@ -11,6 +12,7 @@ import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.RestorePoint;
 import io.onelog.tiering.layout.StoreKeys;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -80,6 +82,11 @@ public final class StoreMonitor {
     return mayDelete;
   }
 
+  /** Returns the generation in which this cluster owns the store. Requires {@link #mayUpload}. */
+  public int getOwnerGeneration() {
+    return StoreKeys.parseOwnerGeneration(requireNonNull(ownerKey));
+  }
+
   /** Returns why the last few checks have failed, or null. */
   public @Nullable String getProblem() {
     return problem;
@@ -131,21 +138,31 @@ public final class StoreMonitor {
   }
 
   private void onOwnersListed(List<String> keys) {
-    String clusterId = view.getMetadata().getClusterId();
+    RestorePoint point = view.getMetadata().getRestorePoint();
     if (keys.isEmpty() && ownerKey != null) {
       failCheck("the store has lost " + ownerKey + "; it was emptied, or is no longer mounted");
+    } else if (keys.isEmpty() && point == null) {
+      claimGeneration(1);
     } else if (keys.isEmpty()) {
-      store.putObjectIfAbsent(
-          StoreKeys.formatOwnerKey(1),
-          clusterId.getBytes(UTF_8),
-          loop::execute,
-          () -> readOwner(StoreKeys.formatOwnerKey(1)),
-          this::failCheck);
+      failCheck("the store has no owner, so this cluster was restored from another one");
+    } else if (point != null
+        && keys.getLast().equals(StoreKeys.formatOwnerKey(point.fenceGeneration()))) {
+      claimGeneration(point.fenceGeneration() + 1);
     } else if (keys.getLast().equals(ownerKey)) {
       checkOwnMarker();
     } else {
       readOwner(keys.getLast());
     }
+  }
+
+  private void claimGeneration(int generation) {
+    String key = StoreKeys.formatOwnerKey(generation);
+    store.putObjectIfAbsent(
+        key,
+        view.getMetadata().getClusterId().getBytes(UTF_8),
+        loop::execute,
+        () -> readOwner(key),
+        this::failCheck);
   }
 
   private void readOwner(String key) {
@@ -155,6 +172,9 @@ public final class StoreMonitor {
           if (ownerId.equals(view.getMetadata().getClusterId())) {
             ownerKey = key;
             checkOwnMarker();
+          } else if (ownerId.equals(StoreKeys.FENCE_OWNER)) {
+            failCheck(
+                "`onelog restore` has taken the store for a new cluster; stop the previous one");
           } else {
             failCheck(
                 "the store belongs to cluster '" + ownerId + "'; give each cluster its own prefix");

@@ -9,6 +9,7 @@ import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.StreamKind;
 import io.onelog.tiering.access.StoreClient;
+import io.onelog.tiering.layout.BackupKeys;
 import io.onelog.tiering.layout.ShardDirectory;
 import io.onelog.tiering.layout.StoreKeys;
 import java.io.IOException;
@@ -69,6 +70,8 @@ public final class DeletedStreamCollector {
           if (key != null) {
             visitKey(prefix, key);
           } else if (prefix.equals(ShardDirectory.STREAMS_PREFIX)) {
+            visitNextStream(BackupKeys.SHARDS_PREFIX, "");
+          } else if (prefix.equals(BackupKeys.SHARDS_PREFIX)) {
             visitNextStream(StoreKeys.DELETIONS_PREFIX, "");
           } else {
             isCollecting = false;
@@ -110,9 +113,12 @@ public final class DeletedStreamCollector {
             client.putVerifiedObject(markerKey, List.of(), onDone, this::onFailure);
           } else if (!markerKeys.isEmpty()
               && markerKeys.getLast().compareTo(markerPrefix + formatTime(expiredMillis)) < 0) {
+            Runnable deleteMarkers =
+                () -> client.deleteObjects(markerKeys, onDone, this::onFailure);
             deleteDirectory(
-                ShardDirectory.STREAMS_PREFIX + directoryName,
-                () -> client.deleteObjects(markerKeys, onDone, this::onFailure));
+                BackupKeys.SHARDS_PREFIX + directoryName,
+                () ->
+                    deleteDirectory(ShardDirectory.STREAMS_PREFIX + directoryName, deleteMarkers));
           } else {
             onDone.run();
           }

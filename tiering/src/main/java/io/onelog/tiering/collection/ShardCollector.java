@@ -20,6 +20,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -36,13 +37,20 @@ public final class ShardCollector {
   private final RangeFinder finder;
   private final UploadableLog log;
   private final ShardDirectory directory;
+  private final LongSupplier backupStartOffset;
   private final NavigableSet<String> missingKeys = new TreeSet<>();
 
   /** Each collection compares the index with one page of keys, which follows this key. */
   private String comparedKey = "";
 
+  /** The objects that end after {@code backupStartOffset} stay, because a restore needs them. */
   public ShardCollector(
-      StoreClient client, RangeFinder finder, UploadableLog log, ShardDirectory directory) {
+      StoreClient client,
+      RangeFinder finder,
+      UploadableLog log,
+      ShardDirectory directory,
+      LongSupplier backupStartOffset) {
+    this.backupStartOffset = backupStartOffset;
     this.client = client;
     this.finder = finder;
     this.log = log;
@@ -80,8 +88,8 @@ public final class ShardCollector {
     listPage(
         "",
         page -> {
-          List<String> expiredKeys =
-              selectKeys(page, name -> name.endOffset() <= index.startOffset());
+          long expiredOffset = Math.min(index.startOffset(), backupStartOffset.getAsLong());
+          List<String> expiredKeys = selectKeys(page, name -> name.endOffset() <= expiredOffset);
           Runnable nextStep;
           if (page.size() < ObjectStore.MAX_KEY_COUNT) {
             comparedKey = "";

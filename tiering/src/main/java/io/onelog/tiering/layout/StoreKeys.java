@@ -15,10 +15,17 @@ public final class StoreKeys {
   public static final String OWNERS_PREFIX = "owners/";
   public static final String DELETIONS_PREFIX = "deletions/";
 
+  /** The owner that a restore writes. The restored cluster then claims the next generation. */
+  public static final String FENCE_OWNER = "fenced by onelog restore";
+
   private StoreKeys() {}
 
   public static String formatOwnerKey(int generation) {
     return String.format(Locale.ROOT, "%s%010d", OWNERS_PREFIX, generation);
+  }
+
+  public static int parseOwnerGeneration(String ownerKey) {
+    return Integer.parseInt(ownerKey.substring(OWNERS_PREFIX.length()));
   }
 
   public static String formatNodeKey(String clusterId, int nodeId) {

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.List;
 
 /** The requests of an {@link ObjectStore}, as blocking calls. Thread-safe. */
-interface BlockingStore {
+public interface BlockingStore {
   void putObject(String key, List<byte[]> parts, boolean mayReplace) throws IOException;
 
   byte[] getObject(String key, long position, int length) throws IOException;

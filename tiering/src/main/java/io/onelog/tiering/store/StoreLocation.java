@@ -45,12 +45,15 @@ public record StoreLocation(URI url, @Nullable URI endpoint, @Nullable String re
 
   /** Returns the store, without any request. Its threads end when they are idle. */
   public ObjectStore openStore(int maxConnections, Duration requestTimeout) {
-    Path directory = getDirectory();
     return new ThreadedObjectStore(
-        directory == null
-            ? new S3Store(this, maxConnections, requestTimeout)
-            : new DirectoryStore(directory),
-        maxConnections,
-        requestTimeout);
+        openBlockingStore(maxConnections, requestTimeout), maxConnections, requestTimeout);
+  }
+
+  /** As {@link #openStore}, for a program without loops. */
+  public BlockingStore openBlockingStore(int maxConnections, Duration requestTimeout) {
+    Path directory = getDirectory();
+    return directory == null
+        ? new S3Store(this, maxConnections, requestTimeout)
+        : new DirectoryStore(directory);
   }
 }

@@ -18,10 +18,12 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
@@ -56,6 +58,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +72,7 @@ public final class ScriptedKafkaClient {
   public static final String GROUP_ID = "scripted";
 
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration RETRY_BACKOFF = Duration.ofMillis(100);
   private static final int TIMEOUT_MS = 5_000;
 
   private final GroupRequests groupRequests = new GroupRequests(GROUP_ID);
@@ -168,11 +172,24 @@ public final class ScriptedKafkaClient {
 
   /** Returns the values from {@code offset} up to the end of the log or the first failed Fetch. */
   public NavigableMap<Long, String> readValues(TopicPartition partition, long offset) {
+    return collectValues(offset, fetchOffset -> fetchPartition(partition, fetchOffset));
+  }
+
+  /**
+   * Returns the values from {@code offset} up to the end of the log. It repeats a Fetch after a
+   * retriable error, and throws after any other, such as {@code OFFSET_OUT_OF_RANGE}.
+   */
+  public NavigableMap<Long, String> readAllValues(TopicPartition partition, long offset) {
+    return collectValues(offset, fetchOffset -> fetchWithRetries(partition, fetchOffset));
+  }
+
+  private static NavigableMap<Long, String> collectValues(
+      long offset, LongFunction<FetchResponseData.PartitionData> fetcher) {
     NavigableMap<Long, String> values = new TreeMap<>();
     long nextOffset = offset;
     for (long fetchOffset = -1; fetchOffset < nextOffset; ) {
       fetchOffset = nextOffset;
-      for (RecordBatch batch : fetchRecords(partition, fetchOffset).batches()) {
+      for (RecordBatch batch : FetchResponse.recordsOrFail(fetcher.apply(fetchOffset)).batches()) {
         for (Record record : batch) {
           values.put(record.offset(), Utils.utf8(record.value()));
         }
@@ -182,7 +199,29 @@ public final class ScriptedKafkaClient {
     return values.tailMap(offset, true);
   }
 
-  private MemoryRecords fetchRecords(TopicPartition partition, long offset) {
+  private FetchResponseData.PartitionData fetchWithRetries(TopicPartition partition, long offset) {
+    long deadlineNanos = simulator.getNowNanos() + TIMEOUT.toNanos();
+    while (true) {
+      simulator.runUntil(() -> getLeaderId(partition) >= 0, TIMEOUT);
+      FetchResponseData.PartitionData result = fetchPartition(partition, offset);
+      boolean isRetriable =
+          Errors.forCode(result.errorCode()).exception() instanceof RetriableException
+              || (result.errorCode() == Errors.NONE.code()
+                  && result.records().sizeInBytes() == 0
+                  && (result.highWatermark() < 0 || offset < result.highWatermark()));
+      if (!isRetriable) {
+        assertSuccess(result.errorCode());
+        return result;
+      }
+      if (simulator.getNowNanos() > deadlineNanos) {
+        throw new Violation(
+            "liveness", "cannot fetch offset=%d of %s: %s".formatted(offset, partition, result));
+      }
+      simulator.runFor(RETRY_BACKOFF);
+    }
+  }
+
+  private FetchResponseData.PartitionData fetchPartition(TopicPartition partition, long offset) {
     var query =
         new FetchRequestData.FetchPartition()
             .setPartition(partition.partition())
@@ -192,10 +231,9 @@ public final class ScriptedKafkaClient {
         new FetchRequestData.FetchTopic().setTopic(partition.topic()).setPartitions(List.of(query));
     var request = new FetchRequestData().setMaxWaitMs(500).setMinBytes(1).setTopics(List.of(topic));
     return this.<FetchResponseData>tryCall(getLeaderId(partition), request, 12)
-        .map(
-            response ->
-                (MemoryRecords) response.responses().getFirst().partitions().getFirst().records())
-        .orElse(MemoryRecords.EMPTY);
+        .map(response -> response.responses().getFirst().partitions().getFirst())
+        .orElse(
+            new FetchResponseData.PartitionData().setErrorCode(Errors.NETWORK_EXCEPTION.code()));
   }
 
   private ProduceResponseData.PartitionProduceResponse produceRecord(

@@ -1,0 +1,82 @@
+package io.onelog.cli.membership;
+
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.cli.client.CommandException;
+import io.onelog.cli.client.ExitCodes;
+import io.onelog.metadata.identity.Declaration;
+import io.onelog.server.config.NodeConfig;
+import io.onelog.server.config.NodeConfigReader;
+import io.onelog.server.config.NodeResources;
+import io.onelog.server.process.BackupDownload;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code onelog restore}. */
+@Command(
+    name = "restore",
+    description = {
+      "Prepares an empty data directory from the latest backup in the object store.",
+      "Run it on every voter and storage node of the new cluster, and then start them. With"
+          + " object_store.read_only it is a rehearsal, which changes nothing in the store."
+    })
+public final class RestoreClusterCommand implements Callable<Integer> {
+  @Option(
+      names = "--config",
+      required = true,
+      paramLabel = "FILE",
+      description = "The new node's TOML file. ONELOG_* variables override its keys.")
+  private Path configFile = Path.of("");
+
+  @Option(
+      names = "--fence",
+      description =
+          "Confirms that the previous cluster may never again write to the store. Required, except in a rehearsal.")
+  private boolean isFenceConfirmed;
+
+  @Spec private CommandSpec spec = CommandSpec.create();
+
+  @Override
+  public Integer call() throws IOException {
+    NodeConfig config =
+        NodeConfigReader.readConfig(configFile, System.getenv(), NodeResources.UNLIMITED);
+    if (!BackupDownload.isPossible(config)) {
+      throw new CommandException(
+          ExitCodes.USAGE,
+          "expected a node with the storage or controller role, and with object_store.url");
+    }
+    if (isFenceConfirmed == config.objectStore().isReadOnly()) {
+      throw new CommandException(
+          ExitCodes.USAGE,
+          "expected either --fence, to replace the previous cluster, or object_store.read_only = true, for a rehearsal");
+    }
+    BackupDownload.Result result = BackupDownload.downloadBackup(config);
+    DataDirectoryOptions.writeDeclaration(
+        requireNonNull(config.dataDirectory()), Declaration.NEW_CLUSTER);
+    PrintWriter output = spec.commandLine().getOut();
+    output.printf(
+        "Node %d will restore cluster %s as of %s, with %d shards.%n",
+        config.nodeId(), result.sourceClusterId(), result.time(), result.shardCount());
+    if (!result.shardsWithoutBackup().isEmpty()) {
+      output.printf(
+          "These shards have no backup, and start empty: %s%n",
+          String.join(", ", result.shardsWithoutBackup()));
+    }
+    output.printf(
+        "Each shard skips %d offsets, so that none is used twice.%n", result.skippedOffsetCount());
+    output.println(
+        isFenceConfirmed
+            ? "The previous cluster can no longer write to the store. Stop its remaining nodes."
+            : "This is a rehearsal. The store is unchanged.");
+    output.printf(
+        "The cluster forms when all of its voters and the storage nodes %s run.%n",
+        result.storageNodeIds());
+    return ExitCodes.OK;
+  }
+}

@@ -1,0 +1,16 @@
+package io.onelog.metadata;
+
+import io.onelog.core.codec.ClusterVersion;
+import io.onelog.core.codec.Since;
+
+/**
+ * The backup from which a cluster was formed.
+ *
+ * @param timeMillis everything that the source had committed at this wall-clock time is restored
+ * @param fenceGeneration the owner generation that fenced the source, and whose successor this
+ *     cluster may claim; 0 for a rehearsal, which never owns the store
+ * @param skippedOffsetCount more offsets than any shard of the source can have used since then
+ */
+@Since(ClusterVersion.V3)
+public record RestorePoint(
+    String sourceClusterId, long timeMillis, int fenceGeneration, long skippedOffsetCount) {}

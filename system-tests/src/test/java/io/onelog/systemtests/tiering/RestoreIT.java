@@ -1,0 +1,165 @@
+package io.onelog.systemtests.tiering;
+
+import static io.onelog.systemtests.cluster.HealthAssertions.awaitNoProblems;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.onelog.systemtests.client.Device;
+import io.onelog.systemtests.client.KafkaClients;
+import io.onelog.systemtests.client.MqttLibrary;
+import io.onelog.systemtests.client.Program;
+import io.onelog.systemtests.cluster.ClusterNode;
+import io.onelog.systemtests.cluster.LocalCluster;
+import io.onelog.systemtests.cluster.MinioServer;
+import io.onelog.systemtests.cluster.TieringTuning;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.junit.jupiter.api.Test;
+
+/** Follows docs/recovery.md with stock clients and a real S3 server. */
+class RestoreIT {
+  private static final Path ROOT =
+      Path.of(System.getProperty("onelog.clusters.directory"), "RestoreIT");
+  private static final Pattern RESTORED_TIME = Pattern.compile(" as of (\\S+),");
+  private static final int RECORD_COUNT = 2000;
+
+  @Test
+  void shouldRestoreRecordsGroupsSessionsUsersAndRevocations() throws Exception {
+    try (MinioServer server = new MinioServer(ROOT.resolve("minio"))) {
+      LocalCluster cluster = new LocalCluster(0, TieringTuning.addTo(server.getNodeEnvironment()));
+      try {
+        cluster.create(ROOT.resolve("cluster"));
+        loseAndRestoreCluster(server, cluster);
+      } finally {
+        cluster.destroy();
+      }
+    }
+  }
+
+  private static void loseAndRestoreCluster(MinioServer server, LocalCluster cluster)
+      throws Exception {
+    KafkaClients clients = new KafkaClients(cluster);
+    TieredTopic topic = new TieredTopic(cluster, "history", Map.of("local.retention.ms", "0"));
+    topic.writeRecords(RECORD_COUNT);
+    topic.waitForEviction();
+    try (Admin admin = clients.createAdmin()) {
+      admin
+          .alterConsumerGroupOffsets(
+              "billing", Map.of(topic.getPartition(), new OffsetAndMetadata(500)))
+          .all()
+          .get();
+    }
+    try (Device device = MqttLibrary.HIVEMQ_5.createDevice("offline")) {
+      device.connect(cluster.getNode(0));
+      device.subscribe(device.getCommandsTopic(), 1);
+    }
+    runCommand(cluster, "publish devices/offline/commands --message=queued");
+    runCommand(cluster, "device revoke stolen");
+    Path password = Files.writeString(ROOT.resolve("password"), "a-password-of-the-test");
+    runCommand(cluster, "user create operator --new-password-file=" + password);
+    Instant requiredTime = Instant.now();
+    waitForBackup(server, cluster.getNode(0), requiredTime);
+
+    for (ClusterNode node : cluster.getNodes()) {
+      node.kill();
+    }
+    assertThat(runRestore(server, cluster.getNode(0), Map.of(), "--fence").errors())
+        .contains("must be empty");
+    for (ClusterNode node : cluster.getNodes()) {
+      node.eraseData();
+      Program.Result result = runRestore(server, node, Map.of(), "--fence");
+      assertThat(parseRestoredTime(result)).isAfter(requiredTime);
+      node.restart();
+    }
+    cluster.awaitRecovery();
+
+    topic.verifyRecords(0);
+    try (Admin admin = clients.createAdmin()) {
+      assertThat(
+              admin
+                  .listConsumerGroupOffsets("billing")
+                  .partitionsToOffsetAndMetadata()
+                  .get()
+                  .get(topic.getPartition())
+                  .offset())
+          .isEqualTo(500);
+    }
+    assertThat(runCommand(cluster, "user list")).contains("operator");
+    assertThatThrownBy(
+            () -> MqttLibrary.HIVEMQ_5.createDevice("stolen").connect(cluster.getNode(1)))
+        .hasStackTraceContaining("CONNACK");
+    try (Device device = MqttLibrary.HIVEMQ_5.createDevice("offline")) {
+      assertThat(device.connect(cluster.getNode(1))).as("session present").isTrue();
+      runCommand(cluster, "publish devices/offline/commands --message=later");
+      assertThat(device.takePayloads(2)).containsExactly("queued", "later");
+      device.publish(device.getReadingsTopic(), 1, "reading");
+    }
+    assertThat(clients.readValues("readings", "offline")).containsExactly("reading");
+
+    // This consumer had read records that the restore has lost.
+    try (KafkaConsumer<String, String> consumer = topic.openConsumer(RECORD_COUNT + 100)) {
+      topic.writeRecords(200);
+      assertThat(KafkaClients.pollValues(consumer, "key", 200).getFirst())
+          .startsWith(RECORD_COUNT + " ");
+    }
+    awaitNoProblems(cluster);
+  }
+
+  /** A rehearsal's download reports the time of the backup. */
+  private static void waitForBackup(MinioServer server, ClusterNode node, Instant requiredTime) {
+    Map<String, String> rehearsal =
+        Map.of(
+            "ONELOG_OBJECT_STORE_READ_ONLY",
+            "true",
+            "ONELOG_DATA_DIR",
+            ROOT.resolve("rehearsal").toString());
+    await("a backup after " + requiredTime)
+        .atMost(LocalCluster.TIMEOUT)
+        .until(() -> parseRestoredTime(runRestore(server, node, rehearsal)).isAfter(requiredTime));
+  }
+
+  private static Instant parseRestoredTime(Program.Result result) {
+    Matcher time = RESTORED_TIME.matcher(result.output());
+    assertThat(result.exitCode() == 0 && time.find()).as("%s", result).isTrue();
+    return Instant.parse(time.group(1));
+  }
+
+  private static Program.Result runRestore(
+      MinioServer server, ClusterNode node, Map<String, String> variables, String... options)
+      throws Exception {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                System.getProperty("onelog.launcher"),
+                "restore",
+                "--config=" + node.getConfigFile()));
+    command.addAll(List.of(options));
+    Map<String, String> environment = new HashMap<>(server.getNodeEnvironment());
+    environment.putAll(variables);
+    try (Program program = new Program(command, environment)) {
+      return program.awaitExit();
+    }
+  }
+
+  private static String runCommand(LocalCluster cluster, String arguments) throws Exception {
+    return String.join(
+        "\n",
+        Program.run(
+            "%s %s %s"
+                .formatted(
+                    System.getProperty("onelog.launcher"),
+                    arguments,
+                    cluster.getNode(0).formatCliOptions())));
+  }
+}

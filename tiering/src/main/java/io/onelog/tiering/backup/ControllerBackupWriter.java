@@ -1,0 +1,105 @@
+package io.onelog.tiering.backup;
+
+import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.state.ControllerStateMachine;
+import io.onelog.tiering.access.StoreClient;
+import io.onelog.tiering.layout.BackupKeys;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes the state of this node's voter to the store. Every voter with a store does so, so the
+ * backups do not depend on which of them leads. It runs on the main loop.
+ */
+public final class ControllerBackupWriter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ControllerBackupWriter.class);
+  private static final int LASTING_FAILURE_COUNT = 3;
+
+  private final EventLoop loop;
+  private final StoreClient client;
+  private final int nodeId;
+  private final Duration interval;
+  private final Supplier<@Nullable ControllerStateMachine> states;
+
+  private boolean isWriting;
+  private long dueAtNanos = Long.MIN_VALUE;
+  private int failureCount;
+  private volatile @Nullable String problem;
+
+  /** {@code states} supplies null unless the voter is current. */
+  public ControllerBackupWriter(
+      EventLoop loop,
+      StoreClient client,
+      int nodeId,
+      Duration interval,
+      Supplier<@Nullable ControllerStateMachine> states) {
+    this.loop = loop;
+    this.client = client;
+    this.nodeId = nodeId;
+    this.interval = interval;
+    this.states = states;
+  }
+
+  /** Returns why the last few backups have failed, or null. Thread-safe. */
+  public @Nullable String getProblem() {
+    return problem;
+  }
+
+  public void startBackupIfDue() {
+    long startNanos = loop.getMonotonicNanos();
+    if (isWriting || startNanos < dueAtNanos || !client.getMonitor().mayUpload()) {
+      return;
+    }
+    ControllerStateMachine state = states.get();
+    if (state == null || state.getMetadata().getSessionStream() == null) {
+      problem = null;
+      return;
+    }
+    isWriting = true;
+    int generation = client.getMonitor().getOwnerGeneration();
+    long timeMillis = loop.getClock().getTimeMillis();
+    String key =
+        BackupKeys.formatControllerKey(
+            generation,
+            state.getMetadata().getIdentifierSkips().size(),
+            state.getVersion(),
+            timeMillis,
+            nodeId);
+    Supplier<byte[]> encoder = state.captureSnapshot();
+    Runnable deleteEarlierBackups =
+        () ->
+            client.deleteSelectedObjects(
+                BackupKeys.CONTROLLER_PREFIX,
+                other -> other.compareTo(key) < 0,
+                () -> onWritten(startNanos),
+                this::onFailure);
+    client.compute(
+        () -> new BackupObject.ControllerSnapshot(generation, timeMillis, encoder.get()).encode(),
+        bytes ->
+            client.putVerifiedObject(key, List.of(bytes), deleteEarlierBackups, this::onFailure),
+        this::onFailure);
+  }
+
+  private void onWritten(long startNanos) {
+    isWriting = false;
+    dueAtNanos = startNanos + interval.toNanos();
+    failureCount = 0;
+    problem = null;
+  }
+
+  private void onFailure(IOException cause) {
+    isWriting = false;
+    // Another voter may delete this backup as obsolete before it is read back.
+    if (++failureCount >= LASTING_FAILURE_COUNT) {
+      if (problem == null) {
+        LOGGER.warn("Cannot back up the controller: {}", cause.toString());
+      }
+      problem = "the controller's backup keeps failing: " + cause;
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package io.onelog.tiering.layout;
+
+import java.util.Locale;
+
+/**
+ * The keys of backups. A later backup has a greater key, and no key is written twice.
+ *
+ * <pre>
+ * controller/OWNER-SKIP_COUNT-VERSION-TIME-NODE_ID                 a snapshot of the controller
+ * backups/ID-UUID/SHARD-GENERATION/OWNER-EPOCH-SEQUENCE/snapshot   a snapshot of the shard
+ * backups/ID-UUID/SHARD-GENERATION/OWNER-EPOCH-SEQUENCE/entries-N  entries that no range holds
+ * backups/ID-UUID/SHARD-GENERATION/OWNER-EPOCH-SEQUENCE/head-TIME  written last
+ * </pre>
+ *
+ * <p>OWNER is the generation of the cluster's key under {@link StoreKeys#OWNERS_PREFIX}.
+ */
+public final class BackupKeys {
+  public static final String CONTROLLER_PREFIX = "controller/";
+  public static final String SHARDS_PREFIX = "backups/";
+  public static final String SNAPSHOT_NAME = "snapshot";
+  public static final String HEAD_NAME = "head";
+
+  private BackupKeys() {}
+
+  /** An accepted loss reuses versions, and raises {@code skipCount}. */
+  public static String formatControllerKey(
+      int ownerGeneration, int skipCount, long version, long timeMillis, int nodeId) {
+    return String.format(
+        Locale.ROOT,
+        "%s%010d-%010d-%019d-%019d-%d",
+        CONTROLLER_PREFIX,
+        ownerGeneration,
+        skipCount,
+        version,
+        timeMillis,
+        nodeId);
+  }
+
+  /** Returns the prefix of all backups of a shard. */
+  public static String formatShardPrefix(ShardDirectory directory) {
+    return SHARDS_PREFIX + directory.getPrefix().substring(ShardDirectory.STREAMS_PREFIX.length());
+  }
+
+  public static String formatBackupPrefix(
+      ShardDirectory directory, int ownerGeneration, int epoch, long sequence) {
+    return String.format(
+        Locale.ROOT,
+        "%s%010d-%010d-%019d/",
+        formatShardPrefix(directory),
+        ownerGeneration,
+        epoch,
+        sequence);
+  }
+
+  public static String formatEntriesName(int partIndex) {
+    return "entries-" + partIndex;
+  }
+
+  public static String formatHeadName(long timeMillis) {
+    return String.format(Locale.ROOT, "%s-%019d", HEAD_NAME, timeMillis);
+  }
+}
