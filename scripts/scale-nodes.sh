@@ -106,10 +106,15 @@ restart_node() {
   start_node "$1"
 }
 
+# A pid alone is no proof: after a node has exited, another process or thread can get its pid.
+is_node_running() {
+  grep --quiet --no-messages --line-regexp "PPid:\s*$$" "/proc/${node_pids[$1]}/status"
+}
+
 check_nodes() {
   local node
   for node in "${!node_pids[@]}"; do
-    kill -0 "${node_pids[node]}" 2>/dev/null || fail "node $node exited by itself; see $output_directory/node-$node.log"
+    is_node_running "$node" || fail "node $node exited by itself; see $output_directory/node-$node.log"
   done
 }
 
@@ -132,6 +137,7 @@ wait_until() {
   local description=$1 deadline=$((SECONDS + START_TIMEOUT_SECONDS))
   shift
   until "$@"; do
+    check_nodes
     ((SECONDS < deadline)) || fail "waited $START_TIMEOUT_SECONDS s for $description"
     sleep 0.2
   done

@@ -15,8 +15,6 @@ import org.junit.jupiter.api.Test;
  * is clean, no node exits by itself, and a returning follower gets in sync.
  */
 class ScaleScenariosIT {
-  private static final int CLUSTER_BASE_PORT = 7070;
-  private static final int PORT_COUNT = 25;
   private static final String SIZES = "--devices=2000 --rate=2000 --groups=1 --warmup=1";
 
   /** The write-ahead log is also the tail cache, so a small one leaves the backlog on disk only. */
@@ -63,13 +61,13 @@ class ScaleScenariosIT {
     Path launcher = Path.of(System.getProperty("onelog.launcher"));
     Path directory = Files.createDirectories(getOutputDirectory(scenario));
     Path outputFile = directory.resolve("scale.log");
-    try (PortReservation ports = PortReservation.acquire(PORT_COUNT)) {
+    try (PortReservation ports = PortReservation.acquire(0)) {
       List<String> command =
           new ArrayList<>(
               List.of(
                   launcher.resolveSibling("../scripts/scale").toString(),
                   scenario,
-                  "--base-port=" + (CLUSTER_BASE_PORT + ports.offset()),
+                  "--base-port=" + ports.getFirstSparePort(),
                   "--data-dir=" + directory,
                   "--output-dir=" + directory));
       command.addAll(List.of((SIZES + " " + options).split(" ")));
@@ -80,7 +78,11 @@ class ScaleScenariosIT {
       builder.environment().put("ONELOG_CLUSTER_SESSION_SHARDS", "6");
       Process script = builder.start();
       try {
-        assertThat(script.waitFor()).as("exit code; see %s", outputFile).isZero();
+        int exitCode = script.waitFor();
+        List<String> lines = Files.readAllLines(outputFile);
+        assertThat(exitCode)
+            .as("exit code after %s; see %s", lines.reversed().stream().limit(2).toList(), outputFile)
+            .isZero();
       } finally {
         script.destroy();
       }

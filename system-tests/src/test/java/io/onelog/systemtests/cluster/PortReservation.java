@@ -13,7 +13,8 @@ import java.util.List;
 public record PortReservation(int offset, ServerSocket lock) implements AutoCloseable {
   private static final List<Integer> BASE_PORTS = List.of(1883, 7070, 8080, 9092);
 
-  // Offsets in this range give disjoint ports, all below Linux's ephemeral range.
+  // The last two digits of the base ports keep clusters of up to 10 nodes disjoint from each other
+  // and from the ports that follow a lock. All are below Linux's ephemeral range.
   private static final int FIRST_OFFSET = 14_000;
   private static final int LAST_OFFSET = 20_000;
   private static final int OFFSET_STEP = 100;
@@ -31,6 +32,11 @@ public record PortReservation(int offset, ServerSocket lock) implements AutoClos
     }
     throw new IOException(
         "no port offset from %d to %d is free".formatted(FIRST_OFFSET, LAST_OFFSET));
+  }
+
+  /** Returns the first of 60 consecutive ports that no cluster of any offset uses. */
+  public int getFirstSparePort() {
+    return offset + 1;
   }
 
   @Override
