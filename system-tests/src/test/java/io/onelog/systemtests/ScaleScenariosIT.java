@@ -81,7 +81,9 @@ class ScaleScenariosIT {
         int exitCode = script.waitFor();
         List<String> lines = Files.readAllLines(outputFile);
         assertThat(exitCode)
-            .as("exit code after %s; see %s", lines.reversed().stream().limit(2).toList(), outputFile)
+            .as(
+                "exit code after %s; see %s",
+                lines.reversed().stream().limit(2).toList(), outputFile)
             .isZero();
       } finally {
         script.destroy();

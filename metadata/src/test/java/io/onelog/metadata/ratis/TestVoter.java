@@ -107,6 +107,14 @@ final class TestVoter implements ConsensusLog.Listener {
     loop.execute(() -> loop.schedulePeriodic(CONFIG.electionTimeout(), () -> append("periodic")));
   }
 
+  boolean hasFlushedEntry() {
+    try {
+      return readField(log, "voter") instanceof RatisVoter voter && voter.getFlushIndex() >= 0;
+    } catch (ReflectiveOperationException failure) {
+      throw new LinkageError(failure.getMessage(), failure);
+    }
+  }
+
   void dropOutgoingMessages() {
     isMuted = true;
   }

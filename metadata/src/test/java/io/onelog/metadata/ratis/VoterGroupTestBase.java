@@ -6,14 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.onelog.core.HostPort;
 import io.onelog.metadata.consensus.ConsensusLog;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -29,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("slow")
 abstract class VoterGroupTestBase {
   static final Map<Integer, Long> FOUNDERS = Map.of(0, 10L, 1, 11L, 2, 12L);
+  private static final int FIRST_PORT = 13_000;
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
 
@@ -38,19 +38,20 @@ abstract class VoterGroupTestBase {
   Path directory;
 
   @BeforeEach
-  void startVoters(@TempDir Path temporaryDirectory) throws IOException {
+  void startVoters(@TempDir Path temporaryDirectory) {
     directory = temporaryDirectory;
+    // A stopped voter could lose an ephemeral port, so each test has its own loopback address.
+    Random random = new Random();
+    String host =
+        "127.%d.%d.%d"
+            .formatted(random.nextInt(1, 255), random.nextInt(255), random.nextInt(1, 255));
     // The last address is that of a node that is no founder.
-    while (addresses.size() <= FOUNDERS.size()) {
-      try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-        HostPort address =
-            new HostPort(socket.getInetAddress().getHostAddress(), socket.getLocalPort());
-        if (!addresses.contains(address)) {
-          addresses.add(address);
-        }
-      }
+    for (int nodeId = 0; nodeId <= FOUNDERS.size(); nodeId++) {
+      addresses.add(new HostPort(host, FIRST_PORT + nodeId));
     }
     FOUNDERS.forEach((nodeId, voterId) -> startVoter(nodeId, voterId, 0));
+    // Once an entry has committed, Ratis ignores the vote of a founder whose log is still empty.
+    waitUntil(() -> voters.values().stream().allMatch(TestVoter::hasFlushedEntry));
   }
 
   /** Stops the voters concurrently, because Ratis takes up to a second to close. */

@@ -140,6 +140,11 @@ class ExitCodesIT {
     assertSuccess("tls create-ca");
     assertSuccess("user create admin --roles=admin --new-password-file=password");
     assertSuccess("publish devices/d/commands --message=1");
+    // An empty listing writes nothing, so it could not fail on an unwritable output.
+    Program.run(
+        "mosquitto_sub -h 127.0.0.1 -p %d -i listed -c -q 1 -t devices/listed/commands -E"
+            .formatted(CLUSTER.getNode(0).getMqttAddress().port()));
+    assertThat(assertSuccess("device list")).contains("listed");
     assertSuccess("node wait");
     ClusterNode node = CLUSTER.getNode(2);
     node.terminate();
