@@ -6,6 +6,7 @@ readonly START_TIMEOUT_SECONDS=180
 declare -rA PORT_INDEXES=([cluster]=0 [mqtt]=1 [kafka]=2 [http]=3)
 
 node_hosts=()
+node_sites=()
 storage_nodes=()
 gateway_nodes=()
 local_nodes=()
@@ -15,6 +16,11 @@ node_pids=()
 # Prints the port of listener $1 of node $2.
 get_port() {
   echo $((options[base-port] + 1 + ${#PORT_INDEXES[@]} * $2 + PORT_INDEXES[$1]))
+}
+
+# Prints the Kafka port of site $1 on storage node $2. These ports follow those of all nodes.
+get_site_port() {
+  echo $((options[base-port] + 1 + ${#PORT_INDEXES[@]} * ${#node_hosts[@]} + options[sites] * $2 + $1))
 }
 
 # Prints the addresses of listener $1 of the nodes $2..., with commas.
@@ -40,6 +46,17 @@ tls = { certificate = "tls/node-$1.pem", key = "tls/node-$1.key", ca = "tls/ca.p
 CONFIG
 }
 
+write_site_config() {
+  local site
+  echo "rack = \"site-${node_sites[$1]}\""
+  (($1 < ${#storage_nodes[@]})) || return 0
+  echo "kafka.site_ports = ["
+  for ((site = 0; site < options[sites]; site++)); do
+    echo "  \"site-$site=$(get_site_port "$site" "$1")\","
+  done
+  echo "]"
+}
+
 write_config() {
   local node=$1 roles='"gateway"' listeners=(cluster mqtt http) listener voter
   if ((node < ${#storage_nodes[@]})); then
@@ -52,6 +69,7 @@ write_config() {
   echo "roles = [$roles]"
   echo "pid_file = \"node-$node.pid\""
   write_security_config "$node"
+  ((options[sites] == 0)) || write_site_config "$node"
   echo "cluster.initial_storage_nodes = ${#storage_nodes[@]}"
   echo "cluster.controllers = ["
   for ((voter = 0; voter < CONTROLLER_COUNT; voter++)); do
@@ -72,13 +90,19 @@ start_node() {
 }
 
 start_local_nodes() {
-  local node
+  local node turn gateway_host_count
+  gateway_host_count=$(count_hosts gateway-hosts)
   IFS=, read -ra node_hosts <<<"${options[storage-hosts]}"
   ((${#node_hosts[@]} >= CONTROLLER_COUNT)) || fail "--storage-hosts needs at least $CONTROLLER_COUNT hosts"
   storage_nodes=("${!node_hosts[@]}")
   mapfile -t -O "${#node_hosts[@]}" node_hosts < <(assign_hosts gateway-hosts "${options[gateways]}")
   for node in "${!node_hosts[@]}"; do
-    ((node < ${#storage_nodes[@]})) || gateway_nodes+=("$node")
+    turn=$node
+    if ((node >= ${#storage_nodes[@]})); then
+      turn=$((${#gateway_nodes[@]} / gateway_host_count))
+      gateway_nodes+=("$node")
+    fi
+    node_sites[node]=$((options[sites] == 0 ? 0 : turn % options[sites]))
     ! is_local_node "$node" || local_nodes+=("$node")
   done
   if [[ -n ${options[tls-dir]} ]] && ((${#local_nodes[@]} > 0)); then

@@ -80,6 +80,7 @@ final class LocalBenchCommand extends AbstractBenchCommand {
     if (clusterOptions.siteCount > 1) {
       runOptions.workloadOptions.setSpansSites();
     }
+    runOptions.workloadOptions.setKeepsSessions();
     Workload workload = runOptions.workloadOptions.createWorkload(kind);
     checkMinimum("--preload", preloadSeconds, 0);
     if (generatorCpus != null) {

@@ -14,17 +14,42 @@ import picocli.CommandLine.Option;
 
 /** Overrides of a standard workload. Each setter corresponds to a command-line option. */
 public final class WorkloadOptions {
+  private static final int KEEP_ALIVE_SECONDS = 60;
+
+  /** Above the longest period, so that a reading makes a PINGREQ unnecessary. */
+  private static final int GRID_KEEP_ALIVE_SECONDS = 120;
+
+  private static final int GRID_RESPONSE_TIMEOUT_SECONDS = 3;
+  private static final int GRID_COMMAND_EXPIRY_SECONDS = 8;
+  private static final int GRID_COMMANDS_PER_DISPATCHER = 25_000;
+  private static final int GRID_MIN_DISPATCHERS = 2;
+
+  @Option(
+      names = "--scale",
+      paramLabel = "FACTOR",
+      description =
+          "Multiplies the default numbers of devices, readings and commands. Default: ${DEFAULT-VALUE}.")
+  private double scale = 1;
+
   @Option(
       names = "--devices",
       paramLabel = "N",
-      description = "Devices, or keys for stream. Default: 36,000; fleet: 2,000,000.")
+      description =
+          "Devices, or keys for stream. Default: 36,000; fleet: 2,000,000; grid: 10,000,000.")
   private @Nullable Integer deviceCount;
+
+  @Option(
+      names = "--offline-devices",
+      paramLabel = "N",
+      description =
+          "Further devices, which subscribe before the run and then stay offline. Default: ${DEFAULT-VALUE}.")
+  private int offlineDeviceCount;
 
   @Option(
       names = "--rate",
       paramLabel = "N",
       description =
-          "Readings per second in total. Default: 200,000; dense: 100,000; a fleet keeps one reading per device per 10 s.")
+          "Readings per second in total. Default: 200,000; dense: 100,000; a fleet or grid keeps the period of each device.")
   private @Nullable Integer rate;
 
   @Option(
@@ -96,16 +121,16 @@ public final class WorkloadOptions {
   @Option(
       names = "--keep-alive",
       paramLabel = "SECONDS",
-      description = "MQTT keep-alive interval. Default: ${DEFAULT-VALUE}.")
-  private int keepAliveSeconds = 60;
+      description = "MQTT keep-alive interval. Default: 60; grid: 120.")
+  private @Nullable Integer keepAliveSeconds;
 
   @Option(
       names = "--response-timeout",
       paramLabel = "SECONDS",
       description =
           "A device closes a connection that answers no CONNECT, PUBLISH or PINGREQ for this long."
-              + " Default: 30 for CONNECT and PINGREQ, and none for PUBLISH.")
-  private int responseTimeoutSeconds;
+              + " Default: 30 for CONNECT and PINGREQ, and none for PUBLISH; grid: 3.")
+  private @Nullable Integer responseTimeoutSeconds;
 
   @Option(
       names = "--reconnect-window-ms",
@@ -132,9 +157,15 @@ public final class WorkloadOptions {
   private boolean spansSites;
 
   @Option(
+      names = "--keep-sessions",
+      description = "Do not delete the devices' sessions at the end, as for a temporary cluster.")
+  private boolean keepsSessions;
+
+  @Option(
       names = "--command-rate",
       paramLabel = "N",
-      description = "Commands per second in total. Default: 2,000; stream: 0.")
+      description =
+          "Commands per second in total. Default: 2,000; stream: 0; grid: one per 80 devices.")
   private @Nullable Integer commandRate;
 
   @Option(
@@ -142,6 +173,20 @@ public final class WorkloadOptions {
       paramLabel = "N",
       description = "Size of a command. Default: ${DEFAULT-VALUE}.")
   private int commandBytes = 128;
+
+  @Option(
+      names = "--command-expiry",
+      paramLabel = "SECONDS",
+      description =
+          "If positive, a command expires this long after it is due. Default: 0; grid: 8.")
+  private @Nullable Integer commandExpirySeconds;
+
+  @Option(
+      names = "--dispatchers",
+      paramLabel = "N",
+      description =
+          "Producers that share the commands. Default: 1; grid: one per 25,000 commands/s, and at least 2.")
+  private @Nullable Integer dispatcherCount;
 
   @Option(
       names = "--broadcast",
@@ -267,6 +312,10 @@ public final class WorkloadOptions {
     spansSites = true;
   }
 
+  void setKeepsSessions() {
+    keepsSessions = true;
+  }
+
   void setTimesByConnection() {
     timesByConnection = true;
   }
@@ -288,11 +337,24 @@ public final class WorkloadOptions {
    */
   public Workload createWorkload(WorkloadKind kind) {
     WorkloadKind.Defaults defaults = kind.getDefaults();
-    int devices = requireNonNullElse(deviceCount, defaults.deviceCount());
+    if (!(scale > 0 && scale <= 100)) {
+      throw new IllegalArgumentException("--scale=" + scale + " must be above 0 and at most 100");
+    }
+    if (scale != 1 && deviceCount != null) {
+      throw new IllegalArgumentException("--scale cannot be combined with --devices");
+    }
+    int unscaledDevices = requireNonNullElse(deviceCount, defaults.deviceCount());
+    int devices = applyScale(unscaledDevices);
+    int commands =
+        requireNonNullElse(commandRate, applyScale(kind.getDefaultCommandRate(unscaledDevices)));
+    boolean isGrid = kind == WorkloadKind.GRID;
+    int defaultDispatchers =
+        Math.max(GRID_MIN_DISPATCHERS, Math.ceilDiv(commands, GRID_COMMANDS_PER_DISPATCHER));
     return new Workload(
         kind,
         devices,
-        requireNonNullElse(rate, kind.getDefaultRate(devices)),
+        offlineDeviceCount,
+        requireNonNullElse(rate, applyScale(kind.getDefaultRate(unscaledDevices))),
         requireNonNullElse(zipfExponent, defaults.zipfExponent()),
         burstWindowMs,
         warmupSeconds,
@@ -305,14 +367,18 @@ public final class WorkloadOptions {
         qos0Percent,
         requireNonNullElse(qos2Percent, Math.min(defaults.qos2Percent(), 100 - qos0Percent)),
         requireNonNullElse(maxInFlight, defaults.maxInFlight()),
-        keepAliveSeconds,
-        responseTimeoutSeconds,
+        requireNonNullElse(keepAliveSeconds, isGrid ? GRID_KEEP_ALIVE_SECONDS : KEEP_ALIVE_SECONDS),
+        requireNonNullElse(responseTimeoutSeconds, isGrid ? GRID_RESPONSE_TIMEOUT_SECONDS : 0),
         reconnectWindowMs,
         reconnectStorm,
         timesByConnection,
         spansSites,
-        requireNonNullElse(commandRate, defaults.commandRate()),
+        keepsSessions,
+        commands,
         commandBytes,
+        requireNonNullElse(commandExpirySeconds, isGrid ? GRID_COMMAND_EXPIRY_SECONDS : 0),
+        requireNonNullElse(
+            dispatcherCount, isGrid && !broadcast ? Math.min(defaultDispatchers, devices) : 1),
         broadcast,
         events,
         mqttSubscriber,
@@ -326,5 +392,9 @@ public final class WorkloadOptions {
         lingerMs,
         batchBytes,
         generator);
+  }
+
+  private int applyScale(int count) {
+    return Math.toIntExact(Math.round(count * scale));
   }
 }

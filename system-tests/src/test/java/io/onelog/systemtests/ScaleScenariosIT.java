@@ -55,6 +55,20 @@ class ScaleScenariosIT {
     assertThat(output).containsPattern("subscriber +[1-9]").containsPattern("commands +6,000 ");
   }
 
+  @Test
+  void shouldAuditGridWithOfflineSessionsThroughLossOfSite() throws Exception {
+    String output =
+        runScenario(
+            "site",
+            "--workload=grid --offline-devices=1000 --dispatcher-hosts=127.0.0.1 --gateways=3 --fault-delay=2 --duration=6");
+
+    assertThat(output)
+        .contains("3000 devices subscribed", "Longest wait of a command in site 2")
+        .containsPattern("outcomes +[1-9]")
+        .containsPattern("Devices: +([1-9][0-9,]*) disconnects, \\1 sessions resumed, 0 lost");
+    assertThat(output.lines().filter(line -> line.startsWith("Fault: STOP"))).hasSize(2);
+  }
+
   /** Returns the output of a successful run. */
   private static String runScenario(String scenario, String options)
       throws IOException, InterruptedException {

@@ -2,9 +2,17 @@ package io.onelog.bench.audit;
 
 import java.util.List;
 
-/** The verdict of the audit, with the totals of each reader. Totals include the warm-up. */
+/**
+ * The verdict of the audit, with the totals of each reader. Totals include the warm-up.
+ *
+ * @param expiredCommandCount commands that were due after the warm-up, and expired on their way
+ */
 public record AuditResult(
-    Totals readings, Totals commands, List<Reader> readers, List<Finding> findings) {
+    Totals readings,
+    Totals commands,
+    long expiredCommandCount,
+    List<Reader> readers,
+    List<Finding> findings) {
 
   /** The senders' totals for one flow. */
   public record Totals(long scheduledCount, long acknowledgedCount) {}

@@ -4,6 +4,7 @@ import io.onelog.bench.audit.AuditResult.Reader;
 import io.onelog.bench.audit.AuditResult.Totals;
 import io.onelog.bench.audit.Ledgers.Gap;
 import io.onelog.bench.audit.Ledgers.GroupLedger;
+import io.onelog.bench.audit.Ledgers.OutcomeLedger;
 import io.onelog.bench.audit.Ledgers.ReceiveLedger;
 import io.onelog.bench.audit.Ledgers.SendLedger;
 import io.onelog.bench.workload.DeviceRange;
@@ -99,38 +100,108 @@ public final class Auditor {
     if (workload.mqttSubscriber()) {
       readers.add(checkReader(Findings.SUBSCRIBER, readings, ledgers.subscriberReadings()));
     }
+    Schedule commandSchedule = plan.createCommandSchedule();
     if (workload.commandRate() > 0) {
-      Flow commands = new Flow(commandsSent, this::getCommandDuplicateLimit, _ -> false);
+      // The devices have checked each omitted command against its deadline.
+      Flow commands =
+          new Flow(
+              commandsSent, this::getCommandDuplicateLimit, _ -> workload.hasExpiringCommands());
       readers.add(checkReader(Findings.COMMANDS, commands, ledgers.commandsReceived()));
     }
     if (!ledgers.outcomesRead().isEmpty()) {
-      readers.add(
-          checkReader(
-              Findings.OUTCOMES,
-              new Flow(commandsSent, _ -> 0, offlineDevices::get),
-              ledgers.outcomesRead()));
-      checkOutcomes(ledgers.outcomesRead().getFirst(), ledgers.commandsReceived());
+      readers.add(checkOutcomes(ledgers.outcomesRead().getFirst(), ledgers.commandsReceived()));
     }
     Totals readingTotals =
         checkSender(Findings.READINGS, plan.createReadingSchedule(), readingsSent);
-    Totals commandTotals =
-        checkSender(Findings.COMMANDS, plan.createCommandSchedule(), commandsSent);
-    return new AuditResult(readingTotals, commandTotals, readers, findings.toList());
+    Totals commandTotals = checkSender(Findings.COMMANDS, commandSchedule, commandsSent);
+    long expiredCount =
+        workload.hasExpiringCommands()
+            ? countExpiredCommands(commandSchedule, ledgers.commandsReceived())
+            : 0;
+    return new AuditResult(readingTotals, commandTotals, expiredCount, readers, findings.toList());
   }
 
-  /** Reports the commands that count as delivered although their device has not received them. */
-  private void checkOutcomes(ReceiveLedger outcomes, List<ReceiveLedger> received) {
+  /** Checks that each command has one outcome, which agrees with what its device has received. */
+  private Reader checkOutcomes(OutcomeLedger outcomes, List<ReceiveLedger> received) {
+    long readCount = 0;
     for (ReceiveLedger ledger : received) {
-      for (int index = 0; index < ledger.devices().getSize(); index++) {
+      int[] receivedCounts = ledger.nextSequences().clone();
+      for (Gap gap : ledger.gaps()) {
+        receivedCounts[gap.device() - ledger.devices().start()] -= gap.end() - gap.start();
+      }
+      for (int index = 0; index < receivedCounts.length; index++) {
         int device = ledger.devices().start() + index;
-        reportRange(
-            Findings.OUTCOMES,
+        int count = outcomes.countOutcomes(device);
+        int sentCount = commandsSent.sentCounts()[device];
+        readCount += count;
+        reportOutcomes(
+            FindingKind.DUPLICATED, outcomes, device, receivedCounts[index], count - sentCount);
+        if (!offlineDevices.get(device)) {
+          reportOutcomes(
+              FindingKind.LOST,
+              outcomes,
+              device,
+              receivedCounts[index],
+              commandsSent.acknowledgedCounts()[device] - count);
+        }
+        int falseDeliveryCount = outcomes.deliveredCounts()[device] - receivedCounts[index];
+        int expiredCount = outcomes.expiredCounts()[device];
+        int falseExpiryCount =
+            Math.min(expiredCount, receivedCounts[index] + expiredCount - sentCount);
+        reportOutcomes(
             FindingKind.WRONG_OUTCOME,
+            outcomes,
             device,
-            ledger.nextSequences()[index],
-            outcomes.nextSequences()[device]);
+            receivedCounts[index],
+            Math.max(falseDeliveryCount, falseExpiryCount));
       }
     }
+    return new Reader(Findings.OUTCOMES, readCount, 0);
+  }
+
+  /** Reports {@code faultCount} faults if it is positive. */
+  private void reportOutcomes(
+      FindingKind fault, OutcomeLedger outcomes, int device, int receivedCount, int faultCount) {
+    if (faultCount > 0 && !unauditedDevices.get(device)) {
+      String example =
+          "%s sent=%d received=%d delivered=%d expired=%d unconfirmed=%d"
+              .formatted(
+                  describeDevice(device),
+                  commandsSent.sentCounts()[device],
+                  receivedCount,
+                  outcomes.deliveredCounts()[device],
+                  outcomes.expiredCounts()[device],
+                  outcomes.unconfirmedCounts()[device]);
+      findings.add(Findings.OUTCOMES, fault, faultCount, example);
+    }
+  }
+
+  private long countExpiredCommands(Schedule schedule, List<ReceiveLedger> received) {
+    long count = 0;
+    for (ReceiveLedger ledger : received) {
+      for (Gap gap : ledger.gaps()) {
+        count += countMeasuredMessages(schedule, gap.device(), gap.start(), gap.end());
+      }
+      for (int index = 0; index < ledger.devices().getSize(); index++) {
+        int device = ledger.devices().start() + index;
+        count +=
+            countMeasuredMessages(
+                schedule,
+                device,
+                ledger.nextSequences()[index],
+                commandsSent.acknowledgedCounts()[device]);
+      }
+    }
+    return count;
+  }
+
+  /** Counts the sequences from {@code start} to {@code end} that are due after the warm-up. */
+  private int countMeasuredMessages(Schedule schedule, int device, int start, int end) {
+    int first = start;
+    while (first < end && schedule.getDueNanos(device, first) < workload.getWarmupNanos()) {
+      first++;
+    }
+    return Math.max(0, end - first);
   }
 
   /** Each QoS 1 retransmission may add one copy; nothing else may. */
@@ -173,7 +244,9 @@ public final class Auditor {
         int next = ledger.nextSequences()[index];
         readCount += next;
         reportRange(scope, FindingKind.CORRUPTED, device, flow.sent().sentCounts()[device], next);
-        if (scope.equals(Findings.COMMANDS) && offlineDevices.get(device)) {
+        if (scope.equals(Findings.COMMANDS)
+            && offlineDevices.get(device)
+            && !workload.hasExpiringCommands()) {
           reportRange(
               scope, FindingKind.UNDELIVERED, device, next, flow.getAcknowledgedEnd(device));
         } else if (!hasEndedEarly && !flow.allowsLoss().test(device)) {

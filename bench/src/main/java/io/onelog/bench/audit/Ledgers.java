@@ -12,7 +12,7 @@ public record Ledgers(
     List<SendLedger> readingsSent,
     List<SendLedger> commandsSent,
     List<ReceiveLedger> commandsReceived,
-    List<ReceiveLedger> outcomesRead,
+    List<OutcomeLedger> outcomesRead,
     List<ReceiveLedger> subscriberReadings,
     List<GroupLedger> groups,
     List<Integer> offlineDevices) {
@@ -50,6 +50,18 @@ public record Ledgers(
    */
   public record ReceiveLedger(
       DeviceRange devices, int[] nextSequences, int[] duplicateCounts, List<Gap> gaps) {}
+
+  /**
+   * The outcomes of the commands, by device.
+   *
+   * @param expiredCounts commands that expired and were never sent
+   * @param unconfirmedCounts commands that expired and may have been sent
+   */
+  public record OutcomeLedger(int[] deliveredCounts, int[] expiredCounts, int[] unconfirmedCounts) {
+    public int countOutcomes(int device) {
+      return deliveredCounts[device] + expiredCounts[device] + unconfirmedCounts[device];
+    }
+  }
 
   /** The sequences of {@code device} from {@code start}, inclusive, to {@code end}, exclusive. */
   public record Gap(int device, int start, int end) {}

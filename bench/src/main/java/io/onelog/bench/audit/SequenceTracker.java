@@ -60,6 +60,11 @@ public final class SequenceTracker {
     return true;
   }
 
+  /** Returns one more than the highest sequence that {@code device} has received. */
+  public int getNextSequence(int device) {
+    return nextSequences[device - devices.start()];
+  }
+
   public ReceiveLedger createLedger() {
     return new ReceiveLedger(
         devices, nextSequences.clone(), duplicateCounts.clone(), List.copyOf(gaps));

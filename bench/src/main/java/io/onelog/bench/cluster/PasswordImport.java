@@ -25,7 +25,7 @@ public final class PasswordImport {
   public static void importPasswords(
       RunPlan plan, String httpAddress, Duration timeout, Consumer<String> progress)
       throws IOException, InterruptedException {
-    int deviceCount = plan.workload().deviceCount();
+    int deviceCount = plan.workload().getOfflineDevices().end();
     try (ApiClient client = new ApiClient(plan.credentials(), timeout)) {
       HttpRequest.Builder request =
           client

@@ -141,8 +141,7 @@ public final class Coordinator {
             statuses ->
                 timeline.getEntries().size() >= secondCount
                     && statuses.stream().allMatch(Status::drained)
-                    && sumCounts(statuses, Counter.COMMANDS_RECEIVED)
-                        >= sumCounts(statuses, Counter.COMMANDS_ACKNOWLEDGED));
+                    && haveCommandsEnded(statuses));
     if (!drained) {
       findings.add(
           Findings.RUN, FindingKind.TIMED_OUT, 1, "a device, exchange or command is pending");
@@ -158,11 +157,28 @@ public final class Coordinator {
       findings.add(Findings.RUN, FindingKind.TIMED_OUT, 1, String.valueOf(e.getMessage()));
       return new long[0];
     }
-    directive = new Directive(Phase.CATCH_UP, directive.startNanos(), endOffsets);
+    directive =
+        new Directive(
+            Phase.CATCH_UP,
+            directive.startNanos(),
+            endOffsets,
+            sumCounts(getStatuses(), Counter.COMMANDS_ACKNOWLEDGED));
     if (!waitWhileProgressing(statuses -> statuses.stream().allMatch(Status::caughtUp))) {
-      findings.add(Findings.RUN, FindingKind.TIMED_OUT, 1, "a group did not reach the end offsets");
+      findings.add(
+          Findings.RUN,
+          FindingKind.TIMED_OUT,
+          1,
+          "a group did not reach the end offsets, or an outcome is pending");
     }
     return endOffsets;
+  }
+
+  private boolean haveCommandsEnded(List<Status> statuses) {
+    long lastDeadlineNanos =
+        directive.startNanos() + workload.getCommandDeadlineNanos(workload.getEndNanos());
+    return sumCounts(statuses, Counter.COMMANDS_RECEIVED)
+            >= sumCounts(statuses, Counter.COMMANDS_ACKNOWLEDGED)
+        || (workload.hasExpiringCommands() && System.nanoTime() - lastDeadlineNanos > 0);
   }
 
   private Report mergeResults(long[] endOffsets, Timeline timeline) throws IOException {

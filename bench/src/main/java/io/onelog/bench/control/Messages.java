@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class Messages {
-  static final int PROTOCOL_VERSION = 5;
+  static final int PROTOCOL_VERSION = 6;
 
   private Messages() {}
 
@@ -38,7 +38,7 @@ final class Messages {
     RUN,
     /** After a timeout only: senders stop, so that the end offsets cover every acknowledgment. */
     STOP_SENDERS,
-    /** Consumers read up to the end offsets. */
+    /** Consumers read up to the end offsets, and the outcome of every command. */
     CATCH_UP,
     /** Workers report their ledgers. */
     FINISH
@@ -55,12 +55,14 @@ final class Messages {
   record Assignment(
       RunPlan plan,
       DeviceRange devices,
+      DeviceRange offlineDevices,
       int producerCount,
       List<Integer> groups,
       List<Integer> scanners,
       long[] startOffsets,
       boolean subscribesToReadings,
-      boolean dispatchesCommands) {}
+      List<Integer> dispatchers,
+      boolean readsOutcomes) {}
 
   /**
    * A worker's state. The flags are the conjunction over its tasks.
@@ -84,8 +86,13 @@ final class Messages {
    *
    * @param startNanos the start of the run on the coordinator's clock, from phase RUN
    * @param endOffsets per partition, the end of the readings topic, from phase CATCH_UP
+   * @param acknowledgedCommandCount the total of all dispatchers, from phase CATCH_UP
    */
-  record Directive(Phase phase, long startNanos, long[] endOffsets) {
+  record Directive(Phase phase, long startNanos, long[] endOffsets, long acknowledgedCommandCount) {
+    Directive(Phase phase, long startNanos, long[] endOffsets) {
+      this(phase, startNanos, endOffsets, 0);
+    }
+
     static Directive createInitial() {
       return new Directive(Phase.PREPARE, 0, new long[0]);
     }

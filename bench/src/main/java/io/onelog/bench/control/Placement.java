@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Divides a run among workers. Worker 0 runs in the coordinator's process. It dispatches the
- * commands, and takes the devices, groups or scanners if no other worker offers that role.
+ * Divides a run among workers. Worker 0 runs in the coordinator's process. It reads the outcomes,
+ * and takes the devices, dispatchers, groups or scanners if no other worker offers that role.
  */
 final class Placement {
   // Below both limits a run needs no child process.
@@ -38,6 +38,9 @@ final class Placement {
         && (workload.groupCount() > 0 || workload.mqttSubscriber())) {
       roles.add(WorkerRole.CONSUMERS);
     }
+    if (!remoteRoles.contains(WorkerRole.DISPATCHERS) && workload.dispatcherCount() > 1) {
+      roles.add(WorkerRole.DISPATCHERS);
+    }
     if (!remoteRoles.contains(WorkerRole.SCANNERS) && workload.scannerCount() > 0) {
       roles.add(WorkerRole.SCANNERS);
     }
@@ -54,6 +57,7 @@ final class Placement {
     Workload workload = plan.workload();
     List<Integer> senders = findWorkers(roles, WorkerRole.DEVICES);
     List<Integer> readers = findWorkers(roles, WorkerRole.CONSUMERS);
+    List<Integer> dispatchers = findWorkers(roles, WorkerRole.DISPATCHERS);
     List<Integer> scanners = findWorkers(roles, WorkerRole.SCANNERS);
     if (workload.hasDevices()
         && Math.ceilDiv(workload.deviceCount(), senders.size()) > maxDevicesPerWorker) {
@@ -62,6 +66,8 @@ final class Placement {
               .formatted(workload.deviceCount(), senders.size(), maxDevicesPerWorker));
     }
     List<DeviceRange> ranges = new DeviceRange(0, workload.deviceCount()).split(senders.size());
+    List<DeviceRange> offlineRanges = workload.getOfflineDevices().split(senders.size());
+    boolean hasCommands = workload.commandRate() > 0;
     List<Assignment> assignments = new ArrayList<>();
     for (int worker = 0; worker < roles.size(); worker++) {
       int senderIndex = senders.indexOf(worker);
@@ -69,12 +75,14 @@ final class Placement {
           new Assignment(
               plan,
               senderIndex < 0 ? DeviceRange.EMPTY : ranges.get(senderIndex),
+              senderIndex < 0 ? DeviceRange.EMPTY : offlineRanges.get(senderIndex),
               Math.ceilDiv(workload.producerCount(), senders.size()),
               selectShare(workload.groupCount(), readers, worker),
               selectShare(workload.scannerCount(), scanners, worker),
               startOffsets,
               worker == readers.getLast() && workload.mqttSubscriber(),
-              worker == 0 && workload.commandRate() > 0));
+              selectShare(hasCommands ? workload.dispatcherCount() : 0, dispatchers, worker),
+              worker == 0 && hasCommands));
     }
     return assignments;
   }

@@ -8,6 +8,7 @@ import io.onelog.bench.control.Messages.Phase;
 import io.onelog.bench.control.Messages.Result;
 import io.onelog.bench.control.Messages.Status;
 import io.onelog.bench.device.DeviceTask;
+import io.onelog.bench.device.OfflineSessionTask;
 import io.onelog.bench.device.SubscriberTask;
 import io.onelog.bench.kafka.ConsumerGroupTask;
 import io.onelog.bench.kafka.OutcomeTask;
@@ -148,9 +149,14 @@ public final class Worker {
     if (assignment.subscribesToReadings()) {
       tasks.add(new SubscriberTask(context));
     }
-    if (assignment.dispatchesCommands()) {
-      tasks.add(ProducerTask.createDispatcher(context));
-      tasks.add(new OutcomeTask(context));
+    for (int dispatcher : assignment.dispatchers()) {
+      tasks.add(ProducerTask.createDispatcher(context, dispatcher));
+    }
+    if (assignment.readsOutcomes()) {
+      tasks.add(new OutcomeTask(context, () -> directive.acknowledgedCommandCount()));
+    }
+    if (assignment.offlineDevices().getSize() > 0) {
+      tasks.add(new OfflineSessionTask(context, assignment.offlineDevices()));
     }
     if (assignment.devices().getSize() == 0) {
       return;

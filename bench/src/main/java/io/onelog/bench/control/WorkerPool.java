@@ -119,7 +119,10 @@ final class WorkerPool implements Closeable {
   private static Process startProcess(WorkerRole role, String coordinator) throws IOException {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(role == WorkerRole.DEVICES ? DEVICE_HEAP_OPTIONS : CONSUMER_HEAP_OPTIONS);
+    command.addAll(
+        role == WorkerRole.DEVICES || role == WorkerRole.DISPATCHERS
+            ? DEVICE_HEAP_OPTIONS
+            : CONSUMER_HEAP_OPTIONS);
     command.addAll(WORKER_JVM_OPTIONS);
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), WORKER_MAIN_CLASS));
     command.addAll(List.of("--coordinator", coordinator, "--role", role.toString()));

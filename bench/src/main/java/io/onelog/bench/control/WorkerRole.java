@@ -8,6 +8,9 @@ public enum WorkerRole {
   DEVICES,
   /** Runs whole consumer groups. */
   CONSUMERS,
+  /** Runs a share of the producers of commands. */
+  DISPATCHERS,
+
   /** Runs a share of the scanners. */
   SCANNERS,
   /** Generates no load; it runs on a broker's machine to report the broker's usage. */

@@ -11,13 +11,18 @@ import io.onelog.bench.audit.Findings;
 import io.onelog.bench.metrics.Counter;
 import io.onelog.bench.task.TaskContext;
 import io.onelog.bench.workload.RunPlan;
+import io.onelog.bench.workload.Workload;
 import java.util.HashSet;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 
 /** The receiver's half of one device's session. It outlives connections. */
 final class CommandReceiver {
+  private static final long CLOCK_TOLERANCE_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(Workload.CLOCK_TOLERANCE_MS);
+
   private final LoopContext context;
   private final int device;
   private final String topic;
@@ -41,10 +46,8 @@ final class CommandReceiver {
     addressesByNanos.put(connectNanos, connection.getAddress());
   }
 
-  /** Subscribes at the device's own QoS, but at least at QoS 1: no command may be lost. */
   void subscribe(MqttClientConnection connection) {
-    int qos = Math.max(1, context.task().plan().workload().getQos(device));
-    connection.write(MqttPackets.createSubscribe(topic, qos));
+    connection.write(MqttPackets.createCommandSubscribe(context.task().plan(), device));
   }
 
   void handlePublish(MqttClientConnection connection, MqttPublishMessage packet) {
@@ -87,6 +90,9 @@ final class CommandReceiver {
       return;
     }
     int sequence = context.commandCodec().getSequence(payload);
+    if (task.plan().workload().hasExpiringCommands()) {
+      checkOmittedCommands(sequence);
+    }
     if (context.commands().recordMessage(device, sequence)) {
       long dueNanos = task.commandSchedule().getDueNanos(device, sequence);
       long nowNanos = task.clock().getElapsedNanos();
@@ -96,6 +102,21 @@ final class CommandReceiver {
               requireNonNull(addressesByNanos.floorEntry(dueNanos)).getValue(), dueNanos, nowNanos);
       context.storm().recordCommand(device, dueNanos, nowNanos);
       task.metrics().increment(Counter.COMMANDS_RECEIVED);
+    }
+  }
+
+  /** Reports the commands before {@code sequence} that are missing and have not expired. */
+  private void checkOmittedCommands(int sequence) {
+    TaskContext task = context.task();
+    for (int omitted = context.commands().getNextSequence(device); omitted < sequence; omitted++) {
+      long deadlineNanos =
+          task.plan()
+              .workload()
+              .getCommandDeadlineNanos(task.commandSchedule().getDueNanos(device, omitted));
+      if (task.clock().getElapsedNanos() < deadlineNanos - CLOCK_TOLERANCE_NANOS) {
+        String example = "device=" + device + " sequence=" + omitted + " had not expired";
+        task.findings().add(Findings.COMMANDS, FindingKind.LOST, 1, example);
+      }
     }
   }
 }

@@ -53,9 +53,9 @@ final class Device implements MqttClientConnection.Listener {
     sendPending();
   }
 
-  void advanceSecond() {
+  void advanceTime(int elapsedMs) {
     if (connection != null) {
-      connection.advanceSecond();
+      connection.advanceTime(elapsedMs);
     }
   }
 
@@ -156,6 +156,9 @@ final class Device implements MqttClientConnection.Listener {
   private void connect() {
     if (!stopped) {
       connection = context.openConnection(index, true, this);
+      if (!hasSession) {
+        connection.suspendResponseTimeout();
+      }
     }
   }
 

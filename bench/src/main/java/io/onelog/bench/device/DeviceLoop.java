@@ -28,7 +28,13 @@ final class DeviceLoop {
 
   private static final long DRAIN_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  private static final int TICK_MS = 1_000;
+
+  /** The resolution of {@code --response-timeout}. */
+  private static final int TIMEOUT_TICK_MS = 200;
+
   private final LoopContext context;
+  private final int tickMs;
   private final DeviceRange range;
   private final List<Device> devices;
   private final ArrivalQueue arrivals;
@@ -42,6 +48,7 @@ final class DeviceLoop {
   DeviceLoop(TaskContext task, Connector connector, DeviceRange range) {
     this.context = LoopContext.create(task, connector, range);
     this.range = range;
+    this.tickMs = task.plan().workload().responseTimeoutSeconds() > 0 ? TIMEOUT_TICK_MS : TICK_MS;
     this.devices =
         IntStream.range(range.start(), range.end())
             .mapToObj(index -> new Device(context, index))
@@ -55,7 +62,7 @@ final class DeviceLoop {
     for (int count = 0; count < MAX_CONCURRENT_HANDSHAKES; count++) {
       startNextDevice();
     }
-    context.connector().schedule(TimeUnit.SECONDS.toNanos(1), this::advanceSecond);
+    context.connector().schedule(TimeUnit.MILLISECONDS.toNanos(tickMs), this::advanceTime);
   }
 
   boolean isReady() {
@@ -146,10 +153,10 @@ final class DeviceLoop {
         });
   }
 
-  private void advanceSecond() {
+  private void advanceTime() {
     if (!stopped) {
-      devices.forEach(Device::advanceSecond);
-      context.connector().schedule(TimeUnit.SECONDS.toNanos(1), this::advanceSecond);
+      devices.forEach(device -> device.advanceTime(tickMs));
+      context.connector().schedule(TimeUnit.MILLISECONDS.toNanos(tickMs), this::advanceTime);
     }
   }
 }

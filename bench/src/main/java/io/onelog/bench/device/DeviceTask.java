@@ -35,6 +35,7 @@ public final class DeviceTask implements LoadTask {
 
   private final EventLoopGroup group;
   private final DeviceRange range;
+  private final boolean keepsSessions;
   private final List<Partition> partitions = new ArrayList<>();
 
   /** Starts to connect the devices in {@code range}. */
@@ -48,6 +49,7 @@ public final class DeviceTask implements LoadTask {
             1,
             Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 3));
     this.range = range;
+    this.keepsSessions = workload.keepsSessions();
     this.group =
         new MultiThreadIoEventLoopGroup(
             loopCount,
@@ -95,6 +97,9 @@ public final class DeviceTask implements LoadTask {
 
   @Override
   public void deleteBrokerState() throws InterruptedException {
+    if (keepsSessions) {
+      return;
+    }
     CountDownLatch remaining = new CountDownLatch(range.getSize());
     for (Partition partition : partitions) {
       partition.connector().schedule(0, () -> partition.devices().deleteSessions(remaining));

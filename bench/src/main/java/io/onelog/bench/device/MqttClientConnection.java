@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One attempt to connect, and then one MQTT connection: handshake, keep-alive and closure. */
 final class MqttClientConnection extends SimpleChannelInboundHandler<MqttMessage> {
-  private static final int RESPONSE_TIMEOUT_SECONDS = 30;
+  private static final int DEFAULT_RESPONSE_TIMEOUT_MS = 30_000;
 
   /** Receives the events of a connection, on its event loop. */
   interface Listener {
@@ -46,10 +46,11 @@ final class MqttClientConnection extends SimpleChannelInboundHandler<MqttMessage
   private boolean closed;
   private boolean awaitingResponse = true;
   private boolean hasTimedOut;
-  private final int responseTimeoutSeconds;
+  private final int responseTimeoutMs;
+  private boolean usesDefaultTimeout;
   private int keepAliveSeconds;
-  private int secondsSinceSend;
-  private int secondsSinceReceive;
+  private int msSinceSend;
+  private int msSinceReceive;
 
   MqttClientConnection(
       TaskContext context, String address, MqttMessage connectPacket, Listener listener) {
@@ -59,7 +60,8 @@ final class MqttClientConnection extends SimpleChannelInboundHandler<MqttMessage
     this.connectPacket = connectPacket;
     this.listener = listener;
     this.keepAliveSeconds = context.plan().workload().keepAliveSeconds();
-    this.responseTimeoutSeconds = context.plan().workload().responseTimeoutSeconds();
+    this.responseTimeoutMs = 1_000 * context.plan().workload().responseTimeoutSeconds();
+    this.usesDefaultTimeout = responseTimeoutMs == 0;
   }
 
   String getAddress() {
@@ -74,11 +76,17 @@ final class MqttClientConnection extends SimpleChannelInboundHandler<MqttMessage
     return hasTimedOut;
   }
 
+  /** Suspends the workload's response timeout until the next PUBLISH. The set-up is a storm. */
+  void suspendResponseTimeout() {
+    usesDefaultTimeout = true;
+  }
+
   /** Call it when a PUBLISH that needs an answer is written. */
   void expectResponse() {
-    if (responseTimeoutSeconds > 0 && !awaitingResponse) {
+    usesDefaultTimeout = responseTimeoutMs == 0;
+    if (responseTimeoutMs > 0 && !awaitingResponse) {
       awaitingResponse = true;
-      secondsSinceReceive = 0;
+      msSinceReceive = 0;
     }
   }
 
@@ -88,7 +96,7 @@ final class MqttClientConnection extends SimpleChannelInboundHandler<MqttMessage
 
   @SuppressWarnings("FutureReturnValueIgnored") // The void promise reports to exceptionCaught.
   void write(MqttMessage packet) {
-    secondsSinceSend = 0;
+    msSinceSend = 0;
     getChannel().write(packet, getChannel().voidPromise());
   }
 
@@ -118,20 +126,19 @@ final class MqttClientConnection extends SimpleChannelInboundHandler<MqttMessage
   }
 
   /** Sends PINGREQ after a keep-alive interval without traffic, and times out responses. */
-  void advanceSecond() {
-    secondsSinceSend++;
-    secondsSinceReceive++;
+  void advanceTime(int elapsedMs) {
+    msSinceSend += elapsedMs;
+    msSinceReceive += elapsedMs;
     if (awaitingResponse) {
-      if (secondsSinceReceive
-          > (responseTimeoutSeconds > 0 ? responseTimeoutSeconds : RESPONSE_TIMEOUT_SECONDS)) {
+      if (msSinceReceive > (usesDefaultTimeout ? DEFAULT_RESPONSE_TIMEOUT_MS : responseTimeoutMs)) {
         hasTimedOut = true;
         abort();
       }
     } else if (isEstablished()
         && keepAliveSeconds > 0
-        && Math.max(secondsSinceSend, secondsSinceReceive) >= keepAliveSeconds) {
+        && Math.max(msSinceSend, msSinceReceive) >= 1_000 * keepAliveSeconds) {
       awaitingResponse = true;
-      secondsSinceReceive = 0;
+      msSinceReceive = 0;
       write(MqttMessage.PINGREQ);
       flush();
     }
@@ -162,7 +169,7 @@ final class MqttClientConnection extends SimpleChannelInboundHandler<MqttMessage
       return;
     }
     awaitingResponse = false;
-    secondsSinceReceive = 0;
+    msSinceReceive = 0;
     if (packet.decoderResult().isFailure()) {
       failProtocol("malformed packet: " + packet.decoderResult().cause());
       return;

@@ -57,6 +57,12 @@ final class MqttPackets {
         .build();
   }
 
+  /** Subscribes at the device's own QoS, but at least at QoS 1: no command may be lost. */
+  static MqttMessage createCommandSubscribe(RunPlan plan, int device) {
+    return createSubscribe(
+        plan.getCommandTopic(device), Math.max(1, plan.workload().getQos(device)));
+  }
+
   static MqttMessage createSubscribe(String filter, int qos) {
     return MqttMessageBuilders.subscribe()
         .messageId(SUBSCRIBE_PACKET_ID)

@@ -100,7 +100,7 @@ public final class SubscriberTask implements LoadTask {
   }
 
   private void advanceSecond() {
-    connection.advanceSecond();
+    connection.advanceTime(1_000);
     connector.schedule(TimeUnit.SECONDS.toNanos(1), this::advanceSecond);
   }
 

@@ -14,8 +14,8 @@ import io.onelog.bench.workload.Workload;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.KafkaException;
@@ -23,19 +23,22 @@ import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the outcomes of the commands, if the broker reports them. It runs in the dispatcher's
+ * Reads the outcomes of the commands, if the broker reports them. It runs in the coordinator's
  * worker.
  */
 public final class OutcomeTask implements LoadTask {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
 
   private final TaskContext context;
+  private final LongSupplier acknowledgedCommandCount;
   private final Thread thread;
   private volatile @Nullable OutcomeTracker tracker;
   private volatile boolean isReady;
   private volatile boolean stopped;
 
-  public OutcomeTask(TaskContext context) {
+  /** {@code acknowledgedCommandCount} returns the total of all workers' dispatchers. */
+  public OutcomeTask(TaskContext context, LongSupplier acknowledgedCommandCount) {
+    this.acknowledgedCommandCount = acknowledgedCommandCount;
     this.context = context;
     thread = context.startThread("bench-outcomes", this::readUntilStopped);
   }
@@ -52,12 +55,16 @@ public final class OutcomeTask implements LoadTask {
 
   @Override
   public boolean isDrained() {
-    Map<Counter, Long> counts = context.metrics().getCounts();
+    return true;
+  }
+
+  @Override
+  public boolean hasReached(long[] endOffsets) {
     Workload workload = context.plan().workload();
-    long expectedCount =
-        counts.getOrDefault(Counter.COMMANDS_ACKNOWLEDGED, 0L)
-            * (workload.broadcast() ? workload.deviceCount() : 1);
-    return tracker == null || counts.getOrDefault(Counter.OUTCOMES_READ, 0L) >= expectedCount;
+    return tracker == null
+        || context.metrics().getCounts().getOrDefault(Counter.OUTCOMES_READ, 0L)
+            >= acknowledgedCommandCount.getAsLong()
+                * (workload.broadcast() ? workload.deviceCount() : 1);
   }
 
   @Override
@@ -84,7 +91,10 @@ public final class OutcomeTask implements LoadTask {
       if (EventSettings.areOutcomesReported(plan)) {
         readOutcomes(
             new OutcomeTracker(
-                plan.getDeviceIdPrefix(), plan.workload().deviceCount(), context.findings()));
+                plan.getDeviceIdPrefix(),
+                plan.workload().deviceCount(),
+                plan.workload().hasExpiringCommands(),
+                context.findings()));
       }
     } catch (InterruptedException | ExecutionException | IOException | KafkaException e) {
       context.findings().add(Findings.OUTCOMES, FindingKind.PROTOCOL_ERROR, 1, e.toString());
@@ -109,7 +119,7 @@ public final class OutcomeTask implements LoadTask {
         for (ConsumerRecord<byte[], byte[]> record : consumer.poll(POLL_TIMEOUT)) {
           int device = outcomes.recordOutcome(record.key(), record.value());
           if (device != OutcomeTracker.NO_DEVICE) {
-            int sequence = outcomes.getLedger().nextSequences()[device] - 1;
+            int sequence = outcomes.getLedger().countOutcomes(device) - 1;
             latency.recordLatency(
                 context.commandSchedule().getDueNanos(device, sequence),
                 context.clock().getElapsedNanos());

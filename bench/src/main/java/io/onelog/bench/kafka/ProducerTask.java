@@ -22,6 +22,7 @@ import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.producer.Producer;
@@ -37,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ProducerTask implements LoadTask {
   private static final long MIN_PARK_NANOS = 200_000;
+  private static final String DEADLINE_HEADER = "mqtt.expires-at";
   private static final String READINGS_STALL_PATH = "producers";
   private static final String COMMANDS_STALL_PATH = "dispatch";
 
@@ -77,13 +79,15 @@ public final class ProducerTask implements LoadTask {
     this.thread = context.startThread("bench-" + name, this::produceUntilStopped);
   }
 
-  /** Starts the producer of all commands. */
-  public static ProducerTask createDispatcher(TaskContext context) {
+  /** Starts the producer with {@code index} among those that share the commands. */
+  public static ProducerTask createDispatcher(TaskContext context, int index) {
     Workload workload = context.plan().workload();
     DeviceRange targets =
         workload.broadcast()
             ? new DeviceRange(RunPlan.BROADCAST_DEVICE, RunPlan.BROADCAST_DEVICE + 1)
-            : new DeviceRange(0, workload.deviceCount());
+            : new DeviceRange(0, workload.deviceCount())
+                .split(workload.dispatcherCount())
+                .get(index);
     return new ProducerTask(context, targets, true);
   }
 
@@ -176,8 +180,17 @@ public final class ProducerTask implements LoadTask {
     byte[] key =
         (broadcasts ? plan.getCommandTopic(device) : plan.getDeviceId(device))
             .getBytes(StandardCharsets.US_ASCII);
+    var record = new ProducerRecord<>(topic, key, codec.encode(device, sequence));
+    if (sendsCommands && plan.workload().hasExpiringCommands()) {
+      long remainingNanos =
+          plan.workload().getCommandDeadlineNanos(dueNanos) - context.clock().getElapsedNanos();
+      long deadlineMs = System.currentTimeMillis() + TimeUnit.NANOSECONDS.toMillis(remainingNanos);
+      record
+          .headers()
+          .add(DEADLINE_HEADER, Long.toString(deadlineMs).getBytes(StandardCharsets.US_ASCII));
+    }
     producer.send(
-        new ProducerRecord<>(topic, key, codec.encode(device, sequence)),
+        record,
         (metadata, failure) -> completeMessage(index, sequence, dueNanos, metadata, failure));
   }
 

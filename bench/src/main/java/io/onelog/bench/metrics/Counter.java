@@ -24,7 +24,7 @@ public enum Counter {
   COMMANDS_ACKNOWLEDGED,
   /** Distinct commands received by devices. */
   COMMANDS_RECEIVED,
-  /** Outcomes of this run's commands that the dispatcher has read. */
+  /** Outcomes of this run's commands that the coordinator has read. */
   OUTCOMES_READ,
   /** Partition assignments that a consumer received after its first. */
   REBALANCES,

@@ -9,14 +9,17 @@ import io.onelog.bench.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The result of a run; {@code --json} writes it unchanged.
  *
- * @param failedGates the labels of the latencies above their gate, and "audit" if it is not clean
+ * @param failedGates the labels of the latencies above their gate, "audit" if it is not clean, and
+ *     "command expiry" if a command expired
  * @param throughput averaged over the seconds after the warm-up and before the drain
  * @param readingCosts by broker thread group, over the same seconds
- * @param latencies of all messages scheduled after the warm-up, however late they ended
+ * @param latencies of all messages scheduled after the warm-up, however late they ended; an expired
+ *     command counts with its expiry interval
  * @param histograms the same latencies in microseconds, in HdrHistogram's Base64 encoding
  * @param longestStallsMs by MQTT address, "reconnecting", "producers" or "dispatch"; also the
  *     longest wait of a command, by {@code Metrics.getCommandPath}
@@ -43,10 +46,20 @@ public record Report(
       Map<Counter, Long> counts,
       List<Timeline.Entry> timeline) {
     Workload workload = plan.workload();
+    if (audit.expiredCommandCount() > 0) {
+      histograms
+          .get(Latency.COMMAND)
+          .recordValueWithCount(
+              TimeUnit.SECONDS.toMicros(workload.commandExpirySeconds()),
+              audit.expiredCommandCount());
+    }
     Map<Latency, LatencySummary> latencies = LatencySummary.summarizeAll(histograms);
     List<String> failedGates = new ArrayList<>();
     if (!audit.isClean()) {
       failedGates.add("audit");
+    }
+    if (audit.expiredCommandCount() > 0) {
+      failedGates.add("command expiry");
     }
     latencies.forEach(
         (latency, summary) -> {

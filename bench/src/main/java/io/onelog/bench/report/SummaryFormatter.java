@@ -57,6 +57,9 @@ public final class SummaryFormatter {
         workload.groupCount(),
         workload.durationSeconds(),
         workload.warmupSeconds());
+    if (workload.offlineDeviceCount() > 0) {
+      output.format("%,d further devices are offline%n", workload.offlineDeviceCount());
+    }
   }
 
   private void appendAudit() {
@@ -67,6 +70,9 @@ public final class SummaryFormatter {
         audit.readings().scheduledCount(),
         audit.commands().acknowledgedCount(),
         audit.commands().scheduledCount());
+    if (report.plan().workload().hasExpiringCommands()) {
+      output.format("Expired:      %,d commands after the warm-up%n", audit.expiredCommandCount());
+    }
     output.format(
         "%-10s %13s %7s %8s %10s %11s %17s%n",
         "Reader", "read", "lost", "skipped", "reordered", "duplicated", "QoS 1 redelivery");

@@ -15,6 +15,7 @@ public interface LoadTask extends AutoCloseable {
 
   /**
    * Returns whether the readings topic was read up to {@code endOffsets}, if this task reads it.
+   * The reader of outcomes returns whether it has all of them.
    */
   default boolean hasReached(long[] endOffsets) {
     return true;

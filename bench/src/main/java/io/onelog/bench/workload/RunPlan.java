@@ -2,6 +2,7 @@ package io.onelog.bench.workload;
 
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntToDoubleFunction;
 
 /**
  * Everything that the workers of one run share.
@@ -58,7 +59,12 @@ public record RunPlan(
         workload.burstWindowMs() == 0
             ? Long.MAX_VALUE
             : TimeUnit.MILLISECONDS.toNanos(workload.burstWindowMs());
-    return new Schedule(workload, workload.rate(), workload.zipfExponent(), phaseLimitNanos, runId);
+    IntToDoubleFunction periods = createZipfPeriods(workload.zipfExponent());
+    if (workload.kind() == WorkloadKind.GRID) {
+      IntToDoubleFunction skew = periods;
+      periods = rank -> findClass(rank).getPeriodSeconds() * skew.applyAsDouble(rank);
+    }
+    return new Schedule(workload, workload.rate(), periods, phaseLimitNanos, runId);
   }
 
   /** Returns the Kafka topic to which the dispatcher writes. */
@@ -77,10 +83,13 @@ public record RunPlan(
   public Schedule createCommandSchedule() {
     if (workload.broadcast()) {
       return new Schedule(
-          workload, (long) workload.commandRate() * workload.deviceCount(), 0, 1, ~runId);
+          workload, (long) workload.commandRate() * workload.deviceCount(), _ -> 1, 1, ~runId);
     }
-    return new Schedule(
-        workload, workload.commandRate(), COMMAND_ZIPF_EXPONENT, Long.MAX_VALUE, ~runId);
+    IntToDoubleFunction periods =
+        workload.kind() == WorkloadKind.GRID
+            ? rank -> findClass(rank) == DeviceClass.RESERVE_CHARGER ? 1 : Double.POSITIVE_INFINITY
+            : createZipfPeriods(COMMAND_ZIPF_EXPONENT);
+    return new Schedule(workload, workload.commandRate(), periods, Long.MAX_VALUE, ~runId);
   }
 
   public PayloadCodec createReadingCodec() {
@@ -91,5 +100,14 @@ public record RunPlan(
 
   public PayloadCodec createCommandCodec() {
     return new RandomPayloadCodec(~runId, workload.commandBytes());
+  }
+
+  private DeviceClass findClass(int rank) {
+    return DeviceClass.findByRank(rank, workload.deviceCount());
+  }
+
+  private static IntToDoubleFunction createZipfPeriods(double exponent) {
+    // StrictMath gives every process the same bits.
+    return rank -> StrictMath.pow(rank + 1, exponent);
   }
 }

@@ -1,12 +1,13 @@
 package io.onelog.bench.workload;
 
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntToDoubleFunction;
 
 /**
  * The open-loop send times of one flow, as elapsed nanoseconds of the run. Immutable.
  *
  * <p>Message {@code sequence} of a device is due at {@code phase + sequence * period}. The period
- * follows from the device's Zipf rank and the phase is pseudo-random. A backlog is therefore just a
+ * follows from the device's rank and the phase is pseudo-random. A backlog is therefore just a
  * count, and a receiver computes latency without a timestamp in the payload.
  *
  * <p>A ramp stretches the first {@code rampNanos / 2} of that schedule to {@code rampNanos}.
@@ -20,16 +21,22 @@ public final class Schedule {
   private final int deviceCount;
   private final long rampNanos;
   private final long endNanos;
-  private final double zipfExponent;
+  private final IntToDoubleFunction relativePeriods;
   private final double shortestPeriodNanos;
   private final long phaseLimitNanos;
   private final long seed;
 
-  Schedule(Workload workload, long rate, double zipfExponent, long phaseLimitNanos, int seed) {
+  /** {@code relativePeriods} maps a rank to its period, which is infinite for no messages. */
+  Schedule(
+      Workload workload,
+      long rate,
+      IntToDoubleFunction relativePeriods,
+      long phaseLimitNanos,
+      int seed) {
     this.deviceCount = workload.deviceCount();
     this.rampNanos = TimeUnit.SECONDS.toNanos(workload.rampSeconds());
     this.endNanos = rate == 0 ? 0 : workload.getEndNanos() - rampNanos / 2;
-    this.zipfExponent = zipfExponent;
+    this.relativePeriods = relativePeriods;
     this.phaseLimitNanos = phaseLimitNanos;
     this.seed = Hashing.mixBits(seed);
     double totalWeight = 0;
@@ -55,6 +62,9 @@ public final class Schedule {
   /** Returns the number of messages of {@code device} in the whole run. */
   public int getMessageCount(int device) {
     long periodNanos = getPeriodNanos(device);
+    if (periodNanos >= MAX_PERIOD_NANOS) {
+      return 0;
+    }
     long activeNanos = Math.max(0, endNanos - getPhaseNanos(device, periodNanos));
     return Math.toIntExact(Math.ceilDiv(activeNanos, periodNanos));
   }
@@ -69,7 +79,6 @@ public final class Schedule {
   }
 
   private double getRelativePeriod(int rank) {
-    // StrictMath gives every process the same bits.
-    return StrictMath.pow(rank + 1, zipfExponent);
+    return relativePeriods.applyAsDouble(rank);
   }
 }

@@ -13,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 public record Workload(
     WorkloadKind kind,
     int deviceCount,
+    int offlineDeviceCount,
     int rate,
     double zipfExponent,
     int burstWindowMs,
@@ -30,8 +31,11 @@ public record Workload(
     boolean reconnectStorm,
     boolean timesByConnection,
     boolean spansSites,
+    boolean keepsSessions,
     int commandRate,
     int commandBytes,
+    int commandExpirySeconds,
+    int dispatcherCount,
     boolean broadcast,
     EventMode events,
     boolean mqttSubscriber,
@@ -45,12 +49,17 @@ public record Workload(
     int lingerMs,
     int batchBytes,
     GeneratorMode generator) {
+  /** The offset between the clocks of two machines that the audit of an expiry allows for. */
+  public static final long CLOCK_TOLERANCE_MS = 500;
+
   private static final int MAX_PAYLOAD_BYTES = 16 << 20;
   private static final int MAX_SECONDS = 7 * 24 * 3600;
 
   /** Throws {@link IllegalArgumentException}, naming the option, if a value is out of range. */
   public Workload {
     checkRange("--devices", deviceCount, 1, 100_000_000);
+    checkRange(
+        "--offline-devices", offlineDeviceCount, 0, kind == WorkloadKind.STREAM ? 0 : 100_000_000);
     checkRange("--rate", rate, 0, 100_000_000);
     if (!(zipfExponent >= 0 && zipfExponent <= 2)) {
       throw new IllegalArgumentException("--zipf-exponent=" + zipfExponent + " is outside 0..2");
@@ -68,6 +77,8 @@ public record Workload(
     checkRange("--reconnect-window-ms", reconnectWindowMs, 0, 3_600_000);
     checkRange("--command-rate", commandRate, 0, kind == WorkloadKind.STREAM ? 0 : 10_000_000);
     checkRange("--command-bytes", commandBytes, RandomPayloadCodec.HEADER_BYTES, MAX_PAYLOAD_BYTES);
+    checkRange("--command-expiry", commandExpirySeconds, 0, MAX_SECONDS);
+    checkRange("--dispatchers", dispatcherCount, 1, broadcast ? 1 : Math.min(1_000, deviceCount));
     checkRange("--groups", groupCount, 0, 1_000);
     checkRange("--consumers-per-group", consumersPerGroup, 1, 1_000);
     checkRange("--fetch-min-bytes", fetchMinBytes, 1, Integer.MAX_VALUE);
@@ -85,6 +96,20 @@ public record Workload(
   /** Returns whether any client reads the readings topic. */
   public boolean hasReaders() {
     return groupCount > 0 || scannerCount > 0;
+  }
+
+  /** Returns the indexes of the devices that subscribe before the run and then stay offline. */
+  public DeviceRange getOfflineDevices() {
+    return new DeviceRange(deviceCount, deviceCount + offlineDeviceCount);
+  }
+
+  public boolean hasExpiringCommands() {
+    return commandExpirySeconds > 0;
+  }
+
+  /** Returns the elapsed time at which a command expires that is due at {@code dueNanos}. */
+  public long getCommandDeadlineNanos(long dueNanos) {
+    return dueNanos + TimeUnit.SECONDS.toNanos(commandExpirySeconds);
   }
 
   /** Returns the elapsed time at which the warm-up ends. */

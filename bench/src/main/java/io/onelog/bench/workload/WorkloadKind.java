@@ -12,6 +12,9 @@ public enum WorkloadKind {
   FLEET_EXACTLY_ONCE(new Defaults(2_000_000, 200_000, 0, 1, 100, 2_000)),
   /** {@link #FLEET} with JSON readings. */
   FLEET_JSON(new Defaults(2_000_000, 200_000, 0, 1, 20, 2_000)),
+  /** Ten million devices of three {@link DeviceClass classes}, and commands that expire. */
+  GRID(new Defaults(10_000_000, 825_000, 0, 1, 20, 125_000)),
+
   /** Idempotent Kafka producers instead of devices; the device count is the number of keys. */
   STREAM(new Defaults(36_000, 200_000, 1, 1, 100, 0));
 
@@ -37,10 +40,17 @@ public enum WorkloadKind {
 
   /** Returns the default total rate. A smaller fleet keeps the rate of each device. */
   public int getDefaultRate(int deviceCount) {
-    if (this == FLEET || this == FLEET_EXACTLY_ONCE || this == FLEET_JSON) {
+    if (this == FLEET || this == FLEET_EXACTLY_ONCE || this == FLEET_JSON || this == GRID) {
       return (int) Math.ceilDiv((long) defaults.rate() * deviceCount, defaults.deviceCount());
     }
     return defaults.rate();
+  }
+
+  /** Returns the default total rate of commands. A smaller grid keeps the rate of each device. */
+  public int getDefaultCommandRate(int deviceCount) {
+    return this == GRID
+        ? (int) Math.ceilDiv((long) defaults.commandRate() * deviceCount, defaults.deviceCount())
+        : defaults.commandRate();
   }
 
   /** Returns the name used on the command line, such as {@code fleet-exactly-once}. */

@@ -11,8 +11,10 @@ import io.onelog.bench.workload.RunPlan;
 import java.util.Collections;
 import java.util.List;
 import org.assertj.core.groups.Tuple;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AuditorTest {
@@ -51,6 +53,35 @@ class AuditorTest {
         run.audit(),
         tuple(Findings.COMMANDS, FindingKind.LOST, 3L),
         tuple(Findings.COMMANDS, FindingKind.UNDELIVERED, 2L));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "3,2,0,",
+    "2,1,2,",
+    "4,1,0,WRONG_OUTCOME",
+    "2,3,0,WRONG_OUTCOME",
+    "3,1,0,LOST",
+    "3,2,1,DUPLICATED"
+  })
+  void shouldCompareOutcomesWithThreeReceivedCommandsOfFive(
+      int deliveredCount, int expiredCount, int unconfirmedCount, @Nullable FindingKind fault) {
+    RecordedRun expiring = new RecordedRun(2, 8);
+    expiring.commands.removeAll(List.of(new Message(0, 1), new Message(0, 4)));
+    expiring.outcomes.add(
+        new Ledgers.OutcomeLedger(
+            new int[] {deliveredCount, 5},
+            new int[] {expiredCount, 0},
+            new int[] {unconfirmedCount, 0}));
+
+    AuditResult result = expiring.audit();
+
+    assertThat(result.expiredCommandCount()).isEqualTo(2);
+    if (fault == null) {
+      assertThat(result.findings()).isEmpty();
+    } else {
+      assertFindings(result, tuple(Findings.OUTCOMES, fault, 1L));
+    }
   }
 
   @Test

@@ -26,15 +26,20 @@ final class RecordedRun {
   final SendLedger readingsSent = createCompleteLedger();
   final List<Message> log = createMessages();
   final List<Message> commands = createMessages();
+  final List<Ledgers.OutcomeLedger> outcomes = new ArrayList<>();
   final List<Integer> offlineDevices = new ArrayList<>();
 
   /** Creates a run whose devices use {@code qos}. */
   RecordedRun(int qos) {
+    this(qos, 0);
+  }
+
+  RecordedRun(int qos, int commandExpirySeconds) {
     plan =
         TestPlans.createPlan(
             WorkloadKind.FLEET,
-            "--devices=2 --rate=10 --warmup=0 --duration=1 --qos0-percent=%d --qos2-percent=%d --command-rate=1"
-                .formatted(qos == 0 ? 100 : 0, qos == 2 ? 100 : 0));
+            "--devices=2 --rate=10 --warmup=0 --duration=1 --qos0-percent=%d --qos2-percent=%d --command-rate=1 --command-expiry=%d"
+                .formatted(qos == 0 ? 100 : 0, qos == 2 ? 100 : 0, commandExpirySeconds));
   }
 
   /** Returns the messages of both devices, alternating, so that message 2n is n of device 0. */
@@ -73,6 +78,7 @@ final class RecordedRun {
   AuditResult audit(GroupTracker... groups) {
     Ledgers ledgers = Ledgers.createEmpty();
     ledgers.readingsSent().add(readingsSent);
+    ledgers.outcomesRead().addAll(outcomes);
     ledgers.offlineDevices().addAll(offlineDevices);
     Arrays.stream(groups).forEach(group -> ledgers.groups().add(group.createLedger()));
     SequenceTracker tracker = new SequenceTracker(Findings.COMMANDS, DEVICES, findings);

@@ -189,11 +189,38 @@ class DeviceTest implements Connector {
         .containsEntry(Counter.SESSIONS_RESUMED, 1L);
   }
 
+  @Test
+  void shouldReportCommandThatIsOmittedBeforeItsDeadline() {
+    startDevice(2, "--command-expiry=600");
+    String topic = context.task().plan().getCommandTopic(0);
+
+    channel.writeInbound(
+        MqttPackets.createPublish(topic, 2, 1, false, context.commandCodec().encode(0, 1)));
+
+    assertThat(getFaults()).containsExactly(FindingKind.LOST);
+  }
+
+  @Test
+  void shouldGiveUpSilentConnectionAfterResponseTimeout() {
+    startDevice(1, "--response-timeout=3");
+    publishReadings(1);
+
+    device.advanceTime(3_000);
+    assertThat(channel.isOpen()).isTrue();
+
+    device.advanceTime(200);
+    assertThat(channel.isOpen()).isFalse();
+  }
+
   private void startDevice(int qos) {
+    startDevice(qos, "--command-expiry=0");
+  }
+
+  private void startDevice(int qos, String option) {
     RunPlan plan =
         TestPlans.createPlan(
             WorkloadKind.DENSE,
-            "--devices=2 --max-in-flight=3 --qos2-percent=" + (qos == 2 ? 100 : 0));
+            option + " --devices=2 --max-in-flight=3 --qos2-percent=" + (qos == 2 ? 100 : 0));
     context = LoopContext.create(TestPlans.createContext(plan), this, new DeviceRange(0, 1));
     device = new Device(context, 0);
     device.start(() -> {});
@@ -238,7 +265,7 @@ class DeviceTest implements Connector {
 
   private void advanceSeconds(int count) {
     for (int second = 0; second < count; second++) {
-      device.advanceSecond();
+      device.advanceTime(1_000);
     }
   }
 

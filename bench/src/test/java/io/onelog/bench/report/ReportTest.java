@@ -71,7 +71,7 @@ class ReportTest {
     AuditResult.Totals totals = new AuditResult.Totals(0, 0);
     return Report.create(
         TestPlans.createPlan(WorkloadKind.DENSE, "--warmup=1 --duration=2"),
-        new AuditResult(totals, totals, List.of(), List.of()),
+        new AuditResult(totals, totals, 0, List.of(), List.of()),
         histograms,
         Map.of(),
         Map.of(),

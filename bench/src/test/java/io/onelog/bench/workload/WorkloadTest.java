@@ -11,7 +11,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.Deflater;
 import org.junit.jupiter.api.Test;
@@ -58,6 +60,30 @@ class WorkloadTest {
     assertThat(countReadings(workload::usesMqtt5)).isCloseTo(500_000, withinPercentage(2));
     assertThat(countReadings(device -> workload.usesMqtt5(device) && workload.getQos(device) == 2))
         .isCloseTo(100_000, withinPercentage(5));
+  }
+
+  @Test
+  void shouldScaleClassesOfGridAndSendCommandsOnlyToFastestClass() {
+    RunPlan grid =
+        TestPlans.createPlan(WorkloadKind.GRID, "--scale=0.002 --warmup=0 --duration=60");
+    Schedule readings = grid.createReadingSchedule();
+    Schedule commands = grid.createCommandSchedule();
+
+    Map<List<Integer>, Long> deviceCounts =
+        IntStream.range(0, grid.workload().deviceCount())
+            .mapToObj(
+                device ->
+                    List.of(readings.getMessageCount(device), commands.getMessageCount(device)))
+            .collect(Collectors.groupingBy(counts -> counts, Collectors.counting()));
+
+    assertThat(deviceCounts)
+        .isEqualTo(Map.of(List.of(60, 15), 1_000L, List.of(6, 0), 4_000L, List.of(1, 0), 15_000L));
+    assertThat(
+            IntStream.range(0, 20_000)
+                .filter(device -> grid.workload().getQos(device) == 2)
+                .map(commands::getMessageCount)
+                .sum())
+        .isEqualTo(3_000);
   }
 
   @Test
