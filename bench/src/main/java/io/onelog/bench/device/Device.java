@@ -128,10 +128,8 @@ final class Device implements MqttClientConnection.Listener {
 
   @Override
   public void onClosed(boolean wasEstablished) {
-    if (connection != null && connection.hasTimedOut()) {
-      context.balancer().recordTimeout(connection.getAddress());
-    } else if (connection != null && !wasEstablished) {
-      context.balancer().recordFailure(connection.getAddress());
+    if (connection != null) {
+      context.balancer().recordClosure(connection, wasEstablished);
     }
     connection = null;
     if (stopped) {

@@ -33,11 +33,10 @@ final class LoadBalancer {
     }
   }
 
-  void recordFailure(String address) {
-    exclusionEndNanos.put(address, System.nanoTime() + EXCLUSION_NANOS);
-  }
-
-  void recordTimeout(String address) {
-    exclusionEndNanos.put(address, System.nanoTime() + TIMEOUT_EXCLUSION_NANOS);
+  void recordClosure(MqttClientConnection connection, boolean wasEstablished) {
+    if (connection.hasTimedOut() || !wasEstablished) {
+      long durationNanos = connection.hasTimedOut() ? TIMEOUT_EXCLUSION_NANOS : EXCLUSION_NANOS;
+      exclusionEndNanos.put(connection.getAddress(), System.nanoTime() + durationNanos);
+    }
   }
 }

@@ -85,7 +85,9 @@ final class OfflineSessionLoop {
 
     private void connectDevice(int device) {
       MqttClientConnection connection = new Attempt(device).connection;
-      connection.suspendResponseTimeout();
+      if (step == Step.SUBSCRIBE) {
+        connection.suspendResponseTimeout();
+      }
       connections.add(connection);
       connector.connect(device, connection);
     }
@@ -142,7 +144,7 @@ final class OfflineSessionLoop {
           pendingCount--;
           connector.schedule(0, Pass.this::startNextDevices);
         } else {
-          balancer.recordFailure(connection.getAddress());
+          balancer.recordClosure(connection, wasEstablished);
           task.metrics().increment(Counter.CONNECT_FAILURES);
           connector.schedule(RETRY_DELAY_NANOS, () -> connectDevice(device));
         }
