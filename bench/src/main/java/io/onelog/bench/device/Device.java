@@ -55,6 +55,10 @@ final class Device implements MqttClientConnection.Listener {
 
   void advanceTime(int elapsedMs) {
     if (connection != null) {
+      // Any packet ends the connection's wait, also one that does not answer the open exchange.
+      if (publisher.isAwaitingReply() && isConnected()) {
+        connection.expectResponse();
+      }
       connection.advanceTime(elapsedMs);
     }
   }

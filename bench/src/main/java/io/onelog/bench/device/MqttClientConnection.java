@@ -81,7 +81,7 @@ final class MqttClientConnection extends SimpleChannelInboundHandler<MqttMessage
     usesDefaultTimeout = true;
   }
 
-  /** Call it when a PUBLISH that needs an answer is written. */
+  /** Starts the response timeout of an open publish, unless a timeout is running. */
   void expectResponse() {
     usesDefaultTimeout = responseTimeoutMs == 0;
     if (responseTimeoutMs > 0 && !awaitingResponse) {

@@ -60,6 +60,10 @@ final class ReadingPublisher {
     return windowStart == dueCount;
   }
 
+  boolean isAwaitingReply() {
+    return windowStart < nextOnConnection;
+  }
+
   /** Resends the open exchanges in their original order, within the broker's Receive Maximum. */
   void resume(MqttClientConnection connection, int receiveMaximum) {
     inFlightLimit = Math.min(states.length, receiveMaximum);

@@ -202,8 +202,9 @@ class DeviceTest implements Connector {
 
   @Test
   void shouldGiveUpSilentConnectionAfterResponseTimeout() {
-    startDevice(1, "--response-timeout=3");
+    startDevice(2, "--response-timeout=3");
     publishReadings(1);
+    reply(PUBREC, 1);
 
     device.advanceTime(3_000);
     assertThat(channel.isOpen()).isTrue();
