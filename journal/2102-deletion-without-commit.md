@@ -14,7 +14,6 @@ acknowledged record as it committed. A replica now takes a log start only up to 
 which failed with a log start of 110 for a first new offset of 100. The random simulator has no checker of its own for this rule.
 
 **Later.** [Entry 2200](2200-deletion-and-count-in-one-commit.md) extends the rule to compacted streams, and [entry 2203](2203-continuing-a-failed-pass.md) covers failed passes.
-`full-wal-blocks-session-deletion` is still open. Each removal takes space that only a checkpoint frees. The controller would have to record the release of a session's hold,
-and holds are one offset per session shard. A preallocated checkpoint would only raise the bound.
+[Entry 2540](2540-deletions-without-space-or-controller.md) extends it to the deletion of sessions.
 
 Main code: 119 lines added, 24 deleted.

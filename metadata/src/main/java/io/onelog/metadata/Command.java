@@ -164,6 +164,19 @@ public sealed interface Command {
   record ReplaceReadIntent(int sessionShardIndex, ReadIntent intent) implements Command {}
 
   /**
+   * Adds a session to {@link ReaderState#deletedSessionIds}. The sender must lead its shard in
+   * {@code leaderEpoch}, so every later leader knows of the deletion from its start.
+   */
+  @Since(ClusterVersion.V3)
+  @TypeId(2150)
+  record AddDeletedSession(ShardId shardId, int leaderEpoch, long sessionId) implements Command {}
+
+  /** Removes the {@link ReaderState#deletedSessionIds} whose deletion their shard has committed. */
+  @Since(ClusterVersion.V3)
+  @TypeId(2151)
+  record RemoveDeletedSessions(List<Long> sessionIds) implements Command {}
+
+  /**
    * Gives the offsets of shards in {@link ReaderState#uncountedShardIds}. The result's value is the
    * number of records that the removed groups had not read in them.
    *

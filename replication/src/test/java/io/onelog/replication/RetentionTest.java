@@ -239,6 +239,51 @@ class RetentionTest {
         .containsExactly(new UnreadRecords("group billing", SHARD.streamId(), 877));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldCountRecordsDeletedWithoutControllerIfLeaderCrashes(boolean needsSnapshot) {
+    TestCluster separate = new TestCluster(Options.DEFAULT.withSeparateController());
+    int firstLeaderId = separate.getLeaderId();
+    List<Integer> replicaIds = separate.getShard().replicas();
+    separate.writeBatches(100);
+    separate
+        .getCluster()
+        .getMetadataCluster()
+        .executeCommand(
+            firstLeaderId,
+            new Command.CommitOffsets(
+                "billing", -1, Map.of(SHARD, new CommittedOffset(123, -1, ""))));
+    separate.runFor(SEVERAL_CHECKS);
+    replicaIds.forEach(nodeId -> separate.partitionNode(nodeId, SEPARATE_VOTER_IDS));
+    separate.runFor(SEVERAL_CHECKS);
+
+    for (long offset : List.of(200L, 700L)) {
+      separate.getReplica(firstLeaderId).advanceLogStart(offset, _ -> {});
+      separate.runUntil(() -> separate.getReplica(firstLeaderId).getLogStartOffset() == offset);
+    }
+    ShardLog log = separate.getNode(firstLeaderId).store().openLog(SHARD);
+    long deletionIndex = log.getLastIndex();
+    separate.runUntil(
+        () -> {
+          separate.tryWrite(separate.getReplica(firstLeaderId));
+          return !needsSnapshot || log.getSnapshotIndex() > deletionIndex;
+        });
+    separate.runFor(SEVERAL_CHECKS);
+    replicaIds.forEach(separate::crashNode);
+    replicaIds.forEach(separate.getCluster()::startNode);
+    separate.getSimulator().getNetwork().heal();
+    separate.waitForWritableLeader().advanceLogStart(1000, _ -> {});
+    separate.runFor(SEVERAL_CHECKS);
+
+    assertThat(
+            separate
+                .getCluster()
+                .getMetadata()
+                .getReaders()
+                .listUnreadRecords(UnreadTotal.Cause.RECORDS_DELETED))
+        .containsExactly(new UnreadRecords("group billing", SHARD.streamId(), 877));
+  }
+
   @Test
   void shouldCountUnreadRecordsOfReleasedGroup() {
     cluster.writeBatches(100);
@@ -340,17 +385,6 @@ class RetentionTest {
     cluster.runFor(SEVERAL_CHECKS);
 
     assertThat(nodeIds).anyMatch(nodeId -> cluster.getReplica(nodeId).isWritable());
-  }
-
-  @Test
-  void shouldAcceptRemovalAfterRemovalsHaveFilledWal() {
-    fillWalWithRemovals(true);
-
-    cluster.runFor(SEVERAL_CHECKS);
-
-    expectFailure(
-        "full-wal-blocks-session-deletion",
-        () -> assertThat(nodeIds).anyMatch(id -> cluster.getReplica(id).isAvailableForRemovals()));
   }
 
   /** A log-start entry that deletes nothing stands for the entry that removes a session. */

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
 import io.onelog.replication.RetentionGuard;
+import io.onelog.session.server.shard.leader.SessionAdministration;
+import io.onelog.session.server.shard.leader.SessionShard;
 import io.onelog.session.testing.Device;
 import io.onelog.session.testing.InMemoryShard;
 import io.onelog.session.testing.SessionCluster;
@@ -56,6 +58,35 @@ class RetentionHoldTest {
     cluster.setMessageExpiry(COMMANDS, 1);
 
     assertThat(limitLogStart(SOURCE, 100)).isEqualTo(100);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 3", "1, 100", "20, 3", "20, 100"})
+  void shouldReleaseHoldsOfSessionsDeletedWhileShardCannotWrite(
+      int sessionCount, long messageCount) {
+    List<Device> devices = createOfflineSessions(sessionCount, TOPIC);
+    produceMessages(TOPIC, messageCount, MessageProperties.NO_EXPIRY);
+    cluster.activateNewestVersion();
+    List<InMemoryShard> shards =
+        IntStream.range(0, sessionCount)
+            .mapToObj(index -> cluster.getSessionShard("d" + index))
+            .toList();
+    shards.forEach(shard -> shard.setWritable(false));
+
+    for (int index = 0; index < sessionCount; index++) {
+      assertThat(limitLogStart(SOURCE, messageCount)).isZero();
+      List<SessionAdministration.Report> reports = new ArrayList<>();
+      ((SessionShard) shards.get(index).getLeaderStateMachine())
+          .getAdministration()
+          .applyAction("d" + index, SessionAdministration.Action.DELETE, 0, reports::add, () -> {});
+      cluster.runForSeconds(1);
+      assertThat(reports).singleElement().matches(report -> report.session() != null);
+    }
+
+    assertThat(limitLogStart(SOURCE, messageCount)).isEqualTo(messageCount);
+    cluster.failOver(shards.getFirst(), 0);
+    shards.forEach(shard -> shard.setWritable(true));
+    assertThat(devices).noneMatch(device -> device.connect(0).session.sessionPresent());
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.UnreadRecords;
 import io.onelog.metadata.UnreadTotal;
+import io.onelog.replication.Replica;
 import io.onelog.simulation.client.kafka.ScriptedKafkaClient;
 import io.onelog.simulation.cluster.Draws;
 import io.onelog.simulation.cluster.SimulatedNode;
@@ -33,7 +34,7 @@ final class UnreadReportScenario extends FocusedScenario {
 
   @Override
   void runSteps() {
-    int expiredCount = expireRecordsAsLeaderFails();
+    int expiredCount = deleteRecordsWithoutController(expireRecordsAsLeaderFails());
     TopicPartition partition = createStream("invoices");
     String topic = partition.topic();
     int committedOffset = random.nextInt(10);
@@ -86,6 +87,27 @@ final class UnreadReportScenario extends FocusedScenario {
     simulation.recover();
     waitForTotal(UnreadTotal.Cause.RECORDS_DELETED, unreadCount);
     return unreadCount;
+  }
+
+  /** Returns {@code earlierCount} plus the number of records that it has deleted unread. */
+  private int deleteRecordsWithoutController(int earlierCount) {
+    TopicPartition partition = createStream("orders");
+    int unreadCount = random.nextInt(2, 10);
+    appendValues(partition, unreadCount);
+    kafka.commitOffset(partition.topic(), 0);
+    simulator.runFor(SETTLE_DURATION);
+    SimulatedNode leader = requireNonNull(cluster.findNode(kafka.getLeaderId(partition.topic())));
+    Replica replica = requireNonNull(leader.getReplica(cluster.getShardId(partition)));
+    stopNodes(cluster.getNodes(NodeRole.CONTROLLER));
+    simulator.runFor(SETTLE_DURATION);
+    for (long offset : List.of(1L, (long) unreadCount)) {
+      replica.advanceLogStart(offset, _ -> {});
+      simulator.runUntil(() -> replica.getLogStartOffset() == offset, Duration.ofMinutes(1));
+    }
+    stopNodes(List.of(leader));
+    simulation.recover();
+    waitForTotal(UnreadTotal.Cause.RECORDS_DELETED, earlierCount + unreadCount);
+    return earlierCount + unreadCount;
   }
 
   private void waitForTotal(UnreadTotal.Cause cause, long expectedCount) {

@@ -226,6 +226,9 @@ public final class ControllerStateMachine {
           storeReaders(ReadIntentRules.extendIntents(state.getReaders(), extend));
       case Command.ReplaceReadIntent replace ->
           storeReaders(ReadIntentRules.replaceIntent(state.getReaders(), replace));
+      case Command.AddDeletedSession add -> ShardRules.addDeletedSession(state, nodeId, add);
+      case Command.RemoveDeletedSessions remove ->
+          storeReaders(DeletedSessionRules.removeSessions(state.getReaders(), remove));
       case Command.CountRemovedGroups count -> state.unreadReports.countRemovedGroups(state, count);
       case Command.ReportUnreadDeletions report -> state.unreadReports.addDeletions(state, report);
       case Command.SaveTimeline save -> {

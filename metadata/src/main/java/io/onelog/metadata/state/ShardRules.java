@@ -45,9 +45,7 @@ final class ShardRules {
   static CommandResult resignLeadership(
       ControllerState state, int nodeId, Command.ResignLeadership command) {
     ShardInfo shard = state.getShard(command.shardId());
-    if (shard == null
-        || shard.leaderId() != nodeId
-        || shard.leaderEpoch() != command.leaderEpoch()) {
+    if (shard == null || !isLeader(shard, nodeId, command.leaderEpoch())) {
       return createNotLeaderFailure(nodeId, command.shardId(), command.leaderEpoch());
     }
     state.putShard(command.shardId(), shard.withElection(command.successorId(), nodeId));
@@ -57,14 +55,33 @@ final class ShardRules {
   static CommandResult raiseLogStart(
       ControllerState state, int nodeId, Command.RaiseLogStart command) {
     ShardInfo shard = state.getShard(command.shardId());
-    if (shard == null
-        || shard.leaderId() != nodeId
-        || shard.leaderEpoch() != command.leaderEpoch()) {
+    if (shard == null || !isLeader(shard, nodeId, command.leaderEpoch())) {
       return createNotLeaderFailure(nodeId, command.shardId(), command.leaderEpoch());
     }
     UnreadReports.countDeletion(state, shard.minLogStartOffset(), command);
     state.putShard(command.shardId(), shard.withMinLogStartOffset(command.offset()));
     return CommandResult.OK;
+  }
+
+  static CommandResult addDeletedSession(
+      ControllerState state, int nodeId, Command.AddDeletedSession command) {
+    ShardInfo shard = state.getShard(command.shardId());
+    if (shard == null || !isLeader(shard, nodeId, command.leaderEpoch())) {
+      return createNotLeaderFailure(nodeId, command.shardId(), command.leaderEpoch());
+    }
+    if (state.getReaders().deletedSessionIds().size() >= DeletedSessionRules.MAX_SESSION_COUNT) {
+      return CommandResult.createFailure(
+          Status.CONFLICT,
+          "maxSessionCount="
+              + DeletedSessionRules.MAX_SESSION_COUNT
+              + " deletions await disk space");
+    }
+    state.setReaders(DeletedSessionRules.addSession(state.getReaders(), command));
+    return CommandResult.OK;
+  }
+
+  private static boolean isLeader(ShardInfo shard, int nodeId, int leaderEpoch) {
+    return shard.leaderId() == nodeId && shard.leaderEpoch() == leaderEpoch;
   }
 
   private static CommandResult createNotLeaderFailure(

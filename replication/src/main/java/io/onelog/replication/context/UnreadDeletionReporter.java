@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.SequencedMap;
 
 /**
- * Reports the records that one loop has deleted unread without the controller, one report at a
+ * Reports the records that one loop has deleted unread before cluster version 3, one report at a
  * time.
  */
 public final class UnreadDeletionReporter {

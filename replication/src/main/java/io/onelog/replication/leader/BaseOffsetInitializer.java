@@ -4,6 +4,7 @@ import io.onelog.metadata.BaseOffset;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.log.ReplicaLog;
+import io.onelog.replication.log.UnreportedDeletions;
 
 /**
  * Moves the empty log of a shard to its {@link BaseOffset} before the first leader becomes ready.
@@ -38,7 +39,7 @@ final class BaseOffsetInitializer {
     // After a wait, only the commit of an entry makes the leader check its readiness again.
     if (isWaiting || log.getLogStartOffset() < base.offset()) {
       leaderState.skipOffsets(base.offset());
-      leaderState.appendLogStart(base.offset());
+      leaderState.appendLogStart(base.offset(), UnreportedDeletions.EMPTY);
     }
     return true;
   }

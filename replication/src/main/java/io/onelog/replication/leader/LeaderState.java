@@ -4,13 +4,14 @@ import static io.onelog.core.Invariants.checkInvariant;
 
 import io.onelog.core.time.AppendTime;
 import io.onelog.metadata.ShardInfo;
-import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.StreamKind;
 import io.onelog.replication.ResultCallback;
 import io.onelog.replication.RetentionGuard;
 import io.onelog.replication.ShardStateMachine;
 import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.context.ReplicationEvent;
 import io.onelog.replication.log.ReplicaLog;
+import io.onelog.replication.log.UnreportedDeletions;
 import io.onelog.replication.protocol.Ack;
 import io.onelog.replication.round.RoundClock;
 import io.onelog.storage.Entry;
@@ -153,7 +154,7 @@ public final class LeaderState {
   }
 
   boolean mayUseReserve() {
-    return storedLog.getShardId().streamId() == StreamInfo.SESSION_STREAM_ID;
+    return StreamKind.fromStreamId(storedLog.getShardId().streamId()).isInternal();
   }
 
   boolean hasDiskSpace() {
@@ -203,9 +204,9 @@ public final class LeaderState {
     logStartCommitter.commitLogStart(offset, List.of(), callback);
   }
 
-  void commitLogStartEntry(long offset, ResultCallback callback) {
+  void commitLogStartEntry(long offset, UnreportedDeletions deletions, ResultCallback callback) {
     flushStateMachine();
-    commitWaiters.addWaiter(appendLogStart(offset), context.getTickNanos(), callback);
+    commitWaiters.addWaiter(appendLogStart(offset, deletions), context.getTickNanos(), callback);
   }
 
   /**
@@ -233,9 +234,12 @@ public final class LeaderState {
     commitWaiters.addWaiter(appendControlEntry(type, state), context.getTickNanos(), callback);
   }
 
-  long appendLogStart(long offset) {
+  /** {@code deletions} must be empty unless cluster version 3 is active. */
+  long appendLogStart(long offset, UnreportedDeletions deletions) {
+    ByteBuffer suffix = deletions.isEmpty() ? NO_BYTES.duplicate() : deletions.encode();
     return appendControlEntry(
-        EntryType.LOG_START, ByteBuffer.allocate(Long.BYTES).putLong(0, offset));
+        EntryType.LOG_START,
+        ByteBuffer.allocate(Long.BYTES + suffix.remaining()).putLong(offset).put(suffix).flip());
   }
 
   LogStartCommitter getLogStartCommitter() {
@@ -313,7 +317,7 @@ public final class LeaderState {
     lostOffsetSearch.onTick();
     baseOffsetInitializer.retryIfWaiting();
     damagedLogRecovery.onTick();
-    logStartCommitter.logMissingLogStart();
+    logStartCommitter.onTick();
     leaderTransfer.onTick(hasDiskSpace(), !ready && !log.getDriver().isCurrent());
     advanceCommit();
     int failedCount = confirmations.failExpired(context::isResponseOverdue);

@@ -5,6 +5,7 @@ import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.ReaderState;
+import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.UnreadPosition;
 import io.onelog.metadata.UnreadRecords;
@@ -14,6 +15,7 @@ import io.onelog.replication.ResultCallback;
 import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.context.ReplicationEvent;
 import io.onelog.replication.log.ReplicaLog;
+import io.onelog.replication.log.UnreportedDeletions;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -26,7 +28,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A log-start entry commits a deletion, with two exceptions that the controller commits. One is
  * a shard without a responsive member, whose follower may need the space to become one. The other
- * is a deletion of unread records, so that no crash separates it from its count.
+ * is a deletion of unread records, so that no crash separates it from its count. Without the
+ * controller, the entry carries the readers' positions, and any later leader reports them.
  */
 final class LogStartCommitter {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogStartCommitter.class);
@@ -61,6 +64,9 @@ final class LogStartCommitter {
   /** The end of the last counted deletion, which a concurrent one may overlap. */
   private long countedEndOffset;
 
+  /** The greatest log start that the controller has accepted from this leader. */
+  private long raisedOffset;
+
   private int inFlightCommandCount;
   private boolean isClosed;
 
@@ -94,19 +100,27 @@ final class LogStartCommitter {
     List<UnreadPosition> positions =
         context.getVersionGate().isActive(ClusterVersion.V3) ? deletion.listPositions() : List.of();
     if (dependsOnController() || (!positions.isEmpty() && canUseController())) {
-      submitCommand(
-          deletion,
-          new Command.RaiseLogStart(
-              log.getShardId(), leaderState.getEpoch(), deletion.endOffset(), positions),
-          callback);
+      reportDeletions(
+          isReported -> {
+            if (isReported) {
+              commitThroughController(deletion, positions, callback);
+            } else {
+              callback.onResult(false);
+            }
+          });
     } else if (!positions.isEmpty() && !isCompactionCommitted()) {
       context.getLoop().execute(() -> callback.onResult(false));
     } else {
+      UnreportedDeletions unreported = listUnreportedDeletions();
       leaderState.commitLogStartEntry(
           deletion.endOffset(),
+          positions.isEmpty()
+              ? unreported
+              : unreported.withDeletion(
+                  new UnreportedDeletions.Deletion(deletion.endOffset(), positions)),
           isCommitted -> {
             if (isCommitted) {
-              countDeletion(deletion, true);
+              countDeletion(deletion, positions.isEmpty());
             }
             callback.onResult(isCommitted);
           });
@@ -114,12 +128,18 @@ final class LogStartCommitter {
   }
 
   /**
-   * Logs a start that only the controller has committed. Until then no replica's state is current.
+   * Reports the log's deletions, and logs what only the controller has committed: a count, or a
+   * start, until which no replica's state is current.
    */
-  void logMissingLogStart() {
+  void onTick() {
+    boolean hasDeletions = !log.getDriver().getUnreportedDeletions().isEmpty();
+    if (hasDeletions && !hasCommandInFlight() && canUseController()) {
+      reportDeletions(_ -> {});
+    }
     if (leaderState.isReady()
-        && log.getDriver().getAppliedLogStartOffset() < log.getLogStartOffset()) {
-      leaderState.commitLogStartEntry(log.getLogStartOffset(), _ -> {});
+        && (log.getDriver().getAppliedLogStartOffset() < log.getLogStartOffset()
+            || (hasDeletions && listUnreportedDeletions().isEmpty()))) {
+      leaderState.commitLogStartEntry(log.getLogStartOffset(), listUnreportedDeletions(), _ -> {});
     }
   }
 
@@ -139,28 +159,67 @@ final class LogStartCommitter {
     return log.getStateMachine().getRetentionPolicy().getCompactionIndex() <= log.getCommitIndex();
   }
 
-  private void submitCommand(
-      Deletion deletion, Command.RaiseLogStart command, ResultCallback callback) {
+  private UnreportedDeletions listUnreportedDeletions() {
+    ShardInfo shard = context.getMetadata().getShard(log.getShardId());
+    return log.getDriver()
+        .getUnreportedDeletions()
+        .withoutCounted(Math.max(raisedOffset, shard == null ? 0 : shard.minLogStartOffset()));
+  }
+
+  /** The controller counts nothing below its log start, so it needs the deletions in order. */
+  private void reportDeletions(ResultCallback callback) {
+    List<UnreportedDeletions.Deletion> deletions = listUnreportedDeletions().deletions();
+    if (deletions.isEmpty()) {
+      callback.onResult(true);
+      return;
+    }
+    raiseLogStart(
+        deletions.getFirst().endOffset(),
+        deletions.getFirst().positions(),
+        isRaised -> {
+          if (isRaised && !isClosed) {
+            reportDeletions(callback);
+          } else {
+            callback.onResult(false);
+          }
+        });
+  }
+
+  private void commitThroughController(
+      Deletion deletion, List<UnreadPosition> positions, ResultCallback callback) {
+    raiseLogStart(
+        deletion.endOffset(),
+        positions,
+        isRaised -> {
+          if (isRaised) {
+            countDeletion(deletion, positions.isEmpty());
+          }
+          if (isRaised && leaderState.isReady() && leaderState.hasResponsiveMember()) {
+            leaderState.commitLogStartEntry(
+                deletion.endOffset(), listUnreportedDeletions(), callback);
+          } else {
+            callback.onResult(isRaised);
+          }
+        });
+  }
+
+  private void raiseLogStart(long offset, List<UnreadPosition> positions, ResultCallback callback) {
     inFlightCommandCount++;
     context
         .getMetadataClient()
         .submit(
-            command,
+            new Command.RaiseLogStart(log.getShardId(), leaderState.getEpoch(), offset, positions),
             result -> {
               inFlightCommandCount--;
               if (result.status() == CommandResult.Status.TIMEOUT && !isClosed) {
                 // The command may still be applied, so its records must stay hidden.
-                submitCommand(deletion, command, callback);
+                raiseLogStart(offset, positions, callback);
                 return;
               }
               if (result.isOk()) {
-                countDeletion(deletion, command.unreadPositions().isEmpty());
+                raisedOffset = Math.max(raisedOffset, offset);
               }
-              if (result.isOk() && leaderState.isReady() && leaderState.hasResponsiveMember()) {
-                leaderState.commitLogStartEntry(deletion.endOffset(), callback);
-              } else {
-                callback.onResult(result.isOk());
-              }
+              callback.onResult(result.isOk());
             });
   }
 

@@ -20,24 +20,29 @@ import org.jspecify.annotations.Nullable;
  * int64  end offset of that entry
  * int64  log start offset
  * bytes  in version 2, which a log has once it has uploaded: its remote index
+ * bytes  in version 3, which also has the remote index: the unreported deletions
  * bytes  the state machine's snapshot, up to the end
  * </pre>
  */
 public final class ShardSnapshot {
   /** The state before the first entry. Its encoding is empty. */
   public static final ShardSnapshot INITIAL =
-      new ShardSnapshot(0, 0, 0, 0, RemoteIndex.EMPTY, null);
+      new ShardSnapshot(0, 0, 0, 0, RemoteIndex.EMPTY, UnreportedDeletions.EMPTY, null);
 
   private static final byte FORMAT_VERSION = 1;
 
   @Since(ClusterVersion.V3)
   private static final byte TIERED_FORMAT_VERSION = 2;
 
+  @Since(ClusterVersion.V3)
+  private static final byte DELETIONS_FORMAT_VERSION = 3;
+
   private final long index;
   private final int epoch;
   private final long endOffset;
   private final long logStartOffset;
   private final RemoteIndex remoteIndex;
+  private final UnreportedDeletions deletions;
   private final @Nullable ByteBuffer state;
 
   private ShardSnapshot(
@@ -46,12 +51,14 @@ public final class ShardSnapshot {
       long endOffset,
       long logStartOffset,
       RemoteIndex remoteIndex,
+      UnreportedDeletions deletions,
       @Nullable ByteBuffer state) {
     this.index = index;
     this.epoch = epoch;
     this.endOffset = endOffset;
     this.logStartOffset = logStartOffset;
     this.remoteIndex = remoteIndex;
+    this.deletions = deletions;
     this.state = state;
   }
 
@@ -59,7 +66,13 @@ public final class ShardSnapshot {
   static ShardSnapshot createEmpty(ShardLog log) {
     long index = log.getFirstIndex() - 1;
     return new ShardSnapshot(
-        index, log.getEpochAt(index), log.getStartOffset(), 0, RemoteIndex.EMPTY, null);
+        index,
+        log.getEpochAt(index),
+        log.getStartOffset(),
+        0,
+        RemoteIndex.EMPTY,
+        UnreportedDeletions.EMPTY,
+        null);
   }
 
   /** Decodes {@code stored}, or throws {@link DecodeException}. */
@@ -69,7 +82,7 @@ public final class ShardSnapshot {
     }
     WireReader reader = new WireReader(stored.state());
     byte version = reader.readByte();
-    if (version != FORMAT_VERSION && version != TIERED_FORMAT_VERSION) {
+    if (version < FORMAT_VERSION || version > DELETIONS_FORMAT_VERSION) {
       throw new DecodeException("unsupported snapshot version=" + version);
     }
     return new ShardSnapshot(
@@ -78,6 +91,9 @@ public final class ShardSnapshot {
         reader.readLong(),
         reader.readLong(),
         version == FORMAT_VERSION ? RemoteIndex.EMPTY : RemoteIndex.decode(reader.getBuffer()),
+        version == DELETIONS_FORMAT_VERSION
+            ? UnreportedDeletions.decode(reader.getBuffer())
+            : UnreportedDeletions.EMPTY,
         reader.readSlice(reader.getBuffer().remaining()));
   }
 
@@ -87,28 +103,41 @@ public final class ShardSnapshot {
     }
     return new Snapshot(
         index,
-        beginEncoding(epoch, endOffset, logStartOffset, remoteIndex).writeRaw(state).toByteArray());
+        beginEncoding(epoch, endOffset, logStartOffset, remoteIndex, deletions)
+            .writeRaw(state)
+            .toByteArray());
   }
 
   /** Returns a writer that holds the header, and to which the state is to be appended. */
   static WireWriter beginEncoding(
-      int epoch, long endOffset, long logStartOffset, RemoteIndex remoteIndex) {
-    return remoteIndex.equals(RemoteIndex.EMPTY)
+      int epoch,
+      long endOffset,
+      long logStartOffset,
+      RemoteIndex remoteIndex,
+      UnreportedDeletions deletions) {
+    return remoteIndex.equals(RemoteIndex.EMPTY) && deletions.isEmpty()
         ? beginEncoding(epoch, endOffset, logStartOffset)
-        : beginTieredEncoding(epoch, endOffset, logStartOffset, remoteIndex);
+        : beginExtendedEncoding(epoch, endOffset, logStartOffset, remoteIndex, deletions);
   }
 
-  /** The entry that held {@code remoteIndex} proves that its version is active. */
+  /**
+   * The entry that held {@code remoteIndex} or {@code deletions} proves that its version is active.
+   */
   @Since(ClusterVersion.V3)
-  private static WireWriter beginTieredEncoding(
-      int epoch, long endOffset, long logStartOffset, RemoteIndex remoteIndex) {
+  private static WireWriter beginExtendedEncoding(
+      int epoch,
+      long endOffset,
+      long logStartOffset,
+      RemoteIndex remoteIndex,
+      UnreportedDeletions deletions) {
     return new WireWriter()
         .setClusterVersion(ClusterVersion.V3)
-        .writeByte(TIERED_FORMAT_VERSION)
+        .writeByte(deletions.isEmpty() ? TIERED_FORMAT_VERSION : DELETIONS_FORMAT_VERSION)
         .writeInt(epoch)
         .writeLong(endOffset)
         .writeLong(logStartOffset)
         .writeRaw(remoteIndex.encode())
+        .writeRaw(deletions.isEmpty() ? ByteBuffer.allocate(0) : deletions.encode())
         .setClusterVersion(ClusterVersion.OLDEST);
   }
 
@@ -138,6 +167,10 @@ public final class ShardSnapshot {
 
   public RemoteIndex getRemoteIndex() {
     return remoteIndex;
+  }
+
+  UnreportedDeletions getUnreportedDeletions() {
+    return deletions;
   }
 
   public @Nullable ByteBuffer getState() {

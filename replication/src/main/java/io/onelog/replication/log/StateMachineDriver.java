@@ -62,6 +62,7 @@ public final class StateMachineDriver {
   private long logStartOffset;
   private long logStartIndex;
   private long committedLogStartOffset;
+  private UnreportedDeletions unreportedDeletions = UnreportedDeletions.EMPTY;
 
   /** A lower bound of the log start offset in the stored snapshot. */
   private long snapshotLogStartOffset;
@@ -105,6 +106,11 @@ public final class StateMachineDriver {
   /** Returns the greatest start offset among the applied entries. */
   public long getAppliedLogStartOffset() {
     return logStartOffset;
+  }
+
+  /** Returns those of the last applied log-start entry. */
+  public UnreportedDeletions getUnreportedDeletions() {
+    return unreportedDeletions;
   }
 
   /** Returns the greatest start offset among the applied entries that are known committed. */
@@ -230,7 +236,11 @@ public final class StateMachineDriver {
     logStartOffset = Math.max(logStartOffset, remoteTier.getFirstOffset());
     WireWriter output =
         ShardSnapshot.beginEncoding(
-            log.getEpochAt(index), endOffset, logStartOffset, remoteTier.getIndex());
+            log.getEpochAt(index),
+            endOffset,
+            logStartOffset,
+            remoteTier.getIndex(),
+            unreportedDeletions);
     log.setCommitPoint(index, endOffset);
     stateMachine.getLossRecovery().onEntriesLost();
     int startedAttempt = attempt;
@@ -259,6 +269,7 @@ public final class StateMachineDriver {
     appliedEpoch = snapshot.getEpoch();
     logStartOffset = snapshot.getLogStartOffset();
     snapshotLogStartOffset = logStartOffset;
+    unreportedDeletions = snapshot.getUnreportedDeletions();
     remoteTier.setAppliedIndex(snapshot.getRemoteIndex());
     remoteTier.setStoredIndex(snapshot.getRemoteIndex());
     logStartIndex = appliedIndex;
@@ -278,7 +289,11 @@ public final class StateMachineDriver {
     List<byte[]> parts = new ArrayList<>();
     WireWriter output =
         ShardSnapshot.beginEncoding(
-            appliedEpoch, log.getEndOffset(), logStartOffset, remoteTier.getIndex());
+            appliedEpoch,
+            log.getEndOffset(),
+            logStartOffset,
+            remoteTier.getIndex(),
+            unreportedDeletions);
     int headerBytes = output.getSize();
     SlicedTask encoding = stateMachine.beginSnapshot(output);
     return sliceBytes -> {
@@ -404,7 +419,10 @@ public final class StateMachineDriver {
       remoteTier.setAppliedIndex(RemoteIndex.decode(entry.sliceState()));
     } else if (entry.getType() == EntryType.LOG_START && !mayDependOnLostPass(entry)) {
       committedLogStartOffset = getCommittedLogStartOffset();
-      logStartOffset = Math.max(logStartOffset, entry.sliceState().getLong());
+      ByteBuffer state = entry.sliceState();
+      logStartOffset = Math.max(logStartOffset, state.getLong());
+      unreportedDeletions =
+          state.hasRemaining() ? UnreportedDeletions.decode(state) : UnreportedDeletions.EMPTY;
       logStartIndex = appliedIndex;
     }
   }

@@ -98,7 +98,8 @@ public final class SessionService {
                         / 4
                         / Math.max(1, messenger.getShardLoopCount())),
                 new EventEncoder()),
-            new ListingQueue(environment.loop()));
+            new ListingQueue(environment.loop()),
+            controller);
     context =
         new SessionShardContext(
             environment.loop(),

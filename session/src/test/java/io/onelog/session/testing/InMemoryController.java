@@ -5,14 +5,13 @@ import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.CommandSubmitter;
 import io.onelog.metadata.MetadataView;
+import io.onelog.metadata.state.DeletedSessionRules;
 import io.onelog.metadata.state.ReadIntentRules;
 import io.onelog.metadata.testing.ClusterMetadataBuilder;
 import io.onelog.testkit.SimulatedNetwork;
 import java.time.Duration;
 
-/**
- * Applies the commands on read intents for a node that is connected to a majority of the voters.
- */
+/** Applies the commands on readers for a node that is connected to a majority of the voters. */
 record InMemoryController(
     SimulatedNetwork network,
     ClusterMetadataBuilder metadata,
@@ -56,6 +55,9 @@ record InMemoryController(
                   ReadIntentRules.extendIntents(readers, extend);
               case Command.ReplaceReadIntent replace ->
                   ReadIntentRules.replaceIntent(readers, replace);
+              case Command.AddDeletedSession add -> DeletedSessionRules.addSession(readers, add);
+              case Command.RemoveDeletedSessions remove ->
+                  DeletedSessionRules.removeSessions(readers, remove);
               default -> readers;
             });
     publisher.run();

@@ -4,6 +4,7 @@ import io.onelog.core.ShardId;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -77,6 +78,22 @@ public final class FilterQueue {
     return slowestReader != null && isSlowest(slowestReader) ? slowestReader.getSession() : null;
   }
 
+  /** Returns the position of the slowest reader that is not in {@code ignoredMembers}. */
+  public long findLowestPositionWithout(List<ActiveSubscription> ignoredMembers) {
+    Map<Long, Integer> ignoredCounts = new HashMap<>();
+    for (ActiveSubscription member : ignoredMembers) {
+      if (subscribers.equals(member.set)
+          && member.queuePosition != ActiveSubscription.NOT_READING) {
+        ignoredCounts.merge(Math.max(member.queuePosition, startSequence), 1, Integer::sum);
+      }
+    }
+    return readerCountsByPosition.entrySet().stream()
+        .filter(readers -> readers.getValue() > ignoredCounts.getOrDefault(readers.getKey(), 0))
+        .mapToLong(Map.Entry::getKey)
+        .findFirst()
+        .orElse(endSequence);
+  }
+
   public SubscriberSet getSubscribers() {
     return subscribers;
   }
@@ -90,7 +107,7 @@ public final class FilterQueue {
   }
 
   /** Returns a view of the records of {@code source} from sequence {@code position} on. */
-  List<QueuedRecord> getUnreadRecords(ShardId source, long position) {
+  public List<QueuedRecord> getUnreadRecords(ShardId source, long position) {
     List<QueuedRecord> records = getRecords(source);
     if (records.isEmpty() || records.getLast().sequence() < position) {
       return List.of();

@@ -1,5 +1,6 @@
 package io.onelog.session.server.shard.leader;
 
+import io.onelog.metadata.CommandSubmitter;
 import io.onelog.session.server.shard.connection.EventSender;
 import io.onelog.session.server.shard.delivery.DeliveryWindow;
 import io.onelog.session.server.shard.delivery.MessageCache;
@@ -14,4 +15,5 @@ public record LeaderServices(
     MessageCache.Capacity cacheCapacity,
     DeliveryWindow deliveryWindow,
     EventServices events,
-    ListingQueue listings) {}
+    ListingQueue listings,
+    CommandSubmitter controller) {}

@@ -47,6 +47,7 @@ public final class SessionAdministration {
   private final Dispatcher dispatcher;
   private final SessionLifecycle lifecycle;
   private final ConnectHandler connects;
+  private final DeferredDeletions deletions;
 
   SessionAdministration(
       Replica replica,
@@ -56,7 +57,8 @@ public final class SessionAdministration {
       ReceiverTable receivers,
       Dispatcher dispatcher,
       SessionLifecycle lifecycle,
-      ConnectHandler connects) {
+      ConnectHandler connects,
+      DeferredDeletions deletions) {
     this.replica = replica;
     this.state = state;
     this.log = log;
@@ -65,6 +67,7 @@ public final class SessionAdministration {
     this.dispatcher = dispatcher;
     this.lifecycle = lifecycle;
     this.connects = connects;
+    this.deletions = deletions;
   }
 
   /**
@@ -113,18 +116,28 @@ public final class SessionAdministration {
     }
     replica.confirmLeadership(
         isConfirmed -> {
-          if (!isConfirmed || (action != Action.DESCRIBE && !replica.isAvailableForRemovals())) {
+          boolean isDeferred = action != Action.DESCRIBE && !replica.isAvailableForRemovals();
+          if (!isConfirmed
+              || (isDeferred && (action != Action.DELETE || !deletions.isSupported()))) {
             onRefused.run();
             return;
           }
           Session session = state.findSession(clientId);
-          SessionDescription description =
-              session == null || session.isShareGroup()
-                  ? null
-                  : applyToSession(
-                      session, action, pendingStartIndex, expiredSequenceLookup.apply(session));
-          Report report = new Report(description, getCredentialState(clientId));
-          log.runAfterCommit(() -> onCommitted.accept(report));
+          if (session == null || session.isShareGroup() || deletions.isDeleted(session)) {
+            Report report = new Report(null, getCredentialState(clientId));
+            log.runAfterCommit(() -> onCommitted.accept(report));
+            return;
+          }
+          Report report =
+              new Report(
+                  describeSession(session, pendingStartIndex, expiredSequenceLookup.apply(session)),
+                  getCredentialState(clientId));
+          if (isDeferred) {
+            deletions.deleteSession(session, () -> onCommitted.accept(report), onRefused);
+          } else {
+            applyToSession(session, action);
+            log.runAfterCommit(() -> onCommitted.accept(report));
+          }
         });
   }
 
@@ -141,25 +154,25 @@ public final class SessionAdministration {
     return credential.hasPassword() ? CredentialState.PASSWORD : CredentialState.NONE;
   }
 
-  private SessionDescription applyToSession(
-      Session session, Action action, int pendingStartIndex, Set<Long> expiredSequences) {
+  private SessionDescription describeSession(
+      Session session, int pendingStartIndex, Set<Long> expiredSequences) {
     Attachment attachment = attachments.findActiveAttachment(session);
-    SessionDescription description =
-        attachment == null
-            ? SessionDescription.describeSession(
-                session, null, 0, pendingStartIndex, expiredSequences)
-            : SessionDescription.describeSession(
-                session,
-                attachment.channel.getGateway(),
-                receivers.getReceiver(attachment).sendSequence,
-                pendingStartIndex,
-                expiredSequences);
+    return attachment == null
+        ? SessionDescription.describeSession(session, null, 0, pendingStartIndex, expiredSequences)
+        : SessionDescription.describeSession(
+            session,
+            attachment.channel.getGateway(),
+            receivers.getReceiver(attachment).sendSequence,
+            pendingStartIndex,
+            expiredSequences);
+  }
+
+  private void applyToSession(Session session, Action action) {
     if (action != Action.DESCRIBE && session.isConnected()) {
       connects.endConnection(session, EndReason.ADMINISTRATIVE_ACTION);
     }
     if (action == Action.DELETE) {
       lifecycle.deleteSession(session);
     }
-    return description;
   }
 }

@@ -91,6 +91,7 @@ public final class ShardLeader implements ShareTransport.Leader {
   private final CredentialHandler credentials;
   private final ShareMembers members;
   private final ShareGroups groups;
+  private final DeferredDeletions deletions;
   private final SessionAdministration administration;
   private final SessionLister lister;
   private final ExpirySweeper sweeper;
@@ -171,9 +172,20 @@ public final class ShardLeader implements ShareTransport.Leader {
             drains,
             deliveries);
     credentials = new CredentialHandler(context, state, memory, log, lifecycle, connects);
+    deletions =
+        new DeferredDeletions(
+            context, services.controller(), replica, state, log, lifecycle, connects);
     administration =
         new SessionAdministration(
-            replica, state, log, attachments, receivers, dispatcher, lifecycle, connects);
+            replica,
+            state,
+            log,
+            attachments,
+            receivers,
+            dispatcher,
+            lifecycle,
+            connects,
+            deletions);
     lister = new SessionLister(context.loop(), services.listings(), replica, state, log);
     subscribes = new SubscribeHandler(context, state, memory, log, cursors, dispatcher, members);
     sweeper = new ExpirySweeper(context, replica, state, log, cursors, outcomes);
@@ -315,6 +327,7 @@ public final class ShardLeader implements ShareTransport.Leader {
     silenceTimer
         .countTick(channels.values())
         .forEach(channel -> closeChannel(channel.getGateway()));
+    deletions.applyDeletions();
     drains.onTick(silenceTimer);
     arbiter.onTick();
     attachRequester.onTick();
@@ -445,7 +458,10 @@ public final class ShardLeader implements ShareTransport.Leader {
 
   private void handleRequest(GatewayChannel channel, SessionRequest request) {
     switch (request) {
-      case SessionRequest.Connect connect -> connects.handleConnect(channel, connect);
+      case SessionRequest.Connect connect -> {
+        deletions.applyDeletions();
+        connects.handleConnect(channel, connect);
+      }
       case SessionRequest.AnnounceConnect announcement ->
           arbiter.handleAnnouncement(channel, announcement);
       case SessionRequest.Attach attach -> connects.handleAttach(channel, attach);

@@ -86,7 +86,12 @@ public final class HoldReporter {
             .map(StreamInterest::getStreamId)
             .filter(streamId -> !state.getCursors().containsKey(streamId))
             .toList();
-    HoldScan scan = new HoldScan(state, candidateOffsets, context.loop().getWorkBudget());
+    HoldScan scan =
+        new HoldScan(
+            state,
+            candidateOffsets,
+            context.metadataView().getMetadata().getReaders().deletedSessionIds(),
+            context.loop().getWorkBudget());
     Batch batch =
         new Batch(scan, interests.getNextStreamId(), pendingStreamIds, List.copyOf(waiters));
     waiters.clear();

@@ -2,9 +2,11 @@ package io.onelog.session.server.shard.retention;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.loop.WorkBudget;
+import io.onelog.session.server.state.ActiveSubscription;
 import io.onelog.session.server.state.FilterQueue;
 import io.onelog.session.server.state.Inbox;
 import io.onelog.session.server.state.InboxEntry;
+import io.onelog.session.server.state.QueuedRecord;
 import io.onelog.session.server.state.Session;
 import io.onelog.session.server.state.SessionShardState;
 import io.onelog.session.server.state.ShareGroupMember;
@@ -17,7 +19,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +38,8 @@ public final class HoldScan {
 
   private final SessionShardState state;
   private final Map<ShardId, Long> candidateOffsets;
+  private final Set<Long> deletedSessionIds;
+  private final Map<String, List<ActiveSubscription>> deletedSubscriptions = new HashMap<>();
   private final WorkBudget budget;
   private final Map<ShardId, Long> unreadOffsets = new TreeMap<>();
   private final Map<ShardId, Long> referenceEndOffsets = new HashMap<>();
@@ -41,11 +47,27 @@ public final class HoldScan {
   private String lastFilter = "";
   private @Nullable Iterator<Session> remainingSessions;
 
-  /** Starts a scan that also collects the holds below {@code candidateOffsets}. */
-  HoldScan(SessionShardState state, Map<ShardId, Long> candidateOffsets, WorkBudget budget) {
+  /**
+   * Starts a scan that also collects the holds below {@code candidateOffsets}. The sessions in
+   * {@code deletedSessionIds} hold only their leases, which return to their groups.
+   */
+  HoldScan(
+      SessionShardState state,
+      Map<ShardId, Long> candidateOffsets,
+      Set<Long> deletedSessionIds,
+      WorkBudget budget) {
     this.state = state;
     this.candidateOffsets = candidateOffsets;
+    this.deletedSessionIds = deletedSessionIds;
     this.budget = budget;
+    deletedSessionIds.stream()
+        .flatMap(sessionId -> Stream.ofNullable(state.findSession(sessionId)))
+        .flatMap(session -> session.getSubscriptions().stream())
+        .forEach(
+            subscription ->
+                deletedSubscriptions
+                    .computeIfAbsent(subscription.getFilter(), _ -> new ArrayList<>())
+                    .add(subscription));
     state
         .getCursors()
         .forEach(
@@ -98,12 +120,17 @@ public final class HoldScan {
 
   private void visitQueue(FilterQueue queue) {
     lastFilter = queue.getFilter();
-    Session reader = queue.findSlowestReader();
+    Session slowest = queue.findSlowestReader();
+    Session reader =
+        slowest == null || deletedSessionIds.contains(slowest.getSessionId()) ? null : slowest;
+    List<ActiveSubscription> deleted = deletedSubscriptions.get(lastFilter);
+    long position = deleted == null ? 0 : queue.findLowestPositionWithout(deleted);
     for (ShardId source : queue.getSources()) {
       addReference(source, queue.getRecords(source).getLast().offset());
-      addHold(
-          source,
-          new Hold.OfQueue(queue.getRecords(source).getFirst().offset(), lastFilter, reader));
+      List<QueuedRecord> unread = queue.getUnreadRecords(source, position);
+      if (!unread.isEmpty()) {
+        addHold(source, new Hold.OfQueue(unread.getFirst().offset(), lastFilter, reader));
+      }
     }
   }
 
@@ -118,6 +145,9 @@ public final class HoldScan {
         offsets.merge(entry.source(), entry.offset(), Math::min);
         addReference(entry.source(), entry.offset());
       }
+    }
+    if (deletedSessionIds.contains(session.getSessionId())) {
+      offsets.clear();
     }
     for (ShareGroupMember member : state.getShares().getMembers(session).values()) {
       for (var lease : member.getLeases().values()) {
