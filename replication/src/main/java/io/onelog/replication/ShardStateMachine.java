@@ -87,6 +87,11 @@ public interface ShardStateMachine {
     return log;
   }
 
+  /** Returns the part of this shard's {@code records} that {@code isolation} admits. */
+  default RecordSource isolateRecords(RecordSource records, ReadIsolation isolation) {
+    return records;
+  }
+
   /** Returns whether a sealed shard must remain, because a QoS 2 publisher may still resend. */
   default boolean holdsPacketIds() {
     return false;

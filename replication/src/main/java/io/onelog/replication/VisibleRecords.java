@@ -21,9 +21,25 @@ public final class VisibleRecords {
     return new VisibleRecords(replica.getStateMachine().extendRecords(replica));
   }
 
-  /** As {@link #of}, without compacted copies. Sessions treat a compacted record as deleted. */
+  /** As {@link #of}, as far as {@code isolation} admits them. */
+  public static VisibleRecords ofIsolated(Replica replica, ReadIsolation isolation) {
+    ShardStateMachine shard = replica.getStateMachine();
+    return new VisibleRecords(shard.isolateRecords(shard.extendRecords(replica), isolation));
+  }
+
+  /** As {@link #of}, without the records of aborted transactions, up to the last stable offset. */
+  public static VisibleRecords ofCommitted(Replica replica) {
+    return ofIsolated(replica, ReadIsolation.COMMITTED);
+  }
+
+  /**
+   * As {@link #ofCommitted}, without compacted copies. Sessions treat a compacted record as
+   * deleted.
+   */
   public static VisibleRecords ofOriginals(Replica replica) {
-    return new VisibleRecords(replica.getStateMachine().extendRecords(replica).getOriginals());
+    ShardStateMachine shard = replica.getStateMachine();
+    return new VisibleRecords(
+        shard.isolateRecords(shard.extendRecords(replica).getOriginals(), ReadIsolation.COMMITTED));
   }
 
   /** Returns the first offset that has not been deleted. */

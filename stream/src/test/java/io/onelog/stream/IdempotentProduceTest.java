@@ -180,7 +180,7 @@ class IdempotentProduceTest {
         new StreamCluster(
             1,
             StreamCluster.PUBLISH_CONFIG,
-            new ShardConfig(300, 1 << 20, Duration.ofHours(1), expiry, maxProducerCount, 1000));
+            new ShardConfig(300, 1 << 20, Duration.ofHours(1), expiry, maxProducerCount, 1000, 16));
     ByteBuffer batch = createIdempotentBatch(PRODUCER_ID, 0, 0, "a");
     produce(batch);
     cluster.simulator.runFor(expiry.multipliedBy(2));
@@ -474,7 +474,8 @@ class IdempotentProduceTest {
                 Duration.ofHours(1),
                 Duration.ofDays(1),
                 /* maxProducerCount= */ 4,
-                1000));
+                1000,
+                16));
     produce(createIdempotentBatch(PRODUCER_ID, 0, 0, "first"));
     ByteBuffer batch = createIdempotentBatch(PRODUCER_ID, 0, 1, "retried");
     assertThat(produce(batch)).isEqualTo(Result.createSuccess(1));
@@ -514,7 +515,7 @@ class IdempotentProduceTest {
         new StreamCluster(
             1,
             StreamCluster.PUBLISH_CONFIG,
-            new ShardConfig(300, 1 << 20, Duration.ofHours(1), expiry, 100_000, 1000));
+            new ShardConfig(300, 1 << 20, Duration.ofHours(1), expiry, 100_000, 1000, 16));
     batches.forEach(batch -> assertThat(produce(batch).error()).isEqualTo(ProduceError.NONE));
     cluster.simulator.runFor(Duration.ofSeconds(301));
     for (int index = 1; index <= newerProducerCount; index++) {

@@ -62,7 +62,7 @@ class StreamMemoryTest {
         new StreamCluster(
             1,
             StreamCluster.PUBLISH_CONFIG,
-            new ShardConfig(300, 1 << 20, Duration.ofHours(1), expiry, 100_000, 1000));
+            new ShardConfig(300, 1 << 20, Duration.ofHours(1), expiry, 100_000, 1000, 16));
     int producerCount = fillProducerMemory();
 
     ProduceError error = ProduceError.NOT_ENOUGH_REPLICAS;

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
@@ -161,12 +162,14 @@ final class FetchOperation {
     StreamInfo stream = context.directory().findStream(topic);
     long acceptedNanos = request.getClientState().getAcceptedAtNanos();
     ReplicaPreference preference = ReplicaPreference.fromRequest(request, body);
+    boolean isReadCommitted = body.isolationLevel() == IsolationLevel.READ_COMMITTED.id();
     for (FetchPartition query : topic.partitions()) {
       int index = query.partition();
       ShardId shardId = new ShardId(stream == null ? UNKNOWN_STREAM_ID : stream.id(), index);
       boolean exists = stream != null && stream.getShard(index) != null;
       PartitionRead read =
-          new PartitionRead(query, shardId, preference, acceptedNanos, receivedNanos);
+          new PartitionRead(
+              query, shardId, preference, isReadCommitted, acceptedNanos, receivedNanos);
       reads.add(read);
       if (!exists) {
         read.fail(

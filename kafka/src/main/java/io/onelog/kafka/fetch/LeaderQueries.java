@@ -10,6 +10,7 @@ import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.cluster.ShardAccess;
 import io.onelog.kafka.cluster.ShardResolver;
 import io.onelog.metadata.ShardInfo;
+import io.onelog.replication.Replica;
 import io.onelog.replication.VisibleRecords;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Message;
@@ -34,7 +35,9 @@ final class LeaderQueries {
 
   /** The committed offsets that are neither deleted nor being deleted. */
   @Since(ClusterVersion.V3)
-  record LogRange(long startOffset, long endOffset) {
+  record LogRange(long startOffset, long stableOffset, long endOffset) {
+    static final LogRange EMPTY = new LogRange(0, 0, 0);
+
     /** Returns whether a consumer may fetch from {@code offset}, which includes the end. */
     boolean contains(long offset) {
       return offset >= startOffset && offset <= endOffset;
@@ -135,6 +138,25 @@ final class LeaderQueries {
     VisibleRecords records = leader.getRecords();
     return new LogRange(
         Math.max(records.getStartOffset(), leader.replica().getPendingLogStartOffset()),
+        VisibleRecords.ofCommitted(leader.replica()).getEndOffset(),
         records.getEndOffset());
+  }
+
+  /**
+   * Returns the offsets that a Fetch from {@code replica} reports. Those of a follower's {@code
+   * leaderRange} may be ahead.
+   */
+  static LogRange describeReplica(
+      Replica replica, VisibleRecords records, @Nullable LogRange leaderRange) {
+    LogRange leader = leaderRange == null ? LogRange.EMPTY : leaderRange;
+    // A follower that is replaying does not know its open transactions.
+    long stableOffset =
+        leaderRange == null || replica.isStateCurrent()
+            ? VisibleRecords.ofCommitted(replica).getEndOffset()
+            : 0;
+    return new LogRange(
+        records.getStartOffset(),
+        Math.max(stableOffset, leader.stableOffset()),
+        Math.max(replica.getCommitOffset(), leader.endOffset()));
   }
 }

@@ -12,11 +12,13 @@ import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.replication.Replica;
+import io.onelog.replication.VisibleRecords;
 import io.onelog.stream.record.RecordReader;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
@@ -70,6 +72,7 @@ public final class ListOffsetsHandler {
     ListOffsetsResponseData response = new ListOffsetsResponseData();
     ShardTasks<LoopState> tasks = new ShardTasks<>(shardLoops);
     Set<ShardId> seenShards = new HashSet<>();
+    boolean isReadCommitted = body.isolationLevel() == IsolationLevel.READ_COMMITTED.id();
     for (ListOffsetsTopic topic : body.topics()) {
       ListOffsetsTopicResponse topicResult = new ListOffsetsTopicResponse().setName(topic.name());
       response.topics().add(topicResult);
@@ -86,7 +89,7 @@ public final class ListOffsetsHandler {
           tasks.addTask(
               shardId,
               (state, onDone) -> {
-                Lookup lookup = new Lookup(state, request, result, onDone);
+                Lookup lookup = new Lookup(state, request, isReadCommitted, result, onDone);
                 switch (state.shards().resolveShard(shardId, query.currentLeaderEpoch())) {
                   case ShardAccess.Denied denied -> lookup.fail(denied.error());
                   case ShardAccess.Granted granted -> lookup.start(granted, query.timestamp());
@@ -104,6 +107,7 @@ public final class ListOffsetsHandler {
   private final class Lookup {
     private final KafkaRequest request;
     private final LoopState state;
+    private final boolean isReadCommitted;
     private final Runnable onDone;
     private final ListOffsetsPartitionResponse result;
     private int deletionPollCount;
@@ -111,9 +115,11 @@ public final class ListOffsetsHandler {
     Lookup(
         LoopState state,
         KafkaRequest request,
+        boolean isReadCommitted,
         ListOffsetsPartitionResponse result,
         Runnable onDone) {
       this.state = state;
+      this.isReadCommitted = isReadCommitted;
       this.request = request;
       this.result = result;
       this.onDone = onDone;
@@ -130,8 +136,7 @@ public final class ListOffsetsHandler {
         succeed(access.getRecords().getStartOffset(), -1, ShardResolver.NO_EPOCH);
       } else if (timestamp == LATEST_TIMESTAMP) {
         confirmLeadership(
-            access,
-            () -> succeed(access.getRecords().getEndOffset(), -1, replica.getLeaderEpoch()));
+            access, () -> succeed(getEndOffset(access), -1, replica.getLeaderEpoch()));
       } else if (timestamp == MAX_TIMESTAMP
           && request.getVersion() >= FIRST_VERSION_WITH_MAX_TIMESTAMP) {
         confirmLeadership(
@@ -187,6 +192,11 @@ public final class ListOffsetsHandler {
                       }));
     }
 
+    private long getEndOffset(ShardAccess.Granted access) {
+      return (isReadCommitted ? VisibleRecords.ofCommitted(access.replica()) : access.getRecords())
+          .getEndOffset();
+    }
+
     private boolean isStillGranted(ShardAccess.Granted access) {
       ShardId shardId = access.replica().getShardId();
 
@@ -195,9 +205,9 @@ public final class ListOffsetsHandler {
 
     private void completeSearch(ShardAccess.Granted access, TimestampSearch.Result searchResult) {
       switch (searchResult) {
-        case TimestampSearch.Found found ->
+        case TimestampSearch.Found found when found.offset() < getEndOffset(access) ->
             succeed(found.offset(), found.timestampMillis(), found.leaderEpoch());
-        case TimestampSearch.NotFound _ ->
+        case TimestampSearch.Found _, TimestampSearch.NotFound _ ->
             confirmLeadership(access, () -> succeed(-1, -1, ShardResolver.NO_EPOCH));
         case TimestampSearch.Unavailable _ -> fail(Errors.LEADER_NOT_AVAILABLE);
       }

@@ -13,6 +13,7 @@ import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.kafka.protocol.StreamedRecords;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.replication.EntryVisitor;
+import io.onelog.replication.ReadIsolation;
 import io.onelog.replication.ReadListener;
 import io.onelog.replication.RecordSource;
 import io.onelog.replication.Replica;
@@ -71,6 +72,10 @@ final class PartitionRead implements StreamedRecords {
   private final FetchPartition query;
   private final ShardId shardId;
   private final ReplicaPreference preference;
+
+  /** Null unless the consumer reads only committed transactions. */
+  private final @Nullable AbortedTransactions aborted;
+
   private final long acceptedNanos;
   private final long receivedNanos;
   private final List<ByteBuffer> copiedRecords = new ArrayList<>(1);
@@ -94,8 +99,7 @@ final class PartitionRead implements StreamedRecords {
   private int diskBytes = NO_DISK_READ;
   private int preferredReplicaId = ShardInfo.NO_NODE;
   private long commitOffset;
-  private long highWatermark;
-  private long logStartOffset;
+  private LeaderQueries.LogRange reportedRange = LeaderQueries.LogRange.EMPTY;
   private boolean isConfirmedSinceAccepted;
   private boolean isConfirmedSinceReceived;
 
@@ -112,6 +116,7 @@ final class PartitionRead implements StreamedRecords {
       FetchPartition query,
       ShardId shardId,
       ReplicaPreference preference,
+      boolean isReadCommitted,
       long acceptedNanos,
       long receivedNanos) {
 
@@ -119,6 +124,7 @@ final class PartitionRead implements StreamedRecords {
     this.startOffset = query.fetchOffset();
     this.shardId = shardId;
     this.preference = preference;
+    this.aborted = isReadCommitted ? new AbortedTransactions() : null;
     this.acceptedNanos = acceptedNanos;
     this.receivedNanos = receivedNanos;
   }
@@ -165,6 +171,9 @@ final class PartitionRead implements StreamedRecords {
 
   void discardRecords() {
     copiedRecords.clear();
+    if (aborted != null) {
+      aborted.clear();
+    }
     if (coldRecords != null) {
       coldRecords.discard();
     }
@@ -230,7 +239,11 @@ final class PartitionRead implements StreamedRecords {
       }
       case ShardAccess.Granted granted -> {
         access = granted;
-        visibleRecords = granted.getRecords();
+        visibleRecords =
+            aborted == null
+                ? granted.getRecords()
+                : VisibleRecords.ofIsolated(
+                    granted.replica(), new ReadIsolation.Stable(aborted::addTransaction));
         skipToBaseOffset(reader, granted.replica());
         if (tryRedirect(reader.shards(), granted)) {
           return;
@@ -273,7 +286,8 @@ final class PartitionRead implements StreamedRecords {
     return startOffset < getRecords().getStartOffset()
         || (leaderRange != null
             && (startOffset < leaderRange.startOffset()
-                || startOffset > Math.max(leaderRange.endOffset(), getRecords().getEndOffset())));
+                || startOffset
+                    > Math.max(leaderRange.endOffset(), getReplica().getCommitOffset())));
   }
 
   /** Returns the range that a follower's leader has confirmed since the request arrived. */
@@ -369,10 +383,7 @@ final class PartitionRead implements StreamedRecords {
     }
     Replica replica = access.replica();
     commitOffset = getRecords().getEndOffset();
-    logStartOffset = getRecords().getStartOffset();
-    LeaderQueries.LogRange leaderRange = findLeaderRange(reader);
-    highWatermark =
-        leaderRange == null ? commitOffset : Math.max(commitOffset, leaderRange.endOffset());
+    reportedRange = LeaderQueries.describeReplica(replica, getRecords(), findLeaderRange(reader));
     long confirmedNanos =
         confirmation == Outcome.CONFIRMED
             ? reader.confirmations().getConfirmedNanos(replica)
@@ -382,7 +393,10 @@ final class PartitionRead implements StreamedRecords {
     if (sizeBytes > 0 && copiedRecords.isEmpty() && !isFromDisk()) {
       ByteBuffer records = copyCachedRecords();
       copiedRecords.add(records);
-      reader.sharedReads().addRecords(replica, startOffset, nextOffset, records);
+      reader
+          .sharedReads()
+          .addRecords(
+              replica, startOffset, nextOffset, records, aborted != null && aborted.isEmpty());
     }
   }
 
@@ -398,11 +412,13 @@ final class PartitionRead implements StreamedRecords {
       result.setPreferredReadReplica(preferredReplicaId);
     } else if (error == Errors.NONE) {
       boolean isConfirmed = isResponseEmpty ? isConfirmedSinceReceived : isConfirmedSinceAccepted;
-      long endOffset = isConfirmed ? highWatermark : -1;
       result
-          .setHighWatermark(endOffset)
-          .setLastStableOffset(endOffset)
-          .setLogStartOffset(logStartOffset);
+          .setHighWatermark(isConfirmed ? reportedRange.endOffset() : -1)
+          .setLastStableOffset(isConfirmed ? reportedRange.stableOffset() : -1)
+          .setLogStartOffset(reportedRange.startOffset());
+      if (aborted != null) {
+        result.setAbortedTransactions(aborted.listTransactions());
+      }
       if (sizeBytes == 0 && skippedBatch != null) {
         result.setRecords(skippedBatch);
       }
@@ -491,7 +507,7 @@ final class PartitionRead implements StreamedRecords {
       status = Status.AVAILABLE;
     } else {
       maxReadBytes = Math.clamp(remainingBytes, 0, getMaxBytes());
-      selectCachedRecords(sharedReads.findRecords(replica, offset));
+      selectCachedRecords(sharedReads.findRecords(replica, offset, aborted != null));
       if (sizeBytes > maxReadBytes && !isResponseEmpty) {
         discardRecords();
       }
@@ -535,7 +551,12 @@ final class PartitionRead implements StreamedRecords {
       sizeBytes += batches.remaining();
       nextOffset = BatchSlicer.findEndOffset(batches);
     }
-    return nextOffset == entry.getEndOffset();
+    // An accepted loss may have removed an abort marker, without which a consumer would discard the
+    // producer's next transaction in the same response.
+    return nextOffset == entry.getEndOffset()
+        && (aborted == null
+            || aborted.isEmpty()
+            || entry.getRecordsLength() > RecordBatch.HEADER_BYTES);
   }
 
   private ByteBuffer selectBatches(Entry entry) {

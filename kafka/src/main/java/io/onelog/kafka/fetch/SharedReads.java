@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * offset send the same immutable bytes, and do not visit the log.
  */
 final class SharedReads {
-  private record Copy(long startOffset, long endOffset, ByteBuffer records) {}
+  /** {@code isCommitted} if it is known to have no batch of an aborted or open transaction. */
+  private record Copy(long startOffset, long endOffset, ByteBuffer records, boolean isCommitted) {}
 
   private final EventLoop loop;
   private final IdentityHashMap<Replica, Copy> copies = new IdentityHashMap<>();
@@ -21,21 +22,23 @@ final class SharedReads {
   }
 
   /** Returns all committed batches from the one that holds {@code offset}, if they were copied. */
-  @Nullable ByteBuffer findRecords(Replica replica, long offset) {
+  @Nullable ByteBuffer findRecords(Replica replica, long offset, boolean isReadCommitted) {
     Copy copy = copies.get(replica);
     return copy != null
             && copy.startOffset() == offset
+            && (copy.isCommitted() || !isReadCommitted)
             && copy.endOffset() == replica.getCommitOffset()
         ? copy.records()
         : null;
   }
 
-  void addRecords(Replica replica, long startOffset, long endOffset, ByteBuffer records) {
+  void addRecords(
+      Replica replica, long startOffset, long endOffset, ByteBuffer records, boolean isCommitted) {
     if (endOffset == replica.getCommitOffset()) {
       if (copies.isEmpty()) {
         loop.executeInNextCycle(copies::clear);
       }
-      copies.put(replica, new Copy(startOffset, endOffset, records));
+      copies.put(replica, new Copy(startOffset, endOffset, records, isCommitted));
     }
   }
 }

@@ -231,6 +231,7 @@ final class BatchForwarder implements PeerListener {
             write.principal(),
             batch.image().getAccessControl().version(),
             batch.isOnlyBatch(),
+            batch.transaction(),
             batch.sent().duplicate()));
   }
 

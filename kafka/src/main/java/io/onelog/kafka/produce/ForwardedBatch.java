@@ -5,6 +5,7 @@ import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.Since;
 import io.onelog.core.codec.TypeId;
 import io.onelog.security.Principal;
+import io.onelog.stream.protocol.TransactionalWrite;
 import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.record.RecordError;
 import io.onelog.stream.server.shard.ProduceResult;
@@ -28,6 +29,7 @@ record ForwardedBatch(
     Principal principal,
     long accessVersion,
     boolean isOnlyBatch,
+    @Nullable TransactionalWrite transaction,
     ByteBuffer bytes)
     implements Message {
   /** The leader's {@link ProduceResult}, whose {@code error} is given by its Kafka code. */

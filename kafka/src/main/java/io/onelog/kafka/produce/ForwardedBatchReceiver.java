@@ -128,7 +128,8 @@ final class ForwardedBatchReceiver {
     } else {
       long accessVersion = openBatches.addGroup();
       dispatcher.dispatchBatch(
-          message.isOnlyBatch() ? batch.asOnlyBatch() : batch,
+          (message.isOnlyBatch() ? batch.asOnlyBatch() : batch)
+              .withTransaction(message.transaction()),
           result -> {
             openBatches.removeGroup(accessVersion);
             sendResult(sender, message, result);

@@ -10,6 +10,7 @@ import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.access.AccessOperation;
 import io.onelog.metadata.access.Resource;
 import io.onelog.security.Principal;
+import io.onelog.stream.protocol.TransactionalWrite;
 import io.onelog.stream.server.shard.ProducedBatch;
 import java.util.List;
 import java.util.function.Consumer;
@@ -26,6 +27,7 @@ final class PendingBatches {
 
   private final ProduceContext context;
   private final KafkaRequest request;
+  private final @Nullable TransactionalWrite transaction;
   private final List<PartitionWrite> writes;
   private final CompletionCounter completion;
   private final Runnable onForwarded;
@@ -43,11 +45,13 @@ final class PendingBatches {
   PendingBatches(
       ProduceContext context,
       KafkaRequest request,
+      @Nullable TransactionalWrite transaction,
       List<PartitionWrite> writes,
       CompletionCounter completion,
       Runnable onForwarded) {
     this.context = context;
     this.request = request;
+    this.transaction = transaction;
     this.writes = writes;
     this.completion = completion;
     this.onForwarded = onForwarded;
@@ -101,7 +105,8 @@ final class PendingBatches {
   }
 
   private void addValidatedBatch(ProducedBatch validated) {
-    ProducedBatch batch = writes.size() == 1 ? validated.asOnlyBatch() : validated;
+    ProducedBatch batch =
+        (writes.size() == 1 ? validated.asOnlyBatch() : validated).withTransaction(transaction);
     PartitionWrite write = writes.get(validatedCount++);
     int sizeBytes = batch.sent().remaining();
     write.releaseBytes();

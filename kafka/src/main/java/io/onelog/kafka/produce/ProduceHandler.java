@@ -1,8 +1,11 @@
 package io.onelog.kafka.produce;
 
+import static io.onelog.core.codec.ClusterVersion.V3;
+
 import io.micrometer.core.instrument.Counter;
 import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.loop.Cancellable;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.kafka.cluster.Broker;
@@ -15,6 +18,8 @@ import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.kafka.protocol.ErrorMessages;
 import io.onelog.kafka.protocol.KafkaCloseReason;
 import io.onelog.kafka.protocol.KafkaRequest;
+import io.onelog.stream.protocol.TransactionalWrite;
+import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.record.RecordError;
 import io.onelog.stream.server.shard.ProduceResult;
 import java.time.Duration;
@@ -36,6 +41,8 @@ import org.jspecify.annotations.Nullable;
 /** Serves Produce. A response follows the commit of every batch, with {@code acks=1} too. */
 final class ProduceHandler {
   private static final int FIRST_VERSION_WITH_LEADER_HINT = 10;
+  private static final int FIRST_VERSION_WITH_ABORTABLE_ERROR = 11;
+  private static final int FIRST_VERSION_ADDING_PARTITIONS = 12;
   private static final int MAX_RECORD_ERRORS_PER_RESPONSE = 1_000;
   private static final Duration QUORUM_CHECK_INTERVAL = Duration.ofMillis(500);
 
@@ -44,6 +51,7 @@ final class ProduceHandler {
 
   private final EventLoop loop;
   private final ProduceContext context;
+  private final VersionGate versionGate;
   private final SiteAffinity affinity;
   private final ErrorCounter errors;
   private final Counter receivedBytes;
@@ -53,6 +61,7 @@ final class ProduceHandler {
     this.affinity = affinity;
     this.loop = environment.loop();
     this.context = context;
+    this.versionGate = environment.getVersionGate();
     this.errors = errors;
     this.receivedBytes = environment.metrics().counter("onelog.kafka.produce.bytes");
   }
@@ -60,7 +69,7 @@ final class ProduceHandler {
   void registerApis(ApiRegistry registry) {
     registry.register(
         ProduceRequestData.class,
-        11,
+        FIRST_VERSION_ADDING_PARTITIONS,
         ApiKeys.PRODUCE,
         (request, body) -> new Operation(request, body.acks()).start(body));
   }
@@ -85,6 +94,11 @@ final class ProduceHandler {
     void start(ProduceRequestData body) {
       // Without a response, a refusal would lose the batches.
       boolean isMisdirected = acks != 0 && affinity.isMisdirected(request);
+      TransactionalWrite transaction =
+          body.transactionalId() == null
+              ? null
+              : new TransactionalWrite(
+                  body.transactionalId(), request.getVersion() >= FIRST_VERSION_ADDING_PARTITIONS);
       for (TopicProduceData topic : body.topicData()) {
         TopicProduceResponse topicResult = new TopicProduceResponse().setName(topic.name());
         response.responses().add(topicResult);
@@ -98,10 +112,10 @@ final class ProduceHandler {
           ShardId shardId = context.directory().findShardId(topic.name(), partition.index());
           if (acks < -1 || acks > 1) {
             result.setErrorCode(Errors.INVALID_REQUIRED_ACKS.code());
-          } else if (body.transactionalId() != null) {
+          } else if (transaction != null && !versionGate.isActive(V3)) {
             result
                 .setErrorCode(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code())
-                .setErrorMessage("Onelog does not support transactions");
+                .setErrorMessage("transactions need cluster version 3; finalize the upgrade");
           } else if (shardId == null) {
             result.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
           } else if (isMisdirected) {
@@ -128,7 +142,8 @@ final class ProduceHandler {
               checkProgress(deadlineNanos);
             }
           };
-      new PendingBatches(context, request, writes, completion, onForwarded).processBatches();
+      new PendingBatches(context, request, transaction, writes, completion, onForwarded)
+          .processBatches();
     }
 
     /**
@@ -177,9 +192,14 @@ final class ProduceHandler {
       PartitionWrite.Outcome outcome = write.getOutcome();
       if (outcome != null) {
         ProduceResult result = outcome.result();
+        ProduceError error =
+            result.error() == ProduceError.TRANSACTION_ABORTABLE
+                    && request.getVersion() < FIRST_VERSION_WITH_ABORTABLE_ERROR
+                ? ProduceError.INVALID_TXN_STATE
+                : result.error();
         write
             .getResponse()
-            .setErrorCode(result.error().getCode())
+            .setErrorCode(error.getCode())
             .setBaseOffset(result.baseOffset())
             .setLogAppendTimeMs(result.appendTimeMillis())
             .setErrorMessage(ErrorMessages.truncateMessage(result.errorMessage()));

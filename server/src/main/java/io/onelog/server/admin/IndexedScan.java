@@ -90,7 +90,7 @@ final class IndexedScan {
   }
 
   private void searchNextSpans() {
-    nextOffset = Math.max(nextOffset, VisibleRecords.of(replica).getStartOffset());
+    nextOffset = Math.max(nextOffset, VisibleRecords.ofCommitted(replica).getStartOffset());
     if (nextOffset >= endOffset || shouldStop()) {
       finishScan(false);
     } else {
@@ -109,7 +109,8 @@ final class IndexedScan {
       finishScan(true);
     } else if (needsTimeLookup(found.spans())) {
       hasLookedUpTime = true;
-      VisibleRecords.of(replica).findOffsetByTimestamp(query.sinceMillis(), this::skipOlderRecords);
+      VisibleRecords.ofCommitted(replica)
+          .findOffsetByTimestamp(query.sinceMillis(), this::skipOlderRecords);
     } else {
       searchedEndOffset = Math.min(endOffset, found.endOffset());
       found.spans().stream()
@@ -142,7 +143,7 @@ final class IndexedScan {
       }
       if (head.hasFailed) {
         // Retention may have deleted the span meanwhile.
-        finishScan(nextOffset >= VisibleRecords.of(replica).getStartOffset());
+        finishScan(nextOffset >= VisibleRecords.ofCommitted(replica).getStartOffset());
         return;
       }
       if (!addMatches(head)) {
@@ -194,7 +195,7 @@ final class IndexedScan {
         new SpanRead(
             new CandidateSpans.Span(
                 span.startOffset(), Math.min(span.endOffset(), endOffset), span.sizeBytes()));
-    VisibleRecords.of(replica)
+    VisibleRecords.ofCommitted(replica)
         .readRecords(
             span.startOffset(),
             Math.min(span.sizeBytes(), MAX_READ_BYTES),

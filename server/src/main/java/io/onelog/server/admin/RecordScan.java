@@ -126,12 +126,12 @@ final class RecordScan implements ReadListener, IndexedScan.Page {
         || !(isConfirmed
             || (!needsSearch
                 && requested >= 0
-                && requested < VisibleRecords.of(replica).getEndOffset()))) {
+                && requested < VisibleRecords.ofCommitted(replica).getEndOffset()))) {
       readNextShard();
       return;
     }
 
-    VisibleRecords source = VisibleRecords.of(replica);
+    VisibleRecords source = VisibleRecords.ofCommitted(replica);
     commitOffset = source.getEndOffset();
     RecordQuery indexQuery = selector.createIndexQuery();
     if (needsSearch) {

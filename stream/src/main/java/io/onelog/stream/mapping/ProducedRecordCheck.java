@@ -173,6 +173,9 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
   }
 
   private void checkRetainedRecord(RecordReader record) {
+    if (record.getBatch().isTransactional()) {
+      throw createError("a record of a transaction cannot have mqtt.retain");
+    }
     if (++retainedRecordCount > MAX_RETAINED_RECORDS_PER_BATCH) {
       throw new InvalidBatchException(
           ProduceError.MESSAGE_TOO_LARGE,

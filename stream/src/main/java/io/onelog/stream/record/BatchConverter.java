@@ -67,7 +67,7 @@ public final class BatchConverter {
 
   private static Compression selectCompression(
       RecordBatch source, BatchConfig.CompressionType type) {
-    return switch (type) {
+    return switch (source.isControl() ? BatchConfig.CompressionType.PRODUCER : type) {
       case PRODUCER -> source.getCompression();
       case UNCOMPRESSED -> Compression.NONE;
       case GZIP -> Compression.GZIP;

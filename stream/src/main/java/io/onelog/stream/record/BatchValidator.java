@@ -75,10 +75,12 @@ public final class BatchValidator {
     if (batch.getSizeBytes() != source.remaining()) {
       throw createRecordError("expected one batch, but it ends at byte " + batch.getSizeBytes());
     }
-    if (batch.getFlags() != 0) {
+    if ((batch.getFlags() & ~RecordBatch.TRANSACTIONAL_FLAG) != 0) {
       throw createRecordError(
-          "transactional, control and log-append-time batches are not supported: flags="
-              + batch.getFlags());
+          "control and log-append-time batches cannot be produced: flags=" + batch.getFlags());
+    }
+    if (batch.isTransactional() && batch.getProducerId() == RecordBatch.NO_PRODUCER_ID) {
+      throw createRecordError("a transactional batch needs a producerId");
     }
     if (batch.getRecordCount() <= 0 || batch.getLastOffsetDelta() != batch.getRecordCount() - 1) {
       throw createRecordError(

@@ -23,8 +23,15 @@ public enum ProduceError {
   /** An earlier copy of the batch is committed, at an offset that is no longer known. */
   DUPLICATE_SEQUENCE_NUMBER(46),
   INVALID_PRODUCER_EPOCH(47),
+  /** The batch is not transactional, although its producer has an open transaction. */
+  INVALID_TXN_STATE(48),
+  INVALID_PRODUCER_ID_MAPPING(49),
+  /** The batch is transactional, and its request names no transactional id. */
+  TRANSACTIONAL_ID_AUTHORIZATION_FAILED(53),
   UNSUPPORTED_COMPRESSION_TYPE(76),
-  INVALID_RECORD(87);
+  INVALID_RECORD(87),
+  /** No ongoing transaction includes the shard. */
+  TRANSACTION_ABORTABLE(120);
 
   private final short code;
 

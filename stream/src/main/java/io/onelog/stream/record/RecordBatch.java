@@ -1,5 +1,8 @@
 package io.onelog.stream.record;
 
+import static io.onelog.core.codec.ClusterVersion.V3;
+
+import io.onelog.core.codec.Since;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
@@ -28,16 +31,22 @@ public final class RecordBatch {
   private static final int LEADER_EPOCH_OFFSET = 12;
   private static final int MAGIC_OFFSET = 16;
   private static final int CHECKSUM_OFFSET = 17;
-  private static final int ATTRIBUTES_OFFSET = 21;
+  static final int ATTRIBUTES_OFFSET = 21;
   private static final int LAST_OFFSET_DELTA_OFFSET = 23;
   private static final int BASE_TIMESTAMP_OFFSET = 27;
   private static final int MAX_TIMESTAMP_OFFSET = 35;
-  private static final int PRODUCER_ID_OFFSET = 43;
-  private static final int PRODUCER_EPOCH_OFFSET = 51;
+  static final int PRODUCER_ID_OFFSET = 43;
+  static final int PRODUCER_EPOCH_OFFSET = 51;
   private static final int BASE_SEQUENCE_OFFSET = 53;
   private static final int RECORD_COUNT_OFFSET = 57;
   private static final int COMPRESSION_MASK = 0x07;
   private static final int LOG_APPEND_TIME_FLAG = 0x08;
+
+  @Since(V3)
+  static final int TRANSACTIONAL_FLAG = 0x10;
+
+  @Since(V3)
+  static final int CONTROL_FLAG = 0x20;
 
   private ByteBuffer buffer = ByteBuffer.allocate(0);
   private int start;
@@ -154,6 +163,16 @@ public final class RecordBatch {
 
   public boolean hasLogAppendTime() {
     return (getFlags() & LOG_APPEND_TIME_FLAG) != 0;
+  }
+
+  /** Returns whether the batch holds records or the marker of a transaction. */
+  public boolean isTransactional() {
+    return (getFlags() & TRANSACTIONAL_FLAG) != 0;
+  }
+
+  /** Returns whether this is a {@link MarkerBatch}. */
+  public boolean isControl() {
+    return (getFlags() & CONTROL_FLAG) != 0;
   }
 
   int getLastOffsetDelta() {

@@ -11,9 +11,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Iterates over the records of consecutive batches, and allocates nothing per record. The slices
- * that it returns are valid until the next call of {@link #next}. Malformed input throws {@link
- * InvalidBatchException} or {@link DecodeException}; batches from the log were validated on write.
+ * Iterates over the records of consecutive batches, and allocates nothing per record. It skips the
+ * markers of transactions. The slices that it returns are valid until the next call of {@link
+ * #next}. Malformed input throws {@link InvalidBatchException} or {@link DecodeException}; batches
+ * from the log were validated on write.
  *
  * <pre>
  * record: varint length, int8 attributes, varlong timestampDelta, varint offsetDelta, body
@@ -192,7 +193,7 @@ public final class RecordReader {
   private void openNextBatch() {
     batch.wrap(batches, nextBatchStart);
     nextBatchStart += batch.getSizeBytes();
-    if (batch.getEndOffset() - 1 < firstOffset) {
+    if (batch.getEndOffset() - 1 < firstOffset || batch.isControl()) {
       return;
     }
     records = getUncompressedRecords(batch);

@@ -6,6 +6,7 @@ import io.onelog.core.time.AgeReference;
 import io.onelog.replication.ReadListener;
 import io.onelog.replication.RemovedRecords;
 import io.onelog.replication.Replica;
+import io.onelog.replication.VisibleRecords;
 import io.onelog.storage.Entry;
 import io.onelog.storage.IoClass;
 import io.onelog.stream.record.RecordReader;
@@ -340,28 +341,29 @@ final class CompactionPass {
       return;
     }
     nextOffset = Math.max(nextOffset, previous.endOffset());
-    replica.readRecords(
-        nextOffset,
-        config.chunkBytes(),
-        IoClass.HISTORICAL,
-        new ReadListener() {
-          @Override
-          public boolean visitEntry(Entry entry) {
-            addEntry(entry, batches);
-            return true;
-          }
+    VisibleRecords.ofOriginals(replica)
+        .readRecords(
+            nextOffset,
+            config.chunkBytes(),
+            IoClass.HISTORICAL,
+            new ReadListener() {
+              @Override
+              public boolean visitEntry(Entry entry) {
+                addEntry(entry, batches);
+                return true;
+              }
 
-          @Override
-          public void onReadCompleted(long readEndOffset) {
-            batchesEndOffset = readEndOffset;
-            resumeWith(batches);
-          }
+              @Override
+              public void onReadCompleted(long readEndOffset) {
+                batchesEndOffset = readEndOffset;
+                resumeWith(batches);
+              }
 
-          @Override
-          public void onReadFailed() {
-            resumeWith(batches);
-          }
-        });
+              @Override
+              public void onReadFailed() {
+                resumeWith(batches);
+              }
+            });
   }
 
   private void addEntry(Entry entry, WireWriter batches) {

@@ -6,6 +6,7 @@ import io.onelog.core.time.AgeReference;
 import io.onelog.metadata.CleanupConfig;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.replication.Replica;
+import io.onelog.replication.VisibleRecords;
 import io.onelog.storage.SegmentSummary;
 import io.onelog.stream.record.BatchConverter;
 import io.onelog.stream.record.Compressor;
@@ -165,16 +166,16 @@ public final class Compactor {
   }
 
   /**
-   * Returns the end of the segments that are old enough and that a committed record follows, or 0
-   * if too few of their bytes are new since the last pass and none is overdue. An overdue last
-   * segment counts too, except for its last committed record.
+   * Returns the end of the segments that are old enough and that a stable record follows, or 0 if
+   * too few of their bytes are new since the last pass and none is overdue. An overdue last segment
+   * counts too, except for its last committed record.
    */
   private long findEndOffset(
       Replica replica, CompactionLog log, CompactedChunkIndex compacted, CleanupConfig cleanup) {
     AgeReference now = environment.loop().getClock().getRetentionReference();
     long newestMillis = now.subtractAge(cleanup.minCompactionLagMs());
     long recentOffset = log.findOffsetAppendedSince(newestMillis);
-    long maxEndOffset = replica.getCommitOffset() - 1;
+    long maxEndOffset = VisibleRecords.ofOriginals(replica).getEndOffset() - 1;
     boolean isOverdue = false;
     long endOffset = 0;
     long lastIndex = 0;

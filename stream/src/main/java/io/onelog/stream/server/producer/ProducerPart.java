@@ -1,5 +1,9 @@
 package io.onelog.stream.server.producer;
 
+import static io.onelog.core.codec.ClusterVersion.V3;
+
+import io.onelog.core.codec.Since;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.stream.server.state.ChangeDispatcher;
@@ -16,7 +20,7 @@ import io.onelog.stream.server.state.StatePart;
  *                    loggedTimeMs, int64 fingerprint
  * 61 PINNED_BATCH    as BATCH
  * 62 SHRUNK          producerId (it becomes idle)
- * 63 IDLE_PRODUCER   producerId, epoch, nextSequence, endOffset, loggedTimeMs (only in snapshots)
+ * 63 IDLE_PRODUCER   producerId, epoch, nextSequence, endOffset, loggedTimeMs
  * 64 LOGGED_TIME     loggedTimeMs
  * 65 FIRST_SEQUENCE  producerId, int32 sequence
  * </pre>
@@ -56,6 +60,32 @@ public final class ProducerPart implements StatePart {
   /** Replaces the batches of an active producer by its last sequence. */
   public void shrinkProducer(long producerId, WireWriter log) {
     changes.logAndApply(changes.startChange(SHRUNK, producerId), log);
+  }
+
+  /**
+   * Makes the shard refuse the producer's batches below {@code epoch}, which has no batch before
+   * {@code offset}.
+   */
+  @Since(V3)
+  public void raiseEpoch(
+      long producerId,
+      int epoch,
+      long offset,
+      long loggedTimeMs,
+      VersionGate gate,
+      WireWriter log) {
+    gate.requireActive(V3, "a marker");
+    if (epoch <= table.getEpoch(producerId)) {
+      return;
+    }
+    changes.logAndApply(
+        writeRow(
+            new IdleProducers.Row(producerId, epoch, 0, offset, loggedTimeMs),
+            changes.clearScratch()),
+        log);
+    if (table.getFirstSequence(producerId) != 0) {
+      setFirstSequence(producerId, 0, log);
+    }
   }
 
   public void forgetProducer(long producerId, WireWriter log) {
@@ -136,8 +166,8 @@ public final class ProducerPart implements StatePart {
         input.readLong());
   }
 
-  private static void writeRow(IdleProducers.Row row, WireWriter log) {
-    StateChanges.startChange(IDLE_PRODUCER, row.producerId(), log)
+  private static WireWriter writeRow(IdleProducers.Row row, WireWriter log) {
+    return StateChanges.startChange(IDLE_PRODUCER, row.producerId(), log)
         .writeUnsignedVarint(row.epoch())
         .writeUnsignedVarint(row.nextSequence())
         .writeUnsignedVarint(row.endOffset())

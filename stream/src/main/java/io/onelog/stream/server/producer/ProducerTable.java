@@ -3,6 +3,7 @@ package io.onelog.stream.server.producer;
 import io.onelog.stream.record.InvalidBatchException;
 import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.record.RecordBatch;
+import io.onelog.stream.server.shard.ProduceResult;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -220,6 +221,12 @@ public final class ProducerTable {
     return oldest != null && oldest.loggedTimeMs() < timeMs
         ? oldest.producerId()
         : RecordBatch.NO_PRODUCER_ID;
+  }
+
+  /** Returns the last epoch of {@code producerId}, or -1 if it is unknown. */
+  public int getEpoch(long producerId) {
+    Position end = findEnd(producerId);
+    return end == null ? -1 : end.epoch();
   }
 
   public boolean isActive(long producerId) {

@@ -134,6 +134,13 @@ final class EntryAppender {
     }
   }
 
+  /** Makes the next record the first of its entry. */
+  void flushRecords() {
+    if (openEntry != null && openEntry.batches().getRecordCount() > 0) {
+      flush();
+    }
+  }
+
   private EntryBuffer startEntry() {
     EntryBuffer entry =
         context.bufferPool().acquire(replica.getEndOffset(), replica.getLeaderEpoch());

@@ -6,7 +6,9 @@ import io.onelog.core.ShardId;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.ExpiryStart;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.stream.protocol.TransactionalWrite;
 import io.onelog.stream.record.InvalidBatchException;
+import io.onelog.stream.server.producer.ProducerTable;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param duplicateError why the batch is refused even as a duplicate, which is not judged by
  *     settings that may have changed since the original was accepted
  * @param workUnits the {@link io.onelog.stream.record.BatchCost} of the validation
+ * @param transaction null unless its request names a transactional id. The shard may then hold the
+ *     batch, whose bytes must not change before its outcome.
  */
 public record ProducedBatch(
     ShardId shardId,
@@ -38,19 +42,28 @@ public record ProducedBatch(
     boolean isOnlyBatch,
     @Nullable InvalidBatchException error,
     @Nullable InvalidBatchException duplicateError,
-    long workUnits) {
+    long workUnits,
+    @Nullable TransactionalWrite transaction) {
 
   /** Returns this batch as the only one of its request. */
   public ProducedBatch asOnlyBatch() {
-    return createOnlyBatch(expiryStart);
+    return copyBatch(expiryStart, true, transaction);
   }
 
   /** Returns this batch as a publish, whose timestamp shows when a node received it. */
   public ProducedBatch asPublish() {
-    return createOnlyBatch(ExpiryStart.TIMESTAMP);
+    return copyBatch(ExpiryStart.TIMESTAMP, true, transaction);
   }
 
-  private ProducedBatch createOnlyBatch(ExpiryStart newExpiryStart) {
+  /** Returns this batch as part of a request that names {@code newTransaction}. */
+  public ProducedBatch withTransaction(@Nullable TransactionalWrite newTransaction) {
+    return newTransaction == null ? this : copyBatch(expiryStart, isOnlyBatch, newTransaction);
+  }
+
+  private ProducedBatch copyBatch(
+      ExpiryStart newExpiryStart,
+      boolean newIsOnlyBatch,
+      @Nullable TransactionalWrite newTransaction) {
 
     return new ProducedBatch(
         shardId,
@@ -62,10 +75,11 @@ public record ProducedBatch(
         maxTimestamp,
         fingerprint,
         hasRetainedRecord,
-        true,
+        newIsOnlyBatch,
         error,
         duplicateError,
-        workUnits);
+        workUnits,
+        newTransaction);
   }
 
   /**

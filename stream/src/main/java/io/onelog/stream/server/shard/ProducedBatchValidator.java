@@ -89,7 +89,8 @@ public final class ProducedBatchValidator {
         /* isOnlyBatch= */ false,
         error,
         duplicateError,
-        validator.takeWorkUnits(sent.remaining()));
+        validator.takeWorkUnits(sent.remaining()),
+        /* transaction= */ null);
   }
 
   /** Checks only the format, and completes the fingerprint by which a duplicate is recognized. */

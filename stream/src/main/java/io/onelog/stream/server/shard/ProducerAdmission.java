@@ -2,6 +2,7 @@ package io.onelog.stream.server.shard;
 
 import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.stream.record.RecordBatch;
+import io.onelog.stream.server.producer.PinnedBatches;
 import io.onelog.stream.server.producer.ProducerPart;
 import io.onelog.stream.server.producer.ProducerTable;
 import java.time.Duration;
@@ -9,7 +10,8 @@ import java.time.Duration;
 /**
  * Bounds the memory of a shard's producers. Shrinking a producer loses no sequence, so it may
  * happen at any time. A producer is forgotten only for lack of memory, and only after {@link
- * ShardConfig#producerExpiry}. Until then new producers are slowed down, and finally refused.
+ * ShardConfig#producerExpiry} and the end of its transaction. Until then new producers are slowed
+ * down, and finally refused.
  */
 final class ProducerAdmission {
   /**
@@ -34,6 +36,7 @@ final class ProducerAdmission {
   private static final long MIN_LOGGED_STEP_MS = 1_000;
 
   private final StreamShardContext context;
+  private final StreamShardState state;
   private final ProducerPart part;
   private final ProducerTable producers;
   private final EntryAppender appender;
@@ -41,11 +44,12 @@ final class ProducerAdmission {
 
   ProducerAdmission(
       StreamShardContext context,
-      ProducerPart part,
+      StreamShardState state,
       EntryAppender appender,
       StateBudget.Account account) {
     this.context = context;
-    this.part = part;
+    this.state = state;
+    this.part = state.getProducerPart();
     this.producers = part.getTable();
     this.appender = appender;
     this.account = account;
@@ -104,6 +108,9 @@ final class ProducerAdmission {
       long expiredId = findExpiredProducer(loggedTimeMs);
       if (expiredId >= 0 && expiredId != admittedId) {
         part.forgetProducer(expiredId, appender.getOpenEntry().changes());
+        state
+            .getTransactionPart()
+            .forgetProducer(expiredId, () -> appender.getOpenEntry().changes());
         context.metrics().expiredProducers.increment();
         return true;
       }
@@ -118,8 +125,12 @@ final class ProducerAdmission {
   }
 
   private long findExpiredProducer(long loggedTimeMs) {
-    return producers.findOldestIdleProducer(
-        loggedTimeMs - context.config().producerExpiry().toMillis());
+    long producerId =
+        producers.findOldestIdleProducer(
+            loggedTimeMs - context.config().producerExpiry().toMillis());
+    return state.getTransactions().findOpenTransaction(producerId) == null
+        ? producerId
+        : RecordBatch.NO_PRODUCER_ID;
   }
 
   private double getUsedRatio() {
@@ -135,7 +146,7 @@ final class ProducerAdmission {
   }
 
   private boolean hasMemory() {
-    account.setUsedBytes(producers.getSizeBytes());
+    account.setUsedBytes(state.getProducerBytes());
     return account.hasSharedOrReservedRoom(ProducerTable.PRODUCER_BYTES);
   }
 }

@@ -1,5 +1,9 @@
 package io.onelog.stream.server.shard;
 
+import static io.onelog.core.codec.ClusterVersion.V3;
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.core.codec.Since;
 import io.onelog.metadata.BatchConfig;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
@@ -13,6 +17,7 @@ import io.onelog.stream.server.producer.PinnedBatches;
 import io.onelog.stream.server.producer.ProducerTable;
 import io.onelog.stream.server.retained.RetainedQuota;
 import io.onelog.stream.server.shard.EntryBufferPool.EntryBuffer;
+import io.onelog.stream.server.transaction.OpenTransaction;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.function.Supplier;
@@ -30,8 +35,8 @@ final class ProducerBatchHandler {
   private final ProducerAdmission producerAdmission;
   private final FirstSequenceGate firstSequences = new FirstSequenceGate();
   private final ProduceRate rate = new ProduceRate();
-  private final long epochStartLoggedTimeMs;
-  private final long epochStartUptimeMs;
+  private final ProducerClock clock;
+  private final TransactionGate transactionGate;
   private final long epochStartOffset;
 
   private RecordBatch batch = new RecordBatch();
@@ -57,7 +62,11 @@ final class ProducerBatchHandler {
       EntryAppender appender,
       Supplier<StreamConfig> config,
       RetainedQuota retainedQuota,
-      ProducerAdmission producerAdmission) {
+      ProducerAdmission producerAdmission,
+      ProducerClock clock,
+      TransactionGate transactionGate) {
+    this.clock = clock;
+    this.transactionGate = transactionGate;
     this.producerAdmission = producerAdmission;
     this.retainedQuota = retainedQuota;
     this.context = context;
@@ -66,19 +75,14 @@ final class ProducerBatchHandler {
     this.appender = appender;
     this.config = config;
     epochStartOffset = replica.getEndOffset();
-    epochStartLoggedTimeMs = state.getProducers().getLoggedTimeMs();
-    epochStartUptimeMs = context.loop().getClock().getAgreedUptimeMillis();
   }
 
   void produce(ProducedBatch produced, ProduceCallback callback) {
-    deduplicateAndAppend(produced, callback);
+    if (!transactionGate.tryQueueBatch(produced, callback)) {
+      deduplicateAndAppend(produced, callback);
+    }
     // Otherwise each idle shard would keep its last request alive.
     batch = new RecordBatch();
-  }
-
-  private long getLoggedTimeMs() {
-    long ledMs = context.loop().getClock().getAgreedUptimeMillis() - epochStartUptimeMs;
-    return epochStartLoggedTimeMs + ledMs;
   }
 
   private void deduplicateAndAppend(ProducedBatch produced, ProduceCallback callback) {
@@ -96,6 +100,7 @@ final class ProducerBatchHandler {
       if (!isDuplicate) {
         stored = convertNewBatch(produced, config.get().batches(), nowMillis);
         checkProducer(produced);
+        transactionGate.checkBatch(batch, produced);
       }
     } catch (InvalidBatchException e) {
       refuseInvalidBatch(e, produced, callback);
@@ -113,6 +118,8 @@ final class ProducerBatchHandler {
           callback,
           ProduceError.NOT_ENOUGH_REPLICAS,
           "the restarted nodes' clocks disagree; correct them or start another voter");
+    } else if (batch.isTransactional() && transactionGate.findTransactionNumber(batch) == 0) {
+      transactionGate.holdBatch(batch, produced, callback);
     } else if (replica.isWritable()) {
       appendBatch(stored, produced, nowMillis, callback);
     } else {
@@ -253,6 +260,25 @@ final class ProducerBatchHandler {
     }
   }
 
+  /** Logs that {@link #batch}, which has {@code baseOffset}, opens or continues a transaction. */
+  @Since(V3)
+  private void logTransaction(
+      ProducedBatch produced, long baseOffset, long nowMillis, EntryBuffer entry) {
+    replica.getVersionGate().requireActive(V3, "a transaction");
+    OpenTransaction open = state.getTransactions().findOpenTransaction(batch.getProducerId());
+    if (open == null) {
+      open =
+          new OpenTransaction(
+              batch.getProducerId(),
+              batch.getProducerEpoch(),
+              transactionGate.findTransactionNumber(batch),
+              baseOffset,
+              nowMillis,
+              requireNonNull(produced.transaction()).transactionalId());
+    }
+    state.getTransactionPart().addBatch(open, entry.changes());
+  }
+
   private ProduceCallback delayCallback(ProduceCallback callback, Duration delay) {
     return delay.isZero()
         ? callback
@@ -263,7 +289,7 @@ final class ProducerBatchHandler {
       ByteBuffer source, ProducedBatch produced, long nowMillis, ProduceCallback callback) {
     long sentMaxTimestamp = produced.maxTimestamp();
     long maxTimestamp = batch.hasLogAppendTime() ? nowMillis : sentMaxTimestamp;
-    long loggedTimeMs = getLoggedTimeMs();
+    long loggedTimeMs = clock.getLoggedTimeMs();
     if (batch.getProducerId() != RecordBatch.NO_PRODUCER_ID
         && !producerAdmission.admitProducer(batch.getProducerId(), loggedTimeMs)) {
       context.refuseBatch(
@@ -275,6 +301,11 @@ final class ProducerBatchHandler {
     if (state.getRetainedPart().hasRetainedRecords() && !produced.hasRetainedRecord()) {
       // The open entry's mark would apply to an mqtt.retain header that the validation has ignored.
       appender.flush();
+    }
+    if (batch.isTransactional()
+        && state.getTransactions().findOpenTransaction(batch.getProducerId()) == null) {
+      // See OpenTransaction#firstOffset.
+      appender.flushRecords();
     }
     long delayNanos = rate.recordBatch(source.remaining(), context.loop().getCycleNanos());
     EntryBuffer entry = appender.getEntryForBatch(delayNanos, produced.expiryStart());
@@ -298,6 +329,9 @@ final class ProducerBatchHandler {
     }
     entry.batches().appendBatch(source, maxTimestamp);
     context.metrics().expiredArrivals.increment(produced.expiredRecordCount());
+    if (batch.isTransactional()) {
+      logTransaction(produced, baseOffset, nowMillis, entry);
+    }
     Duration replyDelay = Duration.ZERO;
     if (batch.getProducerId() != RecordBatch.NO_PRODUCER_ID) {
 

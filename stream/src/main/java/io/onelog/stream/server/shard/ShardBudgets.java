@@ -10,12 +10,14 @@ import io.onelog.metadata.capacity.StateBudget.Account;
 /** The memory budgets of the state of a loop's stream shards. */
 final class ShardBudgets {
   private static final long MAX_LOOKUP_BYTES = 4 << 20;
+  private static final long MAX_HELD_BYTES = 16 << 20;
 
   private final StateBudget retainedMessages;
   private final StateBudget producers;
   private final StateBudget packetIds;
   private final StateBudget clientFences;
   private long lookupBytes;
+  private long heldBytes;
 
   /** The accounts of one replica. */
   record Accounts(
@@ -54,6 +56,27 @@ final class ShardBudgets {
 
   void releaseLookupBytes(long sizeBytes) {
     lookupBytes -= sizeBytes;
+  }
+
+  /**
+   * As {@link #tryReserveLookupBytes}, for a batch that waits for its transaction's coordinator.
+   */
+  boolean tryReserveHeldBytes(ProducedBatch batch) {
+    if (heldBytes >= MAX_HELD_BYTES) {
+      return false;
+    }
+    heldBytes += measureBatch(batch);
+    return true;
+  }
+
+  void releaseHeldBytes(ProducedBatch batch) {
+    heldBytes -= measureBatch(batch);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A batch that needs no conversion has one buffer.
+  private static long measureBatch(ProducedBatch batch) {
+    return batch.sent().capacity()
+        + (batch.converted() == batch.sent() ? 0L : batch.converted().capacity());
   }
 
   private static StateBudget createBudget(

@@ -14,6 +14,8 @@ import java.time.Duration;
  * @param maxProducerCount the producers per shard whose last five batches are in memory
  * @param maxRetainedBytes the heap per shard above which retained messages on new topics are
  *     refused
+ * @param maxAbortedTransactionCount the aborted transactions per shard that are listed in memory. A
+ *     read of older transactions also reads ahead for their markers.
  */
 public record ShardConfig(
     int entryBytes,
@@ -21,10 +23,11 @@ public record ShardConfig(
     Duration maxTimestampLead,
     Duration producerExpiry,
     int maxProducerCount,
-    long maxRetainedBytes) {
+    long maxRetainedBytes,
+    int maxAbortedTransactionCount) {
   public static final ShardConfig DEFAULT =
       new ShardConfig(
-          512 << 10, 16 << 20, Duration.ofHours(1), Duration.ofDays(7), 100_000, 16 << 20);
+          512 << 10, 16 << 20, Duration.ofHours(1), Duration.ofDays(7), 100_000, 16 << 20, 1_024);
 
   public ShardConfig withEntryBytes(int newEntryBytes) {
     return new ShardConfig(
@@ -33,7 +36,8 @@ public record ShardConfig(
         maxTimestampLead,
         producerExpiry,
         maxProducerCount,
-        maxRetainedBytes);
+        maxRetainedBytes,
+        maxAbortedTransactionCount);
   }
 
   public ShardConfig withMaxRetainedBytes(long newMaxRetainedBytes) {
@@ -43,6 +47,7 @@ public record ShardConfig(
         maxTimestampLead,
         producerExpiry,
         maxProducerCount,
-        newMaxRetainedBytes);
+        newMaxRetainedBytes,
+        maxAbortedTransactionCount);
   }
 }

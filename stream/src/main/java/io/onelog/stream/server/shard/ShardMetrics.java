@@ -21,6 +21,10 @@ final class ShardMetrics {
   final Counter expiredProducers;
   final Counter refusedRetainedMessages;
   final Counter expiredArrivals;
+  final Counter commitMarkers;
+  final Counter abortMarkers;
+  final Counter orphanedTransactions;
+  final Counter markerSearches;
   final StageSampler publishAppendStage;
   final StageSampler publishCommitStage;
   final StageSampler produceAppendStage;
@@ -45,6 +49,10 @@ final class ShardMetrics {
     produceCommitStage = new StageSampler(environment, Stage.PRODUCE_COMMIT);
     refusedRetainedMessages = registry.counter("onelog.stream.refused.retained");
     expiredArrivals = registry.counter("onelog.stream.expired.arrivals");
+    commitMarkers = registry.counter("onelog.stream.markers", "outcome", "commit");
+    abortMarkers = registry.counter("onelog.stream.markers", "outcome", "abort");
+    orphanedTransactions = registry.counter("onelog.stream.orphaned.transactions");
+    markerSearches = registry.counter("onelog.stream.marker.searches");
     receivedFrames = LoopCounter.register(registry, "onelog.stream.received.frames");
     appendedEntries = LoopCounter.register(registry, "onelog.stream.appended.entries");
     appendedRecords = registry.counter("onelog.stream.appended.records");

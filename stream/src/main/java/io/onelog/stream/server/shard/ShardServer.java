@@ -19,6 +19,7 @@ import io.onelog.stream.protocol.InheritanceRequest;
 import io.onelog.stream.protocol.InheritanceResponse;
 import io.onelog.stream.protocol.ShardBatch;
 import io.onelog.stream.protocol.SupersessionQuery;
+import io.onelog.stream.protocol.TransactionMarker;
 import io.onelog.stream.protocol.WriteFrameBatcher;
 import io.onelog.stream.protocol.WriteRequest;
 import io.onelog.stream.protocol.WriteResponse;
@@ -32,10 +33,13 @@ import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.server.compaction.Compactor;
 import io.onelog.stream.server.shard.ShardMetrics.ShardBatchRefusal;
 import io.onelog.stream.server.shard.StreamShard.Leadership;
+import io.onelog.stream.server.transaction.CoordinatorClient;
+import io.onelog.stream.server.transaction.MarkerCache;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -89,7 +93,10 @@ public final class ShardServer {
             messenger,
             responses,
             compactor,
-            new ShardBudgets(view, environment));
+            new ShardBudgets(view, environment),
+            new CoordinatorClient(environment.loop(), messenger, view),
+            new MarkerCache(),
+            this::appendValidated);
     this.view = view;
     this.versionGate = environment.getVersionGate();
     this.nodeId = messenger.getLocalEndpoint().nodeId();
@@ -99,6 +106,7 @@ public final class ShardServer {
     view.addListener(_ -> updateRetainedTransfers());
     messenger.register(WriteRequest.class, this::onRequest);
     messenger.register(EventBatch.class, this::onEventBatch);
+    messenger.register(TransactionMarker.class, this::onMarker);
     messenger.register(InheritanceRequest.class, this::onInheritanceRequest);
     messenger.register(InheritanceResponse.class, (_, response) -> onInheritanceResponse(response));
     messenger.register(SupersessionQuery.class, this::onSupersessionQuery);
@@ -151,6 +159,11 @@ public final class ShardServer {
           "only the broker writes to an event stream");
       return;
     }
+    if (batch.transaction() != null && !versionGate.isActive(V3)) {
+      context.refuseBatch(
+          callback, ProduceError.NOT_ENOUGH_REPLICAS, "transactions need cluster version 3");
+      return;
+    }
     leadership.retainedTransfers().logStreamChanges(view.getMetadata());
     if (batch.isValidatedFor(view.getMetadata())) {
       // The shard decodes a batch again only to reserve memory for its retained records.
@@ -163,7 +176,11 @@ public final class ShardServer {
                   : BatchCost.computeCopyUnits(batch.sent().remaining()));
       leadership.batches().produce(batch, callback);
     } else {
-      leadership.batches().produce(validateBatch(batch.shardId(), batch.sent()), callback);
+      leadership
+          .batches()
+          .produce(
+              validateBatch(batch.shardId(), batch.sent()).withTransaction(batch.transaction()),
+              callback);
     }
   }
 
@@ -229,6 +246,30 @@ public final class ShardServer {
       replySender.accept(EventBatch.Reply.REFUSED);
     } else {
       leadership.eventBatches().handleBatch(batch, replySender);
+    }
+  }
+
+  private void onMarker(Endpoint sender, TransactionMarker marker) {
+    if (!versionGate.isActive(V3)) {
+      return;
+    }
+    Consumer<Boolean> replySender =
+        isCommitted ->
+            context
+                .messenger()
+                .send(
+                    sender,
+                    new TransactionMarker.Reply(
+                        marker.shard(),
+                        marker.producerId(),
+                        marker.transactionNumber(),
+                        isCommitted));
+    Leadership leadership = findLeadership(marker.shard());
+    boolean isDeleted = view.getMetadata().isStreamDeleted(marker.shard().streamId());
+    if (leadership == null || isDeleted) {
+      replySender.accept(isDeleted);
+    } else {
+      leadership.markers().handleMarker(marker, replySender);
     }
   }
 

@@ -1,5 +1,8 @@
 package io.onelog.stream.server.shard;
 
+import static io.onelog.core.codec.ClusterVersion.V3;
+
+import io.onelog.core.codec.Since;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.core.time.ClusterClock;
 import io.onelog.metadata.StreamConfig;
@@ -79,6 +82,7 @@ final class StreamRetention implements RetentionPolicy, LossRecovery {
   @Override
   public void onEntriesLost() {
     EntryAppender current = appender.get();
+    unlistEvictedTransactions(current);
     if (current == null) {
       state
           .get()
@@ -86,6 +90,21 @@ final class StreamRetention implements RetentionPolicy, LossRecovery {
           .recordLostEntries(replica.getLogStartOffset(), new WireWriter());
     } else {
       createChunkAppender(current).appendLossRecord();
+    }
+  }
+
+  /**
+   * Only a snapshot, which may be lost, lists the transactions whose markers have left the disk.
+   */
+  @Since(V3)
+  private void unlistEvictedTransactions(@Nullable EntryAppender current) {
+    if (replica.getVersionGate().isActive(V3) && replica.getLocalStartOffset() > 0) {
+      state
+          .get()
+          .getTransactionPart()
+          .raiseListedStartOffset(
+              replica.getLocalStartOffset(),
+              current == null ? new WireWriter() : current.getOpenEntry().changes());
     }
   }
 

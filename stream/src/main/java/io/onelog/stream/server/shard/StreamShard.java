@@ -6,6 +6,7 @@ import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.replication.LossRecovery;
+import io.onelog.replication.ReadIsolation;
 import io.onelog.replication.RecordSource;
 import io.onelog.replication.Replica;
 import io.onelog.replication.RetentionPolicy;
@@ -21,6 +22,7 @@ import io.onelog.stream.server.retained.RetainedRemover;
 import io.onelog.stream.server.retained.RetainedSource;
 import io.onelog.stream.server.retained.RetainedTable;
 import io.onelog.stream.server.state.RecordTimes;
+import io.onelog.stream.server.transaction.TransactionReader;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,7 @@ final class StreamShard
   private final ShardBudgets.Accounts accounts;
   private final DeferredChanges deferredChanges = new DeferredChanges();
   private final StreamRetention retention;
+  private final TransactionReader transactionReader;
   private StreamConfig config;
 
   private StreamShardState state;
@@ -51,23 +54,14 @@ final class StreamShard
       ShardBatchHandler shardBatches,
       ProducerBatchHandler batches,
       EventBatchHandler eventBatches,
+      TransactionGate transactionGate,
+      MarkerAppender markers,
+      OrphanDetector orphanDetector,
       RetainedQuota retainedQuota,
       RetainedTransfers retainedTransfers,
       TombstoneCollector tombstoneCollector,
       RetainedExpirer retainedExpirer,
       SupersededMessageRemover supersededMessages) {}
-
-  private record RemovalWaiter(Consumer<Boolean> callback) implements CommitWaiter {
-    @Override
-    public void onCommitted() {
-      callback.accept(true);
-    }
-
-    @Override
-    public void onAborted() {
-      callback.accept(false);
-    }
-  }
 
   /** {@code leadershipListener} gets each leadership when it is ready, and null when it ends. */
   StreamShard(
@@ -89,6 +83,12 @@ final class StreamShard
             () -> state,
             () -> leadership == null ? null : leadership.appender(),
             this::getConfig);
+    transactionReader =
+        new TransactionReader(
+            replica,
+            () -> state.getTransactions(),
+            context.markerCache(),
+            context.metrics().markerSearches);
   }
 
   @Nullable Leadership getLeadership() {
@@ -136,6 +136,7 @@ final class StreamShard
     if (!state.getCompaction().equals(compaction)) {
       retention.setCompactionIndex(entry.getIndex());
     }
+    state.getTransactions().commitMarkers(replica.getCommitOffset());
     state = state.reduceIfSealed(template);
     if (state.getRetainedPart().hasRetainedRecords()) {
       AppendTime appendTime = RecordTimes.fromEntry(entry).getAppendTime(entry.getBaseOffset());
@@ -191,7 +192,7 @@ final class StreamShard
           .appender()
           .logRetainedChange(
               endOffset -> new RetainedChange.Removal(endOffset, clientKey, keyTopic));
-      leadership.appender().awaitCommit(new RemovalWaiter(callback));
+      leadership.appender().awaitCommit(new CallbackWaiter(callback));
     }
   }
 
@@ -220,6 +221,11 @@ final class StreamShard
             context.config().maxRetainedBytes(),
             accounts.retainedMessages());
     RetainedTransfers transfers = new RetainedTransfers(replica, template, state, appender);
+    ProducerClock clock = new ProducerClock(context.loop().getClock(), state.getProducers());
+    MarkerAppender markers =
+        new MarkerAppender(context, replica, state, appender, this::getConfig, clock);
+    TransactionGate gate =
+        new TransactionGate(context, replica.getShardId(), state.getTransactions(), markers);
     leadership =
         new Leadership(
             appender,
@@ -231,10 +237,14 @@ final class StreamShard
                 appender,
                 this::getConfig,
                 quota,
-                new ProducerAdmission(
-                    context, state.getProducerPart(), appender, accounts.producers())),
+                new ProducerAdmission(context, state, appender, accounts.producers()),
+                clock,
+                gate),
             new EventBatchHandler(
                 context.loop().getWorkBudget(), replica, state.getWriters(), appender),
+            gate,
+            markers,
+            new OrphanDetector(context, replica, state.getTransactions(), markers),
             quota,
             transfers,
             new TombstoneCollector(context, replica, state, appender),
@@ -244,6 +254,7 @@ final class StreamShard
     leadership.tombstoneCollector().startCollectionIfDue();
     leadership.retainedExpirer().scheduleCheckIfNeeded();
     leadership.supersededMessages().scheduleQueryIfNeeded();
+    leadership.orphanDetector().scheduleCheckIfNeeded();
     updateRetainedTransfers();
     leadershipListener.accept(leadership);
   }
@@ -258,17 +269,21 @@ final class StreamShard
       lost.retainedExpirer().close();
       lost.supersededMessages().close();
 
+      lost.orphanDetector().close();
       lost.appender().abortWaiters();
+      lost.transactionGate().close();
     }
   }
 
   @Override
   public void onCommit(long commitIndex) {
+    state.getTransactions().commitMarkers(replica.getCommitOffset());
     commitRetainedChanges();
     if (leadership != null) {
       long answerableIndex = leadership.appender().findAnswerableIndex(commitIndex);
       leadership.shardBatches().onCommit(answerableIndex);
       leadership.appender().onCommit(answerableIndex);
+      leadership.orphanDetector().scheduleCheckIfNeeded();
     }
     if (leadership != null && state.getRetainedPart().isUsed()) {
       leadership.tombstoneCollector().startCollectionIfDue();
@@ -304,6 +319,11 @@ final class StreamShard
   }
 
   @Override
+  public RecordSource isolateRecords(RecordSource records, ReadIsolation isolation) {
+    return transactionReader.isolateRecords(records, isolation);
+  }
+
+  @Override
   public boolean holdsPacketIds() {
     return state.getSessions().holdsPacketIds();
   }
@@ -330,7 +350,7 @@ final class StreamShard
                 : leadership.retainedQuota().getChargedBytes());
     accounts.packetIds().setUsedBytes(state.getSessions().getSizeBytes());
     accounts.clientFences().setUsedBytes(state.getClientFences().getSizeBytes());
-    accounts.producers().setUsedBytes(state.getProducers().getSizeBytes());
+    accounts.producers().setUsedBytes(state.getProducerBytes());
   }
 
   /** Returns the stream's current settings, or its last ones if it has been deleted. */

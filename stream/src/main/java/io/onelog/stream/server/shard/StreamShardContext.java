@@ -13,7 +13,10 @@ import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.server.compaction.Compactor;
 import io.onelog.stream.server.shard.ShardMetrics.ShardBatchRefusal;
+import io.onelog.stream.server.transaction.CoordinatorClient;
+import io.onelog.stream.server.transaction.MarkerCache;
 import io.onelog.transport.Messenger;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** What all stream shards of a node share. */
@@ -32,7 +35,10 @@ record StreamShardContext(
     Messenger messenger,
     WriteFrameBatcher responses,
     Compactor compactor,
-    ShardBudgets budgets) {
+    ShardBudgets budgets,
+    CoordinatorClient coordinators,
+    MarkerCache markerCache,
+    BiConsumer<ProducedBatch, ProduceCallback> batchSubmitter) {
 
   void refuseShardBatch(
       WriteFrameBatcher.Frame response, ShardBatch shardBatch, ShardBatchRefusal reason) {

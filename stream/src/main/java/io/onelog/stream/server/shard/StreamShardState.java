@@ -22,6 +22,8 @@ import io.onelog.stream.server.state.ChangeDispatcher;
 import io.onelog.stream.server.state.SnapshotEncoder;
 import io.onelog.stream.server.state.StateChanges;
 import io.onelog.stream.server.state.StatePart;
+import io.onelog.stream.server.transaction.TransactionPart;
+import io.onelog.stream.server.transaction.TransactionTable;
 import io.onelog.stream.server.writer.WriterTable;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -36,6 +38,7 @@ final class StreamShardState {
   private final SessionFenceTable sessions = new SessionFenceTable(changes);
   private final ClientFences clientFences = new ClientFences(changes);
   private final ProducerPart producers = new ProducerPart(changes);
+  private final TransactionPart transactions = new TransactionPart(changes);
   private final LegacyAppendRanges legacyRanges = new LegacyAppendRanges();
   private final CompactionPart compaction = new CompactionPart(changes);
   private final RetainedPart retained;
@@ -50,6 +53,7 @@ final class StreamShardState {
             sessions,
             clientFences,
             producers,
+            transactions,
             legacyRanges,
             compaction,
             compaction.getPassStartPart(),
@@ -78,6 +82,19 @@ final class StreamShardState {
 
   ProducerTable getProducers() {
     return producers.getTable();
+  }
+
+  TransactionPart getTransactionPart() {
+    return transactions;
+  }
+
+  TransactionTable getTransactions() {
+    return transactions.getTable();
+  }
+
+  /** Returns what the budget of producers counts. */
+  long getProducerBytes() {
+    return producers.getSizeBytes() + transactions.getSizeBytes();
   }
 
   CompactionPart getCompactionPart() {

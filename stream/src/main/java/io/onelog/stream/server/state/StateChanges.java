@@ -24,6 +24,8 @@ import java.nio.ByteBuffer;
  * 40-49, 70-79  retained messages
  * 50-59         append times
  * 80-89         writers and fences
+ * 90            the seal
+ * 100-109       transactions
  * </pre>
  */
 public final class StateChanges {

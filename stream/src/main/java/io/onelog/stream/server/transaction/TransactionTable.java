@@ -1,0 +1,172 @@
+package io.onelog.stream.server.transaction;
+
+import io.onelog.replication.TransactionRange;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The transactions of one shard, as of the end of its log. It lists the open ones and the latest
+ * aborted ones. Any other transactional batch from {@link #getListedStartOffset} on is committed.
+ */
+public final class TransactionTable {
+  private static final int OPEN_TRANSACTION_BYTES = 180;
+  private static final int LAST_MARKER_BYTES = 96;
+  private static final int ABORTED_RANGE_BYTES = 88;
+
+  /** The last marker of a producer. */
+  public record LastMarker(long producerId, long transactionNumber, int coordinatorEpoch) {}
+
+  private final Map<Long, OpenTransaction> openByProducer = new HashMap<>();
+  private final NavigableMap<Long, OpenTransaction> openByFirstOffset = new TreeMap<>();
+  private final NavigableMap<Long, LastMarker> lastMarkersByProducer = new TreeMap<>();
+  private final TransactionRanges aborted = new TransactionRanges();
+
+  /** Those whose markers may be uncommitted. A stored snapshot is committed, and so omits them. */
+  private final TransactionRanges ending = new TransactionRanges();
+
+  /** Stands for this table in a {@link MarkerCache}, which must not keep the table alive. */
+  private final Object cacheKey = new Object();
+
+  private long listedStartOffset;
+  private long transactionalIdBytes;
+
+  public @Nullable OpenTransaction findOpenTransaction(long producerId) {
+    return openByProducer.isEmpty() ? null : openByProducer.get(producerId);
+  }
+
+  public boolean hasOpenTransactions() {
+    return !openByProducer.isEmpty();
+  }
+
+  /** Returns the open transactions, oldest first. */
+  public List<OpenTransaction> listOpenTransactions() {
+    return List.copyOf(openByFirstOffset.values());
+  }
+
+  public @Nullable LastMarker findLastMarker(long producerId) {
+    return lastMarkersByProducer.get(producerId);
+  }
+
+  /** Returns whether the log has the marker of this transaction, or of a later one. */
+  public boolean hasEnded(long producerId, long transactionNumber) {
+    LastMarker last = findLastMarker(producerId);
+    return last != null && last.transactionNumber() >= transactionNumber;
+  }
+
+  /** Notes that the markers below {@code commitOffset} are committed. */
+  public void commitMarkers(long commitOffset) {
+    ending.removeRangesBelow(commitOffset);
+  }
+
+  /**
+   * Returns the first offset of the oldest transaction without a committed marker, or {@link
+   * Long#MAX_VALUE}.
+   */
+  long findUnstableOffset(long commitOffset) {
+    commitMarkers(commitOffset);
+    long offset = openByFirstOffset.isEmpty() ? Long.MAX_VALUE : openByFirstOffset.firstKey();
+    if (ending.getRangeCount() > 0) {
+      for (TransactionRange range : ending.getRanges()) {
+        offset = Math.min(offset, range.firstOffset());
+      }
+    }
+    return offset;
+  }
+
+  /** Returns whether the batch of {@code producerId} at {@code offset} lacks a committed marker. */
+  boolean isUndecided(long producerId, long offset, long commitOffset) {
+    commitMarkers(commitOffset);
+    OpenTransaction open = findOpenTransaction(producerId);
+    return (open != null && open.firstOffset() <= offset)
+        || ending.findRange(producerId, offset) != null;
+  }
+
+  /** Returns false if each transactional batch that ends after {@code offset} is committed. */
+  boolean mayHaveHiddenBatches(long offset) {
+    return !openByProducer.isEmpty()
+        || ending.getRangeCount() > 0
+        || offset < Math.max(listedStartOffset, aborted.getEndOffset());
+  }
+
+  /** Returns the offset below which an aborted transaction may be unlisted. */
+  long getListedStartOffset() {
+    return listedStartOffset;
+  }
+
+  Object getCacheKey() {
+    return cacheKey;
+  }
+
+  TransactionRanges getAbortedRanges() {
+    return aborted;
+  }
+
+  List<LastMarker> listLastMarkers() {
+    return List.copyOf(lastMarkersByProducer.values());
+  }
+
+  long getSizeBytes() {
+    return (long) openByProducer.size() * OPEN_TRANSACTION_BYTES
+        + transactionalIdBytes
+        + (long) lastMarkersByProducer.size() * LAST_MARKER_BYTES
+        + (long) aborted.getRangeCount() * ABORTED_RANGE_BYTES;
+  }
+
+  void openTransaction(OpenTransaction transaction) {
+    OpenTransaction previous = findOpenTransaction(transaction.producerId());
+    if (previous == null || previous.firstOffset() != transaction.firstOffset()) {
+      abortUnendedTransaction(transaction.producerId(), transaction.firstOffset());
+      openByProducer.put(transaction.producerId(), transaction);
+      openByFirstOffset.put(transaction.firstOffset(), transaction);
+      transactionalIdBytes += transaction.transactionalId().length();
+    }
+  }
+
+  /** {@code range} starts at its marker if the transaction has no record here. */
+  void endTransaction(TransactionRange range, boolean isCommit) {
+    OpenTransaction open = findOpenTransaction(range.producerId());
+    if (open != null && open.firstOffset() == range.firstOffset()) {
+      removeOpenTransaction(open);
+    } else {
+      abortUnendedTransaction(range.producerId(), range.firstOffset());
+    }
+    if (range.firstOffset() < range.lastOffset()) {
+      ending.addRange(range);
+      if (!isCommit) {
+        aborted.addRange(range);
+      }
+    }
+  }
+
+  void putLastMarker(LastMarker marker) {
+    lastMarkersByProducer.put(marker.producerId(), marker);
+  }
+
+  void forgetProducer(long producerId) {
+    lastMarkersByProducer.remove(producerId);
+  }
+
+  void raiseListedStartOffset(long offset) {
+    listedStartOffset = Math.max(listedStartOffset, offset);
+    aborted.removeRangesBelow(offset);
+  }
+
+  /** A transaction is still open at the producer's next one only if its marker was lost. */
+  private void abortUnendedTransaction(long producerId, long nextFirstOffset) {
+    OpenTransaction open = findOpenTransaction(producerId);
+    if (open != null) {
+      removeOpenTransaction(open);
+      aborted.addRange(new TransactionRange(producerId, open.firstOffset(), nextFirstOffset - 1));
+    }
+  }
+
+  private void removeOpenTransaction(OpenTransaction open) {
+    openByProducer.remove(open.producerId());
+    openByFirstOffset.remove(open.firstOffset());
+    transactionalIdBytes -= open.transactionalId().length();
+  }
+}
