@@ -28,6 +28,10 @@ import org.jspecify.annotations.Nullable;
  *     than complete reads (journal/35-group-protection-and-rewinds.md).
  * @param tieringOverride null for {@link TieringConfig#DEFAULT}
  * @param events see {@link StreamInfo#areEventsEnabled}
+ * @param hasLevelWildcard follows from {@code template}. It keeps such a template from earlier
+ *     builds, which would take its {@code +} for a literal level.
+ * @param partitionsByEdgeNode whether the Sparkplug topics of one edge node share a shard. The
+ *     controller sets it for the catch-all stream of a new cluster, and it never changes.
  */
 public record StreamConfig(
     TopicTemplate template,
@@ -43,7 +47,9 @@ public record StreamConfig(
     @AddedIn(formatVersion = 4, defaultValue = StreamConfig.UNLIMITED) long maxUnreadBytes,
     @AddedIn(formatVersion = 6) ExpiryStart messageExpiryStart,
     @Since(ClusterVersion.V3) @Nullable TieringConfig tieringOverride,
-    @Since(ClusterVersion.V3) EventSetting events) {
+    @Since(ClusterVersion.V3) EventSetting events,
+    @Since(ClusterVersion.V3) boolean hasLevelWildcard,
+    @Since(ClusterVersion.V3) boolean partitionsByEdgeNode) {
 
   /** The value of a retention limit that is switched off. */
   public static final long UNLIMITED = -1;
@@ -55,6 +61,7 @@ public record StreamConfig(
 
   /** Maps a message expiry outside the valid range, which earlier versions stored, into it. */
   public StreamConfig {
+    hasLevelWildcard = template.hasLevelWildcard();
     messageExpirySeconds =
         messageExpirySeconds < 0
             ? UNLIMITED
@@ -78,7 +85,9 @@ public record StreamConfig(
         UNLIMITED,
         ExpiryStart.APPEND,
         null,
-        EventSetting.DEFAULT);
+        EventSetting.DEFAULT,
+        template.hasLevelWildcard(),
+        false);
   }
 
   /** Returns the default settings, with the template {@code $streams/NAME/{key}/#}. */
@@ -166,6 +175,10 @@ public record StreamConfig(
     return createCopy(copy -> copy.isPinned = newIsPinned);
   }
 
+  public StreamConfig withEdgeNodePartitioning(boolean isEnabled) {
+    return createCopy(copy -> copy.partitionsByEdgeNode = isEnabled);
+  }
+
   private StreamConfig createCopy(Consumer<MutableCopy> change) {
     MutableCopy copy = new MutableCopy();
     change.accept(copy);
@@ -183,7 +196,9 @@ public record StreamConfig(
         copy.maxUnreadBytes,
         copy.messageExpiryStart,
         copy.tieringOverride,
-        copy.events);
+        copy.events,
+        copy.template.hasLevelWildcard(),
+        copy.partitionsByEdgeNode);
   }
 
   private final class MutableCopy {
@@ -201,5 +216,6 @@ public record StreamConfig(
     ExpiryStart messageExpiryStart = StreamConfig.this.messageExpiryStart;
     @Nullable TieringConfig tieringOverride = StreamConfig.this.tieringOverride;
     EventSetting events = StreamConfig.this.events;
+    boolean partitionsByEdgeNode = StreamConfig.this.partitionsByEdgeNode;
   }
 }

@@ -1,17 +1,20 @@
 package io.onelog.metadata;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.StringJoiner;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The mapping between a stream's record keys and MQTT topics, such as {@code
- * devices/{key}/readings/#}: literal levels, exactly one {@code {key}} level, and optionally a
- * final {@code #}. The template {@code #} alone is {@link #CATCH_ALL}, whose key is the whole
- * topic.
+ * devices/{key}/readings/#}: literal levels, {@code +} levels, exactly one {@code {key}} level, and
+ * optionally a final {@code #}. The template {@code #} alone is {@link #CATCH_ALL}, whose key is
+ * the whole topic.
  *
  * @param beforeKey the text before {@code {key}}: empty, or ending in a slash
- * @param afterKey the literal text after {@code {key}}: empty, or starting with a slash
+ * @param afterKey the text after {@code {key}}: empty, or starting with a slash
  * @param hasWildcard whether further levels may follow {@code afterKey}
  * @param isCatchAll whether this is {@link #CATCH_ALL}
  */
@@ -30,7 +33,9 @@ public record TopicTemplate(
   private static final String NONE_TEXT = "none";
   private static final String KEY = "{key}";
   private static final String WILDCARD_SUFFIX = "/#";
+  private static final String ANY_LEVEL = "+";
   private static final int MAX_LENGTH = 1024;
+  private static final Pattern ANY_LEVEL_PATTERN = Pattern.compile("(?<![^/])\\+(?![^/])");
   private static final Pattern RESERVED_CHARACTER =
       Pattern.compile("[+#{}\\p{Cc}\\p{IsNoncharacter_Code_Point}]");
 
@@ -38,7 +43,8 @@ public record TopicTemplate(
    * The variable parts of a topic.
    *
    * @param key the level at {@code {key}}, not decoded
-   * @param suffix the levels under {@code #} without the leading slash; null if there are none
+   * @param suffix the levels at each {@code +} and then those under {@code #}, joined by slashes;
+   *     null if there are none
    */
   public record Match(String key, @Nullable String suffix) {}
 
@@ -67,9 +73,12 @@ public record TopicTemplate(
     }
     String beforeKey = levels.substring(0, keyIndex);
     String afterKey = levels.substring(keyIndex + KEY.length());
-    if (RESERVED_CHARACTER.matcher(beforeKey + afterKey).find()) {
+    String literalText = ANY_LEVEL_PATTERN.matcher(beforeKey + afterKey).replaceAll("");
+    if (RESERVED_CHARACTER.matcher(literalText).find()) {
       throw new IllegalArgumentException(
-          "template '" + text + "' may hold only literal levels, one {key} and a final #");
+          "template '"
+              + text
+              + "' may hold only literal levels, + levels, one {key} and a final #");
     }
     return new TopicTemplate(beforeKey, afterKey, hasWildcard, false);
   }
@@ -84,12 +93,10 @@ public record TopicTemplate(
     if (isCatchAll) {
       return true;
     }
-    if (!topic.startsWith(beforeKey)) {
-      return false;
-    }
-    int keyEnd = findKeyEnd(topic);
-    int literalEnd = keyEnd + afterKey.length();
-    return topic.startsWith(afterKey, keyEnd)
+    int keyStart = findKeyStart(topic);
+    int literalEnd =
+        keyStart < 0 ? -1 : matchPattern(afterKey, topic, findLevelEnd(topic, keyStart));
+    return literalEnd >= 0
         && (literalEnd == topic.length() || (hasWildcard && topic.charAt(literalEnd) == '/'));
   }
 
@@ -101,22 +108,98 @@ public record TopicTemplate(
     if (!matches(topic)) {
       return null;
     }
-    int keyEnd = findKeyEnd(topic);
-    int literalEnd = keyEnd + afterKey.length();
+    int keyStart = findKeyStart(topic);
+    int keyEnd = findLevelEnd(topic, keyStart);
+    int literalEnd = matchPattern(afterKey, topic, keyEnd);
+    List<String> suffixParts = new ArrayList<>();
+    if (hasLevelWildcard()) {
+      List<String> levels = getLevels();
+      String[] topicLevels = topic.split("/", -1);
+      for (int index = 0; index < levels.size(); index++) {
+        if (levels.get(index).equals(ANY_LEVEL)) {
+          suffixParts.add(topicLevels[index]);
+        }
+      }
+    }
+    if (literalEnd < topic.length()) {
+      suffixParts.add(topic.substring(literalEnd + 1));
+    }
     return new Match(
-        topic.substring(beforeKey.length(), keyEnd),
-        literalEnd == topic.length() ? null : topic.substring(literalEnd + 1));
+        topic.substring(keyStart, keyEnd),
+        suffixParts.isEmpty() ? null : String.join("/", suffixParts));
   }
 
-  /** The inverse of {@link #match}. Ignores {@code suffix} if the template has no wildcard. */
+  /**
+   * The inverse of {@link #match}. A {@code +} for which {@code suffix} has no level is empty, and
+   * further levels are ignored if the template has no {@code #}.
+   */
   public String formatTopic(String key, @Nullable String suffix) {
-    String topic = beforeKey + key + afterKey;
-    return hasWildcard && suffix != null ? topic + "/" + suffix : topic;
+    if (!hasLevelWildcard()) {
+      String topic = beforeKey + key + afterKey;
+      return hasWildcard && suffix != null ? topic + "/" + suffix : topic;
+    }
+    String values = suffix == null ? "" : suffix;
+    StringJoiner topic = new StringJoiner("/");
+    int valueStart = 0;
+    for (String level : getLevels()) {
+      if (!level.equals(ANY_LEVEL)) {
+        topic.add(level.equals(KEY) ? key : level);
+      } else if (valueStart > values.length()) {
+        topic.add("");
+      } else {
+        int valueEnd = findLevelEnd(values, valueStart);
+        topic.add(values.substring(valueStart, valueEnd));
+        valueStart = valueEnd + 1;
+      }
+    }
+    if (hasWildcard && valueStart <= values.length()) {
+      topic.add(values.substring(valueStart));
+    }
+    return topic.toString();
   }
 
   /** Returns the levels before any {@code #}, with "{key}" for the key level. */
   public List<String> getLevels() {
-    return List.of(formatTopic(KEY, null).split("/", -1));
+    return List.of((beforeKey + KEY + afterKey).split("/", -1));
+  }
+
+  /** Returns whether {@code level}, an element of {@link #getLevels}, matches any text. */
+  public static boolean isVariableLevel(String level) {
+    return level.equals(KEY) || level.equals(ANY_LEVEL);
+  }
+
+  /** Returns whether the template has a {@code +} level. */
+  public boolean hasLevelWildcard() {
+    return beforeKey.contains(ANY_LEVEL) || afterKey.contains(ANY_LEVEL);
+  }
+
+  /** Returns whether one key can have several topics. */
+  public boolean hasTopicsUnderKey() {
+    return hasWildcard || hasLevelWildcard();
+  }
+
+  public int countLevelWildcards() {
+    return Collections.frequency(getLevels(), ANY_LEVEL);
+  }
+
+  /** Returns the text before the first variable level, with which every matching topic starts. */
+  public String getLiteralPrefix() {
+    int wildcardIndex = beforeKey.indexOf(ANY_LEVEL);
+    return wildcardIndex < 0 ? beforeKey : beforeKey.substring(0, wildcardIndex);
+  }
+
+  /** Returns the index of the key level in {@code topic}, or -1 if {@code beforeKey} differs. */
+  public int findKeyStart(String topic) {
+    return matchPattern(beforeKey, topic, 0);
+  }
+
+  /** Returns whether two topics that fit this template have the same key level. */
+  public boolean haveSameKey(String topic, String otherTopic) {
+    int start = findKeyStart(topic);
+    int otherStart = findKeyStart(otherTopic);
+    int length = findLevelEnd(topic, start) - start;
+    return length == findLevelEnd(otherTopic, otherStart) - otherStart
+        && topic.regionMatches(start, otherTopic, otherStart, length);
   }
 
   /** Returns the zero-based index of the {@code {key}} level; 0 for {@link #CATCH_ALL}. */
@@ -136,16 +219,19 @@ public record TopicTemplate(
       return isCatchAll && other.isCatchAll;
     }
     // A new template may be compared with thousands of others, so the usual cases split no levels.
-    if (hasMismatch(beforeKey, other.beforeKey)
-        || (beforeKey.equals(other.beforeKey) && hasMismatch(afterKey, other.afterKey))) {
+    if (hasMismatch(getLiteralPrefix(), other.getLiteralPrefix())
+        || (beforeKey.equals(other.beforeKey)
+            && !hasLevelWildcard()
+            && !other.hasLevelWildcard()
+            && hasMismatch(afterKey, other.afterKey))) {
       return false;
     }
     List<String> levels = getLevels();
     List<String> otherLevels = other.getLevels();
     for (int i = 0; i < Math.min(levels.size(), otherLevels.size()); i++) {
       if (!levels.get(i).equals(otherLevels.get(i))
-          && !levels.get(i).equals(KEY)
-          && !otherLevels.get(i).equals(KEY)) {
+          && !isVariableLevel(levels.get(i))
+          && !isVariableLevel(otherLevels.get(i))) {
         return false;
       }
     }
@@ -159,15 +245,31 @@ public record TopicTemplate(
     if (equals(NONE)) {
       return NONE_TEXT;
     }
-    return isCatchAll ? "#" : formatTopic(KEY, "#");
+    return isCatchAll ? "#" : beforeKey + KEY + afterKey + (hasWildcard ? WILDCARD_SUFFIX : "");
   }
 
   private static boolean hasMismatch(String first, String second) {
     return !first.startsWith(second) && !second.startsWith(first);
   }
 
-  private int findKeyEnd(String topic) {
-    int slashIndex = topic.indexOf('/', beforeKey.length());
+  /**
+   * Returns the end of {@code pattern} in {@code topic} from {@code start}, or -1 if it differs.
+   */
+  private static int matchPattern(String pattern, String topic, int start) {
+    int topicIndex = start;
+    for (int index = 0; index < pattern.length(); index++) {
+      char expected = pattern.charAt(index);
+      if (expected == '+') {
+        topicIndex = findLevelEnd(topic, topicIndex);
+      } else if (topicIndex == topic.length() || topic.charAt(topicIndex++) != expected) {
+        return -1;
+      }
+    }
+    return topicIndex;
+  }
+
+  private static int findLevelEnd(String topic, int levelStart) {
+    int slashIndex = topic.indexOf('/', levelStart);
     return slashIndex < 0 ? topic.length() : slashIndex;
   }
 }

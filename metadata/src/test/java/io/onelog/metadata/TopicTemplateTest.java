@@ -28,6 +28,11 @@ class TopicTemplateTest {
     "devices/{key}/readings/#, devices//readings, '',",
     "{key}/status, k/status, k,",
     "a/{key}/#, a/k/x, k, x",
+    "s/+/+/{key}/#, s/g/DATA/e, e, g/DATA",
+    "s/+/+/{key}/#, s/g/DATA/e/meter/1, e, g/DATA/meter/1",
+    "+/{key}/a/+, /k/a/, k, /",
+    "a/{key}/+/#, a/k/, k, ''",
+    "a/{key}/+/#, a/k//, k, /",
     "'#', any/topic, any/topic,"
   })
   void shouldSplitTopicAndRebuildIt(
@@ -43,6 +48,10 @@ class TopicTemplateTest {
     "devices/{key}/readings/#, devices/d42/readingsX",
     "devices/{key}/readings/#, devices/d42",
     "devices/{key}/readings/#, devices/a/b/readings",
+    "a/+/{key}, a/k",
+    "a/{key}/+, a/k",
+    "a/{key}/+, a/k/x/y",
+    "+/a/{key}, x/ab/k",
     "a/{key}, a/k/x",
     "a/{key}, a"
   })
@@ -58,7 +67,11 @@ class TopicTemplateTest {
         "a/#",
         "a{key}/b",
         "{key}/{key}",
-        "+/{key}",
+        "a+/{key}",
+        "{key}/+a",
+        "++/{key}",
+        "+{key}",
+        "+/+/#",
         "{key}/#/a",
         "{key}/a#",
         "{id}/{key}"
@@ -84,8 +97,8 @@ class TopicTemplateTest {
         random -> {
           List<String> levels = new ArrayList<>();
           random
-              .ints(random.nextInt(MAX_LEVEL_COUNT), 0, LEVELS.size())
-              .forEach(index -> levels.add(LEVELS.get(index)));
+              .ints(random.nextInt(MAX_LEVEL_COUNT), 0, LEVELS.size() + 1)
+              .forEach(index -> levels.add(index == LEVELS.size() ? "+" : LEVELS.get(index)));
           levels.add(random.nextInt(levels.size() + 1), "{key}");
           return TopicTemplate.parse(String.join("/", levels) + (random.nextBoolean() ? "/#" : ""));
         });

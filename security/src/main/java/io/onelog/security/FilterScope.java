@@ -1,5 +1,7 @@
 package io.onelog.security;
 
+import static io.onelog.metadata.TopicTemplate.isVariableLevel;
+
 import io.onelog.metadata.TopicTemplate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +35,8 @@ record FilterScope(String keyLevel, boolean containsFilter) {
       } else if (i == keyIndex) {
         keyLevel = level;
       } else if (level.equals("+")) {
-        containsFilter = false;
-      } else if (!level.equals(templateLevels.get(i))) {
+        containsFilter &= isVariableLevel(templateLevels.get(i));
+      } else if (!level.equals(templateLevels.get(i)) && !isVariableLevel(templateLevels.get(i))) {
         return null;
       }
     }

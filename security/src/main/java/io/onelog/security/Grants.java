@@ -58,7 +58,11 @@ final class Grants {
   static final class StreamGrants {
     private final String streamName;
     private final boolean isCatchAll;
-    private final int keyStart;
+    private final int prefixBytes;
+
+    /** The levels between the literal prefix and the key. */
+    private final int skippedLevelCount;
+
     private final CompiledRule[] rules;
 
     private StreamGrants(
@@ -66,7 +70,9 @@ final class Grants {
       TopicTemplate template = stream.config().template();
       streamName = stream.name();
       isCatchAll = template.isCatchAll();
-      keyStart = template.beforeKey().getBytes(UTF_8).length;
+      String prefix = template.getLiteralPrefix();
+      prefixBytes = prefix.getBytes(UTF_8).length;
+      skippedLevelCount = template.beforeKey().substring(prefix.length()).split("/", -1).length - 1;
       rules =
           allRules.stream()
               .filter(rule -> rule.appliesTo(operation, Resource.STREAM))
@@ -76,6 +82,10 @@ final class Grants {
 
     /** Tests a topic that resolves to this stream. It allocates nothing. */
     boolean matchesTopic(Slice topic, Bindings bindings) {
+      int keyStart = prefixBytes;
+      for (int count = 0; count < skippedLevelCount; count++) {
+        keyStart = Math.min(topic.findByte('/', keyStart) + 1, topic.getLength());
+      }
       // The key of a template is one level, which the first level of a pattern consumes whole.
       int keyEnd = isCatchAll ? topic.getLength() : keyStart;
       for (CompiledRule rule : rules) {

@@ -26,7 +26,7 @@ import net.jqwik.api.Property;
 class PermissionsPropertyTest {
   private static final List<String> TOPIC_LEVELS = List.of("a", "b", "ab", "", "$a", "z");
   private static final List<String> FILTER_LEVELS = List.of("a", "b", "ab", "", "$a", "+", "+");
-  private static final List<String> TEMPLATE_LEVELS = List.of("a", "b", "$a");
+  private static final List<String> TEMPLATE_LEVELS = List.of("a", "b", "$a", "+");
   private static final List<String> KEY_LEVELS =
       List.of(
           "a", "b", "+", "+", "a*", "{client_id}", "{client_id}*", "a{client_id}", "{principal}");

@@ -26,7 +26,8 @@ record FocusedScenarioKind(
           new FocusedScenarioKind(_ -> ClusterShape.createFixedShape(), RetainedWillScenario::new),
           new FocusedScenarioKind(
               _ -> ClusterShape.createFixedShape().withObjectStore(), TieringScenario::new),
-          new FocusedScenarioKind(ClusterShape::drawShape, LostTimelineScenario::new));
+          new FocusedScenarioKind(ClusterShape::drawShape, LostTimelineScenario::new),
+          new FocusedScenarioKind(ClusterShape::drawShape, SparkplugOrderScenario::new));
 
   private static FocusedScenarioKind createSeparated(
       int storageCount, Function<Simulation, FocusedScenario> factory) {

@@ -130,7 +130,9 @@ final class StreamRules {
     }
     CommandResult validation = validateRetention(command.config());
     if (validation.isOk()) {
-      state.putStream(stream.withConfig(command.config()));
+      state.putStream(
+          stream.withConfig(
+              command.config().withEdgeNodePartitioning(stream.config().partitionsByEdgeNode())));
     }
     return validation;
   }
@@ -323,7 +325,9 @@ final class StreamRules {
         state,
         name,
         placeShards(state, settings.shardCount(), List.of()),
-        new StreamConfig(template, settings.retentionMs(), settings.retentionBytes(), false));
+        new StreamConfig(template, settings.retentionMs(), settings.retentionBytes(), false)
+            .withEdgeNodePartitioning(
+                template.isCatchAll() && state.getClusterVersion().isAtLeast(ClusterVersion.V3)));
   }
 
   private static int addStream(

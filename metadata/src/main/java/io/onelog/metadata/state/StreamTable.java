@@ -30,7 +30,8 @@ final class StreamTable {
   private final Map<String, Integer> clientStreamIdsByName = new HashMap<>();
 
   /**
-   * The client streams' templates, by the text before the key, the text after it, and stream id.
+   * The client streams' templates, by their literal prefix, {@link #getIndexedSuffix} and stream
+   * id.
    */
   private final NavigableMap<String, NavigableMap<String, Map<Integer, TopicTemplate>>>
       templatesByPrefix = new TreeMap<>();
@@ -73,7 +74,7 @@ final class StreamTable {
 
   /**
    * Returns the stream with the lowest id whose template overlaps {@code template}. A template with
-   * its key in an earlier level yields to the event streams, and so does not overlap them.
+   * a variable in an earlier level yields to the event streams, and so does not overlap them.
    */
   @Nullable StreamInfo findOverlappingStream(TopicTemplate template) {
     if (template.equals(TopicTemplate.NONE)) {
@@ -82,12 +83,12 @@ final class StreamTable {
     // Of two overlapping templates, one prefix starts with the other. With equal prefixes, the same
     // holds for the suffixes.
     List<Map<Integer, TopicTemplate>> candidates = new ArrayList<>();
-    findPrefixMatches(templatesByPrefix, template.beforeKey())
+    findPrefixMatches(templatesByPrefix, template.getLiteralPrefix())
         .forEach(
             (prefix, bySuffix) ->
                 candidates.addAll(
-                    prefix.equals(template.beforeKey())
-                        ? findPrefixMatches(bySuffix, template.afterKey()).values()
+                    prefix.equals(template.getLiteralPrefix())
+                        ? findPrefixMatches(bySuffix, getIndexedSuffix(template)).values()
                         : bySuffix.values()));
     return candidates.stream()
         .flatMap(templates -> templates.entrySet().stream())
@@ -100,6 +101,11 @@ final class StreamTable {
         .min(Comparator.naturalOrder())
         .map(this::getStream)
         .orElse(null);
+  }
+
+  /** Returns literal text that follows the first variable level of {@code template}. */
+  private static String getIndexedSuffix(TopicTemplate template) {
+    return template.hasLevelWildcard() ? "" : template.afterKey();
   }
 
   /** Returns the entries whose key starts with {@code text} or is a prefix of it. */
@@ -128,8 +134,8 @@ final class StreamTable {
       TopicTemplate template = stream.config().template();
       clientStreamIdsByName.put(stream.name(), stream.id());
       templatesByPrefix
-          .computeIfAbsent(template.beforeKey(), _ -> new TreeMap<>())
-          .computeIfAbsent(template.afterKey(), _ -> new TreeMap<>())
+          .computeIfAbsent(template.getLiteralPrefix(), _ -> new TreeMap<>())
+          .computeIfAbsent(getIndexedSuffix(template), _ -> new TreeMap<>())
           .put(stream.id(), template);
     }
     return previous;
@@ -151,11 +157,11 @@ final class StreamTable {
   }
 
   private void removeTemplate(int streamId, TopicTemplate template) {
-    var bySuffix = requireNonNull(templatesByPrefix.get(template.beforeKey()));
-    requireNonNull(bySuffix.get(template.afterKey())).remove(streamId);
-    bySuffix.remove(template.afterKey(), Map.of());
+    var bySuffix = requireNonNull(templatesByPrefix.get(template.getLiteralPrefix()));
+    requireNonNull(bySuffix.get(getIndexedSuffix(template))).remove(streamId);
+    bySuffix.remove(getIndexedSuffix(template), Map.of());
     if (bySuffix.isEmpty()) {
-      templatesByPrefix.remove(template.beforeKey());
+      templatesByPrefix.remove(template.getLiteralPrefix());
     }
   }
 

@@ -74,6 +74,40 @@ class EventStreamRulesTest extends StateMachineTestBase {
         .isEqualTo("onelog.presence");
   }
 
+  @Test
+  void shouldAcceptLevelWildcardsFromFinalizationOn() {
+    assertThat(createStream("plant", "plant/+/+/{key}/#").status())
+        .isEqualTo(CommandResult.Status.VERSION_INACTIVE);
+    finalizeUpgrade();
+
+    int streamId = (int) createStream("plant", "plant/+/+/{key}/#").value();
+
+    assertThat(createStream("depot", "plant/depot/{key}/data").message()).contains("overlaps");
+    assertThat(createStream("any", "+/{key}/readings").message()).contains("overlaps");
+    assertThat(createStream("state", "plant/STATE/{key}").isOk()).isTrue();
+    assertThat(getMetadata().getStreamByName("mqtt").config().partitionsByEdgeNode())
+        .as("an upgrade moves no key")
+        .isFalse();
+    executeCommand(0, new Command.DeleteStream(streamId, true));
+    assertThat(createStream("depot", "plant/depot/{key}/data").isOk()).isTrue();
+  }
+
+  @Test
+  void shouldNotChangePartitioningWithSettings() {
+    finalizeUpgrade();
+    StreamInfo stream = getMetadata().getStreamByName("mqtt");
+
+    executeCommand(
+        0,
+        new Command.UpdateStreamConfig(
+            stream.id(),
+            stream.config(),
+            stream.config().withRetentionMs(1).withEdgeNodePartitioning(true)));
+
+    assertThat(getMetadata().getStreamByName("mqtt").config())
+        .isEqualTo(stream.config().withRetentionMs(1));
+  }
+
   @ParameterizedTest
   @CsvSource({"1,1", "4,2", "7,1", "48,3", "96,6", "480,30"})
   void shouldDivideSessionShardCount(int sessionShardCount, int expected) {

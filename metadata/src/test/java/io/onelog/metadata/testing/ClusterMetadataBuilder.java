@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.HostPort;
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.metadata.ClusterMembership;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.CommandResult;
@@ -18,6 +19,7 @@ import io.onelog.metadata.StreamDeletion;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.StreamKind;
 import io.onelog.metadata.TopicTemplate;
+import io.onelog.metadata.UpgradeState;
 import io.onelog.metadata.access.AccessChange;
 import io.onelog.metadata.access.AccessControl;
 import io.onelog.metadata.capacity.HeapShare;
@@ -166,6 +168,11 @@ public final class ClusterMetadataBuilder {
     }
 
     return this;
+  }
+
+  public ClusterMetadataBuilder activateNewestVersion() {
+    UpgradeState upgrade = UpgradeState.ofActiveVersion(ClusterVersion.NEWEST.getNumber());
+    return updateMembership(current -> current.withUpgrade(upgrade));
   }
 
   public ClusterMetadataBuilder updateMembership(UnaryOperator<ClusterMembership> update) {

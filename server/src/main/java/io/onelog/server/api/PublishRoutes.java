@@ -162,6 +162,9 @@ public final class PublishRoutes {
     new Slice().wrap(message.value().decodeBytes()).writeFieldTo(body);
     int headerCount = 0;
     body.writeVarint(headerCount);
-    return new ShardId(stream.id(), Partitioner.selectShard(key, stream.getShardCount()));
+    return new ShardId(
+        stream.id(),
+        Partitioner.selectShard(
+            key, stream.getShardCount(), stream.config().partitionsByEdgeNode()));
   }
 }

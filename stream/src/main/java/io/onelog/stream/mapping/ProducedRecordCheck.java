@@ -22,6 +22,8 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
   private final TopicResolver resolver;
 
   private final TopicTemplate template;
+  private final int levelWildcardCount;
+  private final boolean partitionsByEdgeNode;
   private final int shardCount;
   private final int shardIndex;
   private final long defaultExpirySeconds;
@@ -39,6 +41,9 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
     this.resolver = resolver;
 
     this.template = stream.config().template();
+    this.levelWildcardCount =
+        stream.config().hasLevelWildcard() ? template.countLevelWildcards() : 0;
+    this.partitionsByEdgeNode = stream.config().partitionsByEdgeNode();
     this.shardCount = stream.getShardCount();
     this.shardIndex = shardIndex;
     this.defaultExpirySeconds = stream.config().messageExpirySeconds();
@@ -112,6 +117,24 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
     }
     expiredRecordCount += deadlineMillis < arrivalMillis ? 1 : 0;
     checkDisallowedTopic(record);
+    if (levelWildcardCount > 0) {
+      checkWildcardLevels(record);
+    }
+  }
+
+  /** The tombstone of a compacted stream is about a key, and needs no topic. */
+  private void checkWildcardLevels(RecordReader record) {
+    String subtopic = RecordDecoder.findSubtopic(template, record);
+    if (subtopic == null && isCompacted && record.getValue().isNull()) {
+      return;
+    }
+    int levelCount = subtopic == null ? 0 : subtopic.split("/", -1).length;
+    if (levelCount < levelWildcardCount
+        || (levelCount > levelWildcardCount && !template.hasWildcard())) {
+      throw createError(
+          "header mqtt.topic has levelCount=%d, but template '%s' needs one level for each of its %d + levels"
+              .formatted(levelCount, template, levelWildcardCount));
+    }
   }
 
   private void checkDisallowedTopic(RecordReader record) {
@@ -139,7 +162,7 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
 
   private void checkHeader(MqttHeader header, RecordReader record) {
     // A stream processor may have copied the header from a record of another stream.
-    if (header == MqttHeader.TOPIC && !template.hasWildcard()) {
+    if (header == MqttHeader.TOPIC && !template.hasTopicsUnderKey()) {
       return;
     }
     if (!header.isValidValue(record.getHeaderValue())) {
@@ -181,7 +204,7 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
           ProduceError.MESSAGE_TOO_LARGE,
           "batch exceeds maxRetainedRecordCount=" + MAX_RETAINED_RECORDS_PER_BATCH);
     }
-    int keyShardIndex = Partitioner.selectShard(record.getKey(), shardCount);
+    int keyShardIndex = Partitioner.selectShard(record.getKey(), shardCount, partitionsByEdgeNode);
     if (keyShardIndex != shardIndex) {
       throw createError(
           "a retained record belongs in partition " + keyShardIndex + ", not " + shardIndex);

@@ -2,8 +2,10 @@ package io.onelog.stream.mapping;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.onelog.core.codec.WireWriter;
 import io.onelog.stream.record.Slice;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reusable view of one inbound message, whose topic and payload stay in the receive buffer. One
@@ -17,6 +19,7 @@ public final class Publication {
   private final Slice payload = new Slice();
   private final Slice key = new Slice();
   private final Slice subtopic = new Slice();
+  private @Nullable WireWriter subtopicBuffer;
   private int qos;
   private boolean retain;
   private boolean isResent;
@@ -154,8 +157,18 @@ public final class Publication {
     return key;
   }
 
-  /** Returns the levels under the template's {@code #}, which {@link TopicResolver} sets. */
+  /**
+   * Returns the levels at the template's {@code +} and {@code #}, which {@link TopicResolver} sets.
+   */
   Slice getSubtopic() {
     return subtopic;
+  }
+
+  /** Returns the memory for a subtopic whose levels are not adjacent in the topic. */
+  WireWriter getSubtopicBuffer() {
+    if (subtopicBuffer == null) {
+      subtopicBuffer = new WireWriter();
+    }
+    return subtopicBuffer;
   }
 }

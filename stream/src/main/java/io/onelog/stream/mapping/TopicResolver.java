@@ -1,8 +1,12 @@
 package io.onelog.stream.mapping;
 
+import static io.onelog.core.Invariants.checkInvariant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.ClusterVersion;
+import io.onelog.core.codec.Since;
+import io.onelog.core.codec.WireWriter;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.StreamInfo;
@@ -28,12 +32,23 @@ public final class TopicResolver {
 
   private static final class Node {
     final TreeMap<Slice, Node> literalChildren = new TreeMap<>(Slice::compareContent);
-    @Nullable Node keyChild;
+    @Nullable Node variableChild;
     @Nullable Target target;
   }
 
+  /** {@code levels} is null unless the template has a {@code +}, which makes the lengths vary. */
   private record Target(
-      ShardId[] shards, boolean hasWildcard, int beforeKeyBytes, int afterKeyBytes) {}
+      ShardId[] shards,
+      boolean hasWildcard,
+      int beforeKeyBytes,
+      int afterKeyBytes,
+      @Nullable List<String> levels,
+      int keyLevelIndex,
+      boolean partitionsByEdgeNode) {
+    ShardId selectShard(Slice key) {
+      return shards[Partitioner.selectShard(key, shards.length, partitionsByEdgeNode)];
+    }
+  }
 
   public TopicResolver(MetadataView view) {
     this.view = view;
@@ -41,14 +56,16 @@ public final class TopicResolver {
 
   /**
    * Returns the shard of the topic of {@code publication} and stores the record key and the levels
-   * under {@code #} in it, or returns null if no stream covers the topic.
+   * at {@code +} and under {@code #} in it, or returns null if no stream covers the topic.
    */
   public @Nullable ShardId resolve(Publication publication) {
     Slice topic = publication.getTopic();
     Slice key = publication.getKey();
     Slice subtopic = publication.getSubtopic().setNull();
     Target target = findTarget(topic);
-    if (target != null) {
+    if (target != null && target.levels() != null) {
+      splitTopic(publication, target.levels(), target.keyLevelIndex());
+    } else if (target != null) {
       int keyEnd = topic.findByte('/', target.beforeKeyBytes());
       KeyEncoding.LEVEL.decodeInPlace(key.wrap(topic, target.beforeKeyBytes(), keyEnd));
       int literalEnd = keyEnd + target.afterKeyBytes();
@@ -61,7 +78,31 @@ public final class TopicResolver {
     } else {
       return null;
     }
-    return target.shards()[Partitioner.selectShard(key, target.shards().length)];
+    return target.selectShard(key);
+  }
+
+  @Since(ClusterVersion.V3)
+  private void splitTopic(Publication publication, List<String> levels, int keyLevelIndex) {
+    int activeVersion = view.getMetadata().getMembership().upgrade().activeVersion();
+    checkInvariant(
+        activeVersion >= ClusterVersion.V3.getNumber(),
+        "a template has a + level at activeVersion=%d",
+        activeVersion);
+    Slice topic = publication.getTopic();
+    WireWriter subtopic = publication.getSubtopicBuffer().clear();
+    int levelStart = 0;
+    for (int index = 0; index < levels.size(); index++) {
+      int levelEnd = topic.findByte('/', levelStart);
+      if (index == keyLevelIndex) {
+        KeyEncoding.LEVEL.decodeInPlace(publication.getKey().wrap(topic, levelStart, levelEnd));
+      } else if (TopicTemplate.isVariableLevel(levels.get(index))) {
+        level.wrap(topic, levelStart, levelEnd).writeTo(subtopic.writeByte('/'));
+      }
+      levelStart = levelEnd + 1;
+    }
+    level.wrap(topic, levelStart - 1, topic.getLength()).writeTo(subtopic);
+    // The first level needs no separator.
+    publication.getSubtopic().wrap(subtopic.reserve(0), 1, subtopic.getSize() - 1);
   }
 
   /** Returns the shard that {@code topic} has in the catch-all stream, if that stream exists. */
@@ -72,7 +113,7 @@ public final class TopicResolver {
     }
     Slice key = new Slice().wrap(topic.getBytes(UTF_8));
     KeyEncoding.TOPIC.decodeInPlace(key);
-    return catchAll.shards()[Partitioner.selectShard(key, catchAll.shards().length)];
+    return catchAll.selectShard(key);
   }
 
   /**
@@ -125,9 +166,9 @@ public final class TopicResolver {
     int levelEnd = topic.findByte('/', levelStart);
     Node literalChild = node.literalChildren.get(level.wrap(topic, levelStart, levelEnd));
     Target target = literalChild == null ? null : search(literalChild, topic, levelEnd + 1);
-    return target != null || node.keyChild == null
+    return target != null || node.variableChild == null
         ? target
-        : search(node.keyChild, topic, levelEnd + 1);
+        : search(node.variableChild, topic, levelEnd + 1);
   }
 
   private void updateIndex(ClusterMetadata metadata) {
@@ -140,8 +181,7 @@ public final class TopicResolver {
       if (stream.config().template().isCatchAll()) {
         catchAll = null;
       } else {
-        TopicTemplate template = stream.config().template();
-        removeLevels(root, template.getLevels(), template.getKeyLevelIndex());
+        removeLevels(root, stream.config().template().getLevels());
       }
     }
     for (StreamInfo stream : metadata.getStreams()) {
@@ -159,36 +199,35 @@ public final class TopicResolver {
   private Node insertTemplate(TopicTemplate template) {
     Node node = root;
     List<String> levels = template.getLevels();
-    int keyLevelIndex = template.getKeyLevelIndex();
     for (int i = 0; i < levels.size(); i++) {
-      if (i != keyLevelIndex) {
+      if (!TopicTemplate.isVariableLevel(levels.get(i))) {
         Slice literal = new Slice().wrap(levels.get(i).getBytes(UTF_8));
         node = node.literalChildren.computeIfAbsent(literal, _ -> new Node());
       } else {
-        if (node.keyChild == null) {
-          node.keyChild = new Node();
+        if (node.variableChild == null) {
+          node.variableChild = new Node();
         }
-        node = node.keyChild;
+        node = node.variableChild;
       }
     }
     return node;
   }
 
   /** Removes the target at {@code levels} below {@code node}; returns whether the node is empty. */
-  private static boolean removeLevels(Node node, List<String> levels, int keyLevelIndex) {
+  private static boolean removeLevels(Node node, List<String> levels) {
     if (levels.isEmpty()) {
       node.target = null;
     } else {
       List<String> remaining = levels.subList(1, levels.size());
-      if (keyLevelIndex != 0) {
+      if (!TopicTemplate.isVariableLevel(levels.getFirst())) {
         node.literalChildren.computeIfPresent(
             new Slice().wrap(levels.getFirst().getBytes(UTF_8)),
-            (_, child) -> removeLevels(child, remaining, keyLevelIndex - 1) ? null : child);
-      } else if (node.keyChild != null && removeLevels(node.keyChild, remaining, -1)) {
-        node.keyChild = null;
+            (_, child) -> removeLevels(child, remaining) ? null : child);
+      } else if (node.variableChild != null && removeLevels(node.variableChild, remaining)) {
+        node.variableChild = null;
       }
     }
-    return node.target == null && node.keyChild == null && node.literalChildren.isEmpty();
+    return node.target == null && node.variableChild == null && node.literalChildren.isEmpty();
   }
 
   private static Target createTarget(StreamInfo stream) {
@@ -201,6 +240,9 @@ public final class TopicResolver {
         shards,
         template.hasWildcard(),
         template.beforeKey().getBytes(UTF_8).length,
-        template.afterKey().getBytes(UTF_8).length);
+        template.afterKey().getBytes(UTF_8).length,
+        template.hasLevelWildcard() ? template.getLevels() : null,
+        template.getKeyLevelIndex(),
+        stream.config().partitionsByEdgeNode());
   }
 }

@@ -1,12 +1,16 @@
 package io.onelog.stream.mapping;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
 import io.onelog.metadata.MutableMetadataView;
+import io.onelog.metadata.TopicTemplate;
 import io.onelog.metadata.testing.ClusterMetadataBuilder;
+import io.onelog.stream.record.Slice;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -46,6 +50,55 @@ class TopicResolverTest {
 
     view.publish(metadata.removeStream(CATCH_ALL_ID).build());
     assertThat(resolver.findCatchAllShard("a/k")).isNull();
+  }
+
+  @Test
+  void shouldSplitTopicAsTemplateWithLevelWildcardsDoes() {
+    ClusterMetadataBuilder metadata =
+        new ClusterMetadataBuilder()
+            .addNodes(3)
+            .addInitialStreams(1)
+            .activateNewestVersion()
+            .addStream(4, "s", "é/+/a/{key}/+/#", 1);
+    view.publish(metadata.build());
+    TopicTemplate template = TopicTemplate.parse("é/+/a/{key}/+/#");
+
+    for (String topic : List.of("é/ü/a/k/x", "é//a//", "é/g/a/k/x/", "é/g/a/k/x/y/z")) {
+      Publication publication =
+          new Publication()
+              .setMessage(new MqttMessage(topic, 1, false, new byte[0], MessageProperties.NONE));
+      assertThat(resolver.resolve(publication)).isEqualTo(new ShardId(4, 0));
+      assertThat(
+              new TopicTemplate.Match(
+                  publication.getKey().toString(), publication.getSubtopic().toString()))
+          .isEqualTo(template.match(topic));
+    }
+    assertThat(resolveTopic("é/g/a/k").streamId()).isEqualTo(CATCH_ALL_ID);
+    view.publish(metadata.removeStream(4).build());
+    assertThat(resolveTopic("é/g/a/k/x").streamId()).isEqualTo(CATCH_ALL_ID);
+  }
+
+  @Test
+  void shouldPartitionOnlySparkplugTopicsByEdgeNode() {
+    assertThat(
+            Stream.of("NBIRTH/e", "DBIRTH/e/meter", "NDATA/e", "DDATA/e/meter", "NDEATH/e")
+                .map(suffix -> selectShard("spBv1.0/g/" + suffix, true)))
+        .containsOnly(selectShard("spBv1.0/g/NCMD/e", true));
+    for (String format : List.of("spBv1.0/g%d/NDATA/e", "spBv1.0/g/NDATA/e%d")) {
+      assertThat(
+              IntStream.range(0, 1000)
+                  .map(index -> selectShard(String.format(format, index), true))
+                  .distinct())
+          .hasSize(48);
+    }
+    for (String key :
+        List.of("spBv1.0/STATE/host", "spBv1.0/g", "spBv1.0/", "spBv1.01/g/NDATA/e")) {
+      assertThat(selectShard(key, true)).isEqualTo(selectShard(key, false));
+    }
+  }
+
+  private static int selectShard(String key, boolean partitionsByEdgeNode) {
+    return Partitioner.selectShard(new Slice().wrap(key.getBytes(UTF_8)), 48, partitionsByEdgeNode);
   }
 
   private ShardId resolveTopic(String topic) {

@@ -11,7 +11,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** A template from a client is either refused, or parses back from its own text. */
 class TopicTemplateFuzzTest {
   static Stream<byte[]> createSeeds() {
-    return Stream.of("devices/{key}/readings/#", "{key}", "none").map(text -> text.getBytes(UTF_8));
+    return Stream.of("devices/{key}/readings/#", "{key}", "a/+/{key}/+", "none")
+        .map(text -> text.getBytes(UTF_8));
   }
 
   @MethodSource("createSeeds")

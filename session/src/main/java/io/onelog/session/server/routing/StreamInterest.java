@@ -102,7 +102,9 @@ public final class StreamInterest {
         ? IntStream.range(0, shardCount)
         : IntStream.of(
             Partitioner.selectShard(
-                KeyEncoding.forTemplate(matcher.getTemplate()).decode(keyText), shardCount));
+                KeyEncoding.forTemplate(matcher.getTemplate()).decode(keyText),
+                shardCount,
+                matcher.partitionsByEdgeNode()));
   }
 
   /** Returns the number of the change of streams that created this interest. */

@@ -1,5 +1,7 @@
 package io.onelog.session.server.routing;
 
+import static io.onelog.metadata.TopicTemplate.isVariableLevel;
+
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.StreamKind;
@@ -19,6 +21,7 @@ final class StreamMatcher {
   private final TopicTemplate template;
   private final List<String> levels;
   private final int keyLevelIndex;
+  private final boolean partitionsByEdgeNode;
   private final List<StreamMatcher> olderStreams;
   private final int deletedBuiltInStreamCount;
 
@@ -26,6 +29,7 @@ final class StreamMatcher {
     template = stream.config().template();
     levels = template.getLevels();
     keyLevelIndex = template.getKeyLevelIndex();
+    partitionsByEdgeNode = stream.config().partitionsByEdgeNode();
     deletedBuiltInStreamCount = metadata.getDeletedBuiltInStreamIds().size();
     olderStreams =
         !template.isCatchAll()
@@ -46,6 +50,10 @@ final class StreamMatcher {
 
   TopicTemplate getTemplate() {
     return template;
+  }
+
+  boolean partitionsByEdgeNode() {
+    return partitionsByEdgeNode;
   }
 
   /** Returns whether both matchers, which are for one stream, give the same answers. */
@@ -74,7 +82,9 @@ final class StreamMatcher {
       if (index >= levels.size()) {
         return template.hasWildcard();
       }
-      if (index != keyLevelIndex && !level.equals("+") && !level.equals(levels.get(index))) {
+      if (!isVariableLevel(levels.get(index))
+          && !level.equals("+")
+          && !level.equals(levels.get(index))) {
         return false;
       }
     }
@@ -101,7 +111,9 @@ final class StreamMatcher {
     }
     for (int index = 0; index < levels.size(); index++) {
       String level = filterLevels[index];
-      if (index == keyLevelIndex ? level.equals("#") : !level.equals(levels.get(index))) {
+      if (isVariableLevel(levels.get(index))
+          ? level.equals("#")
+          : !level.equals(levels.get(index))) {
         return false;
       }
     }

@@ -86,7 +86,7 @@ final class SubscriptionCounter {
       // Such a stream must never be polled, because its shard count can grow.
       return false;
     }
-    if (template.isCatchAll() || template.getKeyLevelIndex() == 0) {
+    if (template.getLiteralPrefix().isEmpty()) {
       return !countsByFirstLevelHash.isEmpty();
     }
     String firstLevel = template.getLevels().getFirst();

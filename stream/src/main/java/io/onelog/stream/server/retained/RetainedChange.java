@@ -26,7 +26,7 @@ public sealed interface RetainedChange {
 
   /**
    * Removes the messages below {@code endOffset} that {@code clientKey} published, and those on
-   * {@code keyTopic} or under it.
+   * {@code keyTopic} or another with its key.
    */
   @TypeId(2)
   record Removal(long endOffset, long clientKey, @Nullable String keyTopic)

@@ -236,8 +236,7 @@ public final class RetainedTable {
       case Removal removal ->
           stored.offset() < removal.endOffset()
               && (clientKey == removal.clientKey()
-                  || (removal.keyTopic() != null
-                      && (stored.topic() + '/').startsWith(removal.keyTopic() + '/')));
+                  || (removal.keyTopic() != null && hasKeyOf(stored.topic(), removal.keyTopic())));
       case TransferRemoval removal ->
           listTransfers().stream()
               .anyMatch(
@@ -276,10 +275,17 @@ public final class RetainedTable {
                         && otherTemplate.matches(update.stored().topic()));
   }
 
+  private boolean hasKeyOf(String topic, String keyTopic) {
+    return template.hasLevelWildcard()
+        ? template.haveSameKey(topic, keyTopic)
+        : (topic + '/').startsWith(keyTopic + '/');
+  }
+
   private Stream<Stored> findMessages(TopicTemplate otherTemplate) {
+    String prefix = otherTemplate.getLiteralPrefix();
     return Stream.iterate(
-            messagesByTopic.ceilingEntry(otherTemplate.beforeKey()),
-            entry -> entry != null && entry.getKey().startsWith(otherTemplate.beforeKey()),
+            messagesByTopic.ceilingEntry(prefix),
+            entry -> entry != null && entry.getKey().startsWith(prefix),
             entry -> messagesByTopic.higherEntry(entry.getKey()))
         .map(Map.Entry::getValue)
         .filter(stored -> otherTemplate.matches(stored.topic()));
@@ -469,7 +475,11 @@ public final class RetainedTable {
   private List<String> listTopics(Removal removal) {
     List<String> topics = new ArrayList<>();
     String keyTopic = removal.keyTopic();
-    if (keyTopic != null) {
+    if (keyTopic != null && template.hasLevelWildcard()) {
+      messagesByTopic.keySet().stream()
+          .filter(topic -> hasKeyOf(topic, keyTopic))
+          .forEach(topics::add);
+    } else if (keyTopic != null) {
       topics.add(keyTopic);
       topics.addAll(messagesByTopic.subMap(keyTopic + '/', keyTopic + (char) ('/' + 1)).keySet());
     }

@@ -20,7 +20,7 @@ final class RetainedUsage {
   /** Adds {@code deltaBytes}, which may be negative, for a message of {@code clientKey}. */
   void addBytes(String topic, long clientKey, long deltaBytes) {
     totalBytes += deltaBytes;
-    if (hasTopicsUnderKey()) {
+    if (template.hasTopicsUnderKey()) {
       addToSum(bytesByKeyHash, hashKey(topic), deltaBytes);
     }
     if (clientKey != Publication.NO_CLIENT) {
@@ -34,20 +34,19 @@ final class RetainedUsage {
 
   /** Returns the sum for the key of {@code topic}, or 0 if each key has only one topic. */
   long getKeyBytes(String topic) {
-    return hasTopicsUnderKey() ? bytesByKeyHash.get(hashKey(topic)) : 0;
+    return template.hasTopicsUnderKey() ? bytesByKeyHash.get(hashKey(topic)) : 0;
   }
 
   long getClientBytes(long clientKey) {
     return bytesByClientKey.get(clientKey);
   }
 
-  private boolean hasTopicsUnderKey() {
-    return template.hasWildcard() && !template.isCatchAll();
-  }
-
   private long hashKey(String topic) {
     long hash = 0;
-    for (int index = template.beforeKey().length();
+    for (int index =
+            template.hasLevelWildcard()
+                ? template.findKeyStart(topic)
+                : template.beforeKey().length();
         index < topic.length() && topic.charAt(index) != '/';
         index++) {
       hash = Long.rotateLeft((hash + topic.charAt(index)) * HASH_MULTIPLIER, Integer.SIZE);

@@ -38,7 +38,7 @@ class RetainedTableTest {
   private static final TopicTemplate READINGS = TopicTemplate.parse("devices/{key}/readings/#");
   private static final RetainedTable.Policy UNLIMITED = new RetainedTable.Policy(0, Long.MAX_VALUE);
 
-  private final ClusterMetadata metadata =
+  private ClusterMetadata metadata =
       new ClusterMetadataBuilder().addNodes(3).addInitialStreams(1).build();
   private final MutableMetadataView view = new MutableMetadataView();
   private RetainedTable table = new RetainedTable(TopicTemplate.CATCH_ALL);
@@ -239,6 +239,28 @@ class RetainedTableTest {
                     new RetainedPart(new ChangeDispatcher(), TopicTemplate.CATCH_ALL),
                     new RetainedTopicsV1(TopicTemplate.CATCH_ALL)))
         .isInstanceOf(DecodeException.class);
+  }
+
+  @Test
+  void shouldRemoveEveryTopicOfKeyBehindLevelWildcard() {
+    metadata =
+        new ClusterMetadataBuilder()
+            .addNodes(3)
+            .addInitialStreams(1)
+            .activateNewestVersion()
+            .addStream(4, "s", "s/+/{key}/#", 1)
+            .build();
+    TopicTemplate template = TopicTemplate.parse("s/+/{key}/#");
+    table = new RetainedTable(template);
+    append("s/state/d1", "removed");
+    append("s/config/d1/meter", "removed");
+    append("s/d1/d10", "kept");
+    table.commitChanges(endOffset);
+
+    table.addChange(new RetainedChange.Removal(endOffset, 9, template.formatTopic("d1", null)));
+    table.commitChanges(endOffset);
+
+    assertThat(listPayloads(table, "#")).containsExactly("kept");
   }
 
   @Test
