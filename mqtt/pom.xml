@@ -10,7 +10,7 @@
   </parent>
 
   <artifactId>onelog-mqtt</artifactId>
-  <description>The MQTT 3.1.1 and 5 gateway.</description>
+  <description>The MQTT 3.1, 3.1.1 and 5 gateway.</description>
 
   <dependencies>
     <dependency>

@@ -38,6 +38,10 @@ record ConnectRequest(
           ReasonCode.BAD_AUTHENTICATION_METHOD, "enhanced authentication is not supported");
     }
 
+    if (packet.clientId().isEmpty() && version == ProtocolVersion.MQTT_3_1) {
+      throw new ProtocolViolationException(
+          ReasonCode.CLIENT_IDENTIFIER_NOT_VALID, "MQTT 3.1 needs a client id");
+    }
     if (packet.clientId().isEmpty() && !isVersion5 && !packet.cleanStart()) {
       throw new ProtocolViolationException(
           ReasonCode.CLIENT_IDENTIFIER_NOT_VALID, "a persistent session needs a client id");

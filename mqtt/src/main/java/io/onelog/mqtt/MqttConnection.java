@@ -129,6 +129,7 @@ final class MqttConnection extends PacketInput {
       return;
     }
     ConnectRequest request = ConnectAttempt.decodeRequest(context, output, packet, packetBytes);
+    setProtocolVersion(output.getVersion());
     connectAttempt = new ConnectAttempt(context, this, socket, request);
     keepAliveSeconds = request.keepAliveSeconds();
     setPendingRequestBytes(request.estimateMemoryBytes(packetBytes));
@@ -242,6 +243,9 @@ final class MqttConnection extends PacketInput {
     applyEvent(Event.SESSION_ACCEPTED);
     pendingRequestBytes = 0;
     socket.markAuthenticated();
+    if (keepAliveSeconds == 0) {
+      socket.enableTcpKeepAlive();
+    }
     context.clientHistory.restoreUsage(getClientId(), rateLimiter);
     restartIdleTime();
     context.metrics.establishedConnections.increment();
@@ -318,10 +322,13 @@ final class MqttConnection extends PacketInput {
     nextNanos = Math.min(nextNanos, loginExpiryNanos);
     if (isEstablished() && keepAliveSeconds > 0 && isAwaitingPackets()) {
       long timeoutNanos = keepAliveSeconds * KEEP_ALIVE_NANOS_PER_SECOND;
+      long activityNanos = getLastUploadNanos();
+      if (activityNanos + timeoutNanos <= nowNanos) {
+        activityNanos = Math.max(activityNanos, output.sampleLastDownloadNanos(nowNanos));
+      }
       return Math.min(
           nextNanos,
-          checkTimeout(
-              getLastPacketNanos(), timeoutNanos, nowNanos, CloseCause.KEEP_ALIVE_TIMEOUT));
+          checkTimeout(activityNanos, timeoutNanos, nowNanos, CloseCause.KEEP_ALIVE_TIMEOUT));
     }
     return nextNanos;
   }

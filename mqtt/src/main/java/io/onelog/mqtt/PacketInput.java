@@ -10,6 +10,7 @@ import io.onelog.core.net.RateLimiter;
 import io.onelog.mqtt.ConnectionPhase.InputPolicy;
 import io.onelog.mqtt.codec.FixedHeader;
 import io.onelog.mqtt.codec.PacketType;
+import io.onelog.mqtt.codec.ProtocolVersion;
 import io.onelog.mqtt.codec.ProtocolViolationException;
 import io.onelog.session.ClientState;
 import java.nio.ByteBuffer;
@@ -43,10 +44,15 @@ abstract class PacketInput implements ConnectionHandler {
   private int unfinishedPauseCount;
 
   private long lastPacketNanos;
+
+  /** When the last bytes of an incomplete packet or TLS record arrived. */
+  private long lastFragmentNanos = Long.MIN_VALUE;
+
   private boolean isWaitingForTurn;
   private boolean isReading = true;
   private boolean isSocketClosed;
   private boolean hasDelayedInput;
+  private boolean checksHeaderFlags = true;
 
   PacketInput(GatewayContext context, Connection socket) {
     this.context = context;
@@ -103,12 +109,17 @@ abstract class PacketInput implements ConnectionHandler {
     } else if (data.position() != startPosition) {
       lastPacketNanos = context.loop.getCycleNanos();
       updateFlowControl();
+    } else {
+      lastFragmentNanos = context.loop.getCycleNanos();
     }
     onInputProgress();
   }
 
   @Override
   public final void onLayerInputConsumed() {
+    if (receiveBufferBytes > 0) {
+      lastFragmentNanos = context.loop.getCycleNanos();
+    }
     onInputProgress();
   }
 
@@ -129,6 +140,10 @@ abstract class PacketInput implements ConnectionHandler {
 
   final boolean isClosed() {
     return getPhase().isClosed();
+  }
+
+  final void setProtocolVersion(ProtocolVersion version) {
+    checksHeaderFlags = version != ProtocolVersion.MQTT_3_1;
   }
 
   final boolean isSocketClosed() {
@@ -236,6 +251,11 @@ abstract class PacketInput implements ConnectionHandler {
     return lastPacketNanos;
   }
 
+  /** As {@link #getLastPacketNanos}, but part of a packet counts too. */
+  final long getLastUploadNanos() {
+    return Math.max(lastPacketNanos, lastFragmentNanos);
+  }
+
   /** Returns when the input counts as idle, unless a packet arrives before. */
   final long getInputIdleDeadlineNanos() {
     return lastPacketNanos + INPUT_IDLE_NANOS;
@@ -325,7 +345,7 @@ abstract class PacketInput implements ConnectionHandler {
           policy == InputPolicy.EXPECT_CONNECT
               ? limits.maxConnectPacketBytes()
               : limits.maxPacketBytes();
-      int packetBytes = FixedHeader.measurePacket(data, maxPacketBytes);
+      int packetBytes = FixedHeader.measurePacket(data, maxPacketBytes, checksHeaderFlags);
       if (packetBytes == FixedHeader.INCOMPLETE) {
         return;
       }

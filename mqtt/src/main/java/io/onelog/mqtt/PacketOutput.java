@@ -30,6 +30,7 @@ final class PacketOutput implements Prefetchable {
   private ProtocolVersion version = ProtocolVersion.MQTT_3_1_1;
   private int maxPacketBytes = Integer.MAX_VALUE;
   private @Nullable Congestion congestion;
+  private @Nullable DownloadProgress downloadProgress;
   private int topicAliasMaximum;
 
   /** The topic of alias {@code index + 1}. */
@@ -146,7 +147,15 @@ final class PacketOutput implements Prefetchable {
       congestion.unreadBytes = socket.getQueuedBytes();
       congestion.lastReadNanos = nowNanos;
     }
-    return congestion.lastReadNanos;
+    return Math.max(congestion.lastReadNanos, sampleLastDownloadNanos(nowNanos));
+  }
+
+  /** See {@link DownloadProgress#recordSample}. It costs a system call. */
+  long sampleLastDownloadNanos(long nowNanos) {
+    if (downloadProgress == null) {
+      downloadProgress = new DownloadProgress();
+    }
+    return downloadProgress.recordSample(socket.pollOutputState(), nowNanos);
   }
 
   /** An alias is assigned only by a packet that is small enough to be sent. */

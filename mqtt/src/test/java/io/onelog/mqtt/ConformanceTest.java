@@ -47,7 +47,7 @@ class ConformanceTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = {"MQTT_3_1_1", "MQTT_5"})
   void shouldAssignDistinctClientIds(ProtocolVersion version) {
     fixture.sendConnect(version, "");
     fixture.sendConnect(version, "");

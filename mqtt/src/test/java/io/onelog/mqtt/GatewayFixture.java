@@ -178,7 +178,10 @@ final class GatewayFixture {
     client.send(connect);
     getSession().accept(usedShards);
     assertThat(client.takeEvents())
-        .containsExactly(usedShards.length > 0 ? "CONNACK present" : "CONNACK");
+        .containsExactly(
+            usedShards.length > 0 && version != ProtocolVersion.MQTT_3_1
+                ? "CONNACK present"
+                : "CONNACK");
     return client;
   }
 

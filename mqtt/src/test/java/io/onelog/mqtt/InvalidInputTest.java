@@ -105,7 +105,9 @@ class InvalidInputTest {
           PINGREQ first,         MQTT_3_1_1, c0 00,
           oversized CONNECT,     MQTT_3_1_1, 10 80 08,
           other protocol name,   MQTT_3_1_1, 10 0c 0004 48545450 04 02 0000 0000,
-          MQTT 3.1,              MQTT_3_1_1, 10 0e 0006 4d5149736470 03 02 0000 0000, 01
+          MQTT 3.1 without id,   MQTT_3_1,   10 0e 0006 4d5149736470 03 02 0000 0000, 02
+          MQIsdp at level 4,     MQTT_3_1_1, 10 0e 0006 4d5149736470 04 02 0000 0000, 01
+          MQTT at level 3,       MQTT_3_1_1, 10 0c 0004 4d515454 03 02 0000 0000, 01
           protocol level 6,      MQTT_3_1_1, 10 0c 0004 4d515454 06 02 0000 0000, 01
           reserved flag,         MQTT_3_1_1, 10 0c 0004 4d515454 04 03 0000 0000,
           password without user, MQTT_3_1_1, 10 0e 0004 4d515454 04 42 0000 0000 0000,

@@ -83,6 +83,14 @@ public interface Connection {
     return getQueuedBytes() > 0;
   }
 
+  /** Returns null if the state is unknown. It may cost a system call. */
+  default @Nullable OutputState pollOutputState() {
+    return null;
+  }
+
+  /** Makes the kernel probe the peer while the connection is idle, and close it if none answers. */
+  default void enableTcpKeepAlive() {}
+
   /** Returns whether TLS protects the bytes. The answer never changes. */
   default boolean isEncrypted() {
     return false;

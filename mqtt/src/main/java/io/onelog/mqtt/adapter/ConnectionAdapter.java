@@ -6,6 +6,7 @@ import io.onelog.core.HostPort;
 import io.onelog.core.net.Connection;
 import io.onelog.core.net.ConnectionHandler;
 import io.onelog.core.net.InputState;
+import io.onelog.core.net.OutputState;
 import io.onelog.core.net.PeerIdentity;
 import java.nio.ByteBuffer;
 import java.util.function.Function;
@@ -78,6 +79,16 @@ abstract class ConnectionAdapter implements Connection, ConnectionHandler {
   @Override
   public long pollInputAgeNanos() {
     return socket.pollInputAgeNanos();
+  }
+
+  @Override
+  public @Nullable OutputState pollOutputState() {
+    return socket.pollOutputState();
+  }
+
+  @Override
+  public void enableTcpKeepAlive() {
+    socket.enableTcpKeepAlive();
   }
 
   @Override

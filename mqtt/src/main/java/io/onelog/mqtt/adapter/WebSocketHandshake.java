@@ -13,8 +13,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The HTTP exchange that opens a WebSocket with the subprotocol {@code mqtt} (RFC 6455, section
- * 4.2).
+ * The HTTP exchange that opens a WebSocket with the subprotocol {@code mqtt}, or MQTT 3.1's {@code
+ * mqttv3.1} (RFC 6455, section 4.2).
  */
 final class WebSocketHandshake {
   static final String REFUSAL =
@@ -58,11 +58,15 @@ final class WebSocketHandshake {
             && listValues(lines, "Sec-WebSocket-Version").contains("13")
             && keys.size() == 1
             && KEY.matcher(keys.getFirst()).matches();
-    if (!isUpgrade || !listValues(lines, "Sec-WebSocket-Protocol").contains("mqtt")) {
+    List<String> subprotocols = listValues(lines, "Sec-WebSocket-Protocol");
+    String subprotocol = subprotocols.contains("mqtt") ? "mqtt" : "mqttv3.1";
+    if (!isUpgrade || !subprotocols.contains(subprotocol)) {
       throw new DecodeException(
           "HTTP request is not a WebSocket upgrade with the subprotocol mqtt");
     }
-    return "HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\nConnection: Upgrade\r\nSec-WebSocket-Protocol: mqtt\r\nSec-WebSocket-Accept: "
+    return "HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\nConnection: Upgrade\r\nSec-WebSocket-Protocol: "
+        + subprotocol
+        + "\r\nSec-WebSocket-Accept: "
         + hashKey(keys.getFirst())
         + "\r\n\r\n";
   }

@@ -62,25 +62,29 @@ public final class ConnectDecoder {
     if (name.equals("MQTT") && (level == 4 || level == 5)) {
       return level == 5 ? ProtocolVersion.MQTT_5 : ProtocolVersion.MQTT_3_1_1;
     }
+    if (name.equals("MQIsdp") && level == 3) {
+      return ProtocolVersion.MQTT_3_1;
+    }
     if (name.equals("MQTT") || name.equals("MQIsdp")) {
       throw new ProtocolViolationException(
-          ReasonCode.UNSUPPORTED_PROTOCOL_VERSION, "protocol level " + level + " is not 4 or 5");
+          ReasonCode.UNSUPPORTED_PROTOCOL_VERSION, "protocol " + name + " has no level " + level);
     }
     throw createMalformed("protocol name is not MQTT");
   }
 
   /** Reads the rest of the packet for which {@link #decodeVersion} has just returned. */
   public ConnectPacket decodeRemainder(ProtocolVersion version) {
-    int flags = fields.readByte();
+    boolean isVersion31 = version == ProtocolVersion.MQTT_3_1;
+    int flags = isVersion31 ? clearUnusedFlags(fields.readByte()) : fields.readByte();
     checkFlags(version, flags);
     boolean cleanStart = (flags & CLEAN_START_FLAG) != 0;
     int keepAliveSeconds = fields.readShort();
 
     properties.read(version, CONNECT_PROPERTIES);
-    boolean isPersistent311 = version == ProtocolVersion.MQTT_3_1_1 && !cleanStart;
+    boolean isPersistentVersion3 = version != ProtocolVersion.MQTT_5 && !cleanStart;
     long expirySeconds =
         properties.getNumber(
-            SESSION_EXPIRY_INTERVAL, isPersistent311 ? ConnectOptions.NEVER_EXPIRES : 0);
+            SESSION_EXPIRY_INTERVAL, isPersistentVersion3 ? ConnectOptions.NEVER_EXPIRES : 0);
     int receiveMaximum = (int) properties.getNumber(RECEIVE_MAXIMUM, DEFAULT_RECEIVE_MAXIMUM);
     long maxPacketBytes = properties.getNumber(MAXIMUM_PACKET_SIZE, FixedHeader.MAX_VARINT);
     int topicAliasMaximum = (int) properties.getNumber(Property.TOPIC_ALIAS_MAXIMUM, 0);
@@ -91,8 +95,8 @@ public final class ConnectDecoder {
 
     String clientId = fields.readString();
     Will will = (flags & WILL_FLAG) != 0 ? readWill(version, flags) : null;
-    String userName = (flags & USER_NAME_FLAG) != 0 ? fields.readString() : null;
-    byte[] password = (flags & PASSWORD_FLAG) != 0 ? fields.readBinary() : null;
+    String userName = hasCredential(version, flags, USER_NAME_FLAG) ? fields.readString() : null;
+    byte[] password = hasCredential(version, flags, PASSWORD_FLAG) ? fields.readBinary() : null;
     fields.requireEnd();
     return new ConnectPacket(
         clientId,
@@ -108,6 +112,17 @@ public final class ConnectDecoder {
         password);
   }
 
+  /** In MQTT 3.1, the remaining length takes precedence over {@code flag}. */
+  private boolean hasCredential(ProtocolVersion version, int flags, int flag) {
+    return (flags & flag) != 0 && (version != ProtocolVersion.MQTT_3_1 || fields.hasRemaining());
+  }
+
+  /** MQTT 3.1 prescribes no value for the flags that a CONNECT does not use. */
+  private static int clearUnusedFlags(int flags) {
+    int unusedWillFlags = (flags & WILL_FLAG) == 0 ? WILL_QOS_MASK | WILL_RETAIN_FLAG : 0;
+    return flags & ~(RESERVED_FLAG | unusedWillFlags);
+  }
+
   private static void checkFlags(ProtocolVersion version, int flags) {
     boolean hasInvalidWillFlags =
         (flags & WILL_FLAG) == 0
@@ -116,7 +131,7 @@ public final class ConnectDecoder {
     boolean hasPasswordOnly = (flags & (USER_NAME_FLAG | PASSWORD_FLAG)) == PASSWORD_FLAG;
     if ((flags & RESERVED_FLAG) != 0
         || hasInvalidWillFlags
-        || (hasPasswordOnly && version == ProtocolVersion.MQTT_3_1_1)) {
+        || (hasPasswordOnly && version != ProtocolVersion.MQTT_5)) {
       throw createMalformed("connect flags 0x" + Integer.toHexString(flags) + " are invalid");
     }
   }

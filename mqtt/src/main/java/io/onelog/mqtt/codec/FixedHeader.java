@@ -29,14 +29,20 @@ public final class FixedHeader {
    * Returns the total size of the packet at the position of {@code buffer}, or {@link #INCOMPLETE}.
    * An invalid type or a size above {@code maxPacketBytes} is rejected from the header alone, so
    * the body of such a packet is never buffered.
+   *
+   * @param checksFlags false for MQTT 3.1, which sets DUP on a resent PUBREL, SUBSCRIBE or
+   *     UNSUBSCRIBE
    */
-  public static int measurePacket(ByteBuffer buffer, int maxPacketBytes) {
+  public static int measurePacket(ByteBuffer buffer, int maxPacketBytes, boolean checksFlags) {
     int start = buffer.position();
     int availableBytes = buffer.remaining();
     if (availableBytes == 0) {
       return INCOMPLETE;
     }
     PacketType type = getType(buffer);
+    if (checksFlags) {
+      type.checkFlags(buffer.get(start) & 0xFF);
+    }
     int remainingLength = 0;
     for (int i = 1; i <= MAX_VARINT_BYTES; i++) {
       if (i == availableBytes) {

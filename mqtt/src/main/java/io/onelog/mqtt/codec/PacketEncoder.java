@@ -33,7 +33,8 @@ public final class PacketEncoder {
   }
 
   public ByteBuffer encodeConnAck(ProtocolVersion version, ConnAckPacket connAck) {
-    body.reset().writeByte(connAck.sessionPresent() ? 1 : 0);
+    // MQTT 3.1 reserves this byte.
+    body.reset().writeByte(connAck.sessionPresent() && version != ProtocolVersion.MQTT_3_1 ? 1 : 0);
     body.writeByte(ReasonCode.SUCCESS.getValue());
     if (version == MQTT_5) {
       properties

@@ -34,14 +34,25 @@ public enum PacketType {
     this.headerByte = headerByte;
   }
 
-  /** Returns the type of a packet that starts with {@code headerByte}, and checks its flags. */
-  public static PacketType fromHeaderByte(int headerByte) {
+  /** Returns the type of a packet that starts with {@code headerByte}, whatever its flags. */
+  static PacketType fromHeaderByte(int headerByte) {
     PacketType type = BY_TYPE_CODE[headerByte >>> 4];
-    if (type == null || (type != PUBLISH && headerByte != type.headerByte)) {
-      throw ProtocolViolationException.createMalformed(
-          "reserved packet type or flags, headerByte=0x" + Integer.toHexString(headerByte));
+    if (type == null) {
+      throw createReservedError(headerByte);
     }
     return type;
+  }
+
+  /** Throws unless {@code actualByte} has the flags that this type has from MQTT 3.1.1 on. */
+  void checkFlags(int actualByte) {
+    if (this != PUBLISH && actualByte != headerByte) {
+      throw createReservedError(actualByte);
+    }
+  }
+
+  private static ProtocolViolationException createReservedError(int headerByte) {
+    return ProtocolViolationException.createMalformed(
+        "reserved packet type or flags, headerByte=0x" + Integer.toHexString(headerByte));
   }
 
   /** Returns the first byte of the fixed header; for PUBLISH, with all flags cleared. */

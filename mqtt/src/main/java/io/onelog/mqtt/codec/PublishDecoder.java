@@ -44,7 +44,8 @@ public final class PublishDecoder {
     fields.wrap(packet, packetBytes);
     int headerByte = fields.getHeaderByte();
     int qos = (headerByte >>> QOS_SHIFT) & 0x03;
-    boolean isResent = (headerByte & DUPLICATE_FLAG) != 0;
+    boolean isResent =
+        (headerByte & DUPLICATE_FLAG) != 0 && (qos > 0 || version != ProtocolVersion.MQTT_3_1);
     if (qos == 3 || (qos == 0 && isResent)) {
       throw createMalformed("PUBLISH flags 0x" + Integer.toHexString(headerByte) + " are invalid");
     }

@@ -252,7 +252,7 @@ class CodecPropertiesTest {
   }
 
   private static int measure(ByteBuffer packet) {
-    return FixedHeader.measurePacket(packet, MAX_PACKET_BYTES);
+    return FixedHeader.measurePacket(packet, MAX_PACKET_BYTES, true);
   }
 
   /** Returns what remains of {@code message} in {@code version}. */

@@ -32,7 +32,11 @@ public final class NettyCodec {
       ProtocolVersion version, String clientId) {
     return MqttMessageBuilders.connect()
         .protocolVersion(
-            version == ProtocolVersion.MQTT_5 ? MqttVersion.MQTT_5 : MqttVersion.MQTT_3_1_1)
+            switch (version) {
+              case MQTT_3_1 -> MqttVersion.MQTT_3_1;
+              case MQTT_3_1_1 -> MqttVersion.MQTT_3_1_1;
+              case MQTT_5 -> MqttVersion.MQTT_5;
+            })
         .clientId(clientId)
         .cleanSession(true);
   }

@@ -6,6 +6,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 
 import io.onelog.core.net.InputState;
+import io.onelog.core.net.OutputState;
 import io.onelog.core.os.NativeFunction;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * struct pollfd: int32 descriptor, int16 requested events, int16 returned events
  * struct tcp_info: uint32 tcpi_unacked at 24, uint32 tcpi_last_data_recv (ms ago) at 52,
+ *                  uint32 tcpi_last_ack_recv (ms ago) at 56, uint64 tcpi_bytes_acked at 120,
  *                  uint64 tcpi_bytes_received at 128, uint32 tcpi_notsent_bytes at 144
  * </pre>
  */
@@ -32,6 +34,8 @@ final class InputProbe {
   private static final int TCP_INFO = 11;
   private static final int UNACKED_OFFSET = 24;
   private static final int LAST_DATA_RECV_OFFSET = 52;
+  private static final int LAST_ACK_RECV_OFFSET = 56;
+  private static final int BYTES_ACKED_OFFSET = 120;
   private static final int BYTES_RECEIVED_OFFSET = 128;
   private static final int NOTSENT_BYTES_OFFSET = 144;
   private static final int TCP_INFO_BYTES = NOTSENT_BYTES_OFFSET + Long.BYTES;
@@ -66,9 +70,22 @@ final class InputProbe {
 
   static boolean hasUnacknowledgedOutput(int descriptor) {
     MemorySegment info = readTcpInfo(descriptor);
-    return info != null
-        && (info.get(JAVA_INT, UNACKED_OFFSET) != 0
-            || info.get(JAVA_INT, NOTSENT_BYTES_OFFSET) != 0);
+    return info != null && hasBacklog(info);
+  }
+
+  private static boolean hasBacklog(MemorySegment info) {
+    return info.get(JAVA_INT, UNACKED_OFFSET) != 0 || info.get(JAVA_INT, NOTSENT_BYTES_OFFSET) != 0;
+  }
+
+  static @Nullable OutputState readOutputState(int descriptor, boolean hasQueuedBytes) {
+    MemorySegment info = readTcpInfo(descriptor);
+    return info == null
+        ? null
+        : new OutputState(
+            info.get(JAVA_LONG, BYTES_ACKED_OFFSET),
+            TimeUnit.MILLISECONDS.toNanos(
+                Integer.toUnsignedLong(info.get(JAVA_INT, LAST_ACK_RECV_OFFSET))),
+            hasQueuedBytes || hasBacklog(info));
   }
 
   static long readInputAgeNanos(int descriptor) {

@@ -9,6 +9,7 @@ import io.onelog.core.net.Connection;
 import io.onelog.core.net.ConnectionHandler;
 import io.onelog.core.net.InputState;
 import io.onelog.core.net.OutputBufferPool;
+import io.onelog.core.net.OutputState;
 import io.onelog.core.net.ReceiveBuffer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -348,6 +349,22 @@ final class SocketConnection extends SocketHandle implements Connection {
   public boolean hasUnacknowledgedOutput() {
     return getQueuedBytes() > 0
         || (socket.isOpen() && InputProbe.hasUnacknowledgedOutput(socket.intValue()));
+  }
+
+  @Override
+  public @Nullable OutputState pollOutputState() {
+    return socket.isOpen() ? InputProbe.readOutputState(socket.intValue(), overflow != null) : null;
+  }
+
+  @Override
+  public void enableTcpKeepAlive() {
+    try {
+      if (socket.isOpen()) {
+        socket.setKeepAlive(true);
+      }
+    } catch (IOException _) {
+      abort();
+    }
   }
 
   @Override

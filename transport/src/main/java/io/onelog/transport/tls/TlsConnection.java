@@ -7,6 +7,7 @@ import io.onelog.core.codec.WireWriter;
 import io.onelog.core.net.Connection;
 import io.onelog.core.net.ConnectionHandler;
 import io.onelog.core.net.InputState;
+import io.onelog.core.net.OutputState;
 import io.onelog.core.net.PeerIdentity;
 import io.onelog.core.net.ReceiveBuffer;
 import java.nio.ByteBuffer;
@@ -283,6 +284,16 @@ final class TlsConnection implements Connection, ConnectionHandler {
   @Override
   public boolean hasUnacknowledgedOutput() {
     return getQueuedBytes() > 0 || socket.hasUnacknowledgedOutput();
+  }
+
+  @Override
+  public @Nullable OutputState pollOutputState() {
+    return socket.pollOutputState();
+  }
+
+  @Override
+  public void enableTcpKeepAlive() {
+    socket.enableTcpKeepAlive();
   }
 
   @Override
