@@ -6,7 +6,7 @@
 
 **Cause:** BoringSSL ignores `max_fragment_length` and `record_size_limit`, and consecutive writes share a record.
 
-**Fix:** `RecordSizeLimit` reads both extensions from the ClientHello, and `TlsSession` splits application data at that size. The
+**Fix:** `ClientHello` reads both extensions from the ClientHello, and `TlsSession` splits application data at that size. The
 library offers no way to acknowledge the extensions or to split handshake records.
 
 **Test:** `RecordSizeLimitTest`.

@@ -1,10 +1,12 @@
 package io.onelog.server.config;
 
 import io.onelog.core.net.PeerIdentity;
+import io.onelog.transport.tls.CipherSuites;
 import io.onelog.transport.tls.TlsSettings;
 import io.onelog.transport.tls.TlsSettings.ClientCertificates;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -69,9 +71,24 @@ public record TlsConfig(
             files.ca().orElse(null),
             isCluster || name.equals("http") ? null : ticketSecretFile,
             clientCertificates,
-            defaultKind);
+            defaultKind,
+            CipherSuites.DEFAULT);
       } catch (IllegalArgumentException e) {
         throw new ConfigException(table + ": " + e.getMessage(), e);
+      }
+    }
+
+    @Nullable TlsSettings readMqttListener() {
+      TlsSettings listener = readListener("mqtt", ClientCertificates.OPTIONAL);
+      List<String> suiteNames = settings.takeStrings("mqtt.tls_cipher_suites");
+      if (listener == null && !suiteNames.isEmpty()) {
+        throw new ConfigException(
+            "mqtt.tls_cipher_suites is set, but the MQTT listener has no TLS");
+      }
+      try {
+        return listener == null ? null : listener.withCipherSuites(new CipherSuites(suiteNames));
+      } catch (IllegalArgumentException e) {
+        throw new ConfigException("mqtt.tls_cipher_suites: " + e.getMessage(), e);
       }
     }
 
@@ -101,7 +118,7 @@ public record TlsConfig(
     int coreCount = Runtime.getRuntime().availableProcessors();
     return new TlsConfig(
         reader.readListener("cluster", ClientCertificates.REQUIRED),
-        reader.readListener("mqtt", ClientCertificates.OPTIONAL),
+        reader.readMqttListener(),
         reader.readListener("kafka", ClientCertificates.OPTIONAL),
         // A browser that is asked for a certificate shows a dialog.
         reader.readListener("http", ClientCertificates.NONE),

@@ -63,6 +63,20 @@ class NodeConfigReaderTest {
   }
 
   @Test
+  void shouldRefuseCipherSuitesThatCannotApply() {
+    String tls = "tls.mqtt = { certificate = 'a.pem', key = 'a.key' }\n";
+    assertThatThrownBy(
+            () -> readConfig(MINIMAL + tls + "mqtt.tls_cipher_suites = ['AES128-SHA']", Map.of()))
+        .hasMessageContaining("mqtt.tls_cipher_suites: cipher suite 'AES128-SHA' is not supported");
+    assertThatThrownBy(
+            () ->
+                readConfig(
+                    MINIMAL + "mqtt.tls_cipher_suites = ['TLS_RSA_WITH_AES_128_CBC_SHA']",
+                    Map.of()))
+        .hasMessageContaining("the MQTT listener has no TLS");
+  }
+
+  @Test
   void shouldReadCommitQuorum() throws IOException {
     NodeConfig config = readConfig(MINIMAL + "cluster.commit_quorum = 3", Map.of());
     assertThat(config.modules().metadata().clusterSettings().commitQuorum()).isEqualTo(3);

@@ -84,7 +84,13 @@ final class TlsIT {
           "%s = { connections_per_second = 50, max_unauthenticated = %d, authentication_timeout = \"%ds\" }\n"
               .formatted(port.getName(), MAX_UNAUTHENTICATED, timeoutSeconds));
     }
-    restartNode(2, readConfig(2) + limits);
+    restartNode(
+        2,
+        readConfig(2)
+                .replace(
+                    "[mqtt]\n",
+                    "[mqtt]\ntls_cipher_suites = [\"TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256\", \"TLS_ECDHE_ECDSA_WITH_AES_128_CBC_SHA\"]\n")
+            + limits);
     restartNode(
         3,
         readConfig(3).replace("[mqtt]\n", "[mqtt]\nproxy_protocol = true\n")
@@ -293,6 +299,35 @@ final class TlsIT {
               }
               return fetchCount(node, LIMIT_REFUSALS, port, "rate") > countBefore;
             });
+  }
+
+  @Test
+  void shouldAcceptCbcOnlyWhereItIsListed() throws Exception {
+    String options = " --tls-version tlsv1.2 --ciphers ECDHE-ECDSA-AES128-SHA";
+    String command = "openssl s_client -tls1_2 -cipher ECDHE-ECDSA-AES128-SHA -connect ";
+
+    assertThat(runToExit(command + CLUSTER.getNode(0).getMqttAddress(), "Q\n"))
+        .contains("Cipher is (NONE)");
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(runToExit(command + CLUSTER.getNode(2).getMqttAddress(), "Q\n"))
+                    .contains("Cipher is ECDHE-ECDSA-AES128-SHA"));
+    Program.run(
+        formatPublish(CLUSTER.getNode(2).getMqttAddress(), "device-meter.key", "meter") + options);
+  }
+
+  @Test
+  void shouldOpenWebSocketOfChromiumOnListenerWithOptionalCertificates() throws Exception {
+    assertThat(
+            Program.run(
+                "node %s/src/test/clients/mqtt/browser_login.js wss://%s/mqtt admin %s"
+                    .formatted(
+                        System.getProperty("basedir"),
+                        CLUSTER.getNode(0).getMqttAddress(),
+                        CLUSTER.getDirectory().resolve("admin.password"))))
+        .containsExactly("CONNACK 0");
   }
 
   private static String readConfig(int nodeId) throws IOException {

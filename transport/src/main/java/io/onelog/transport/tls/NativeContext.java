@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
  * its last session has ended. Thread-safe.
  */
 final class NativeContext {
-  /** TLS 1.2 is limited to forward secrecy and authenticated encryption, as TLS 1.3 is. */
-  private static final String TLS_1_2_CIPHERS = "ECDHE+AESGCM:ECDHE+CHACHA20";
-
   private static final int MAX_CHAIN_LENGTH = 8;
   private static final int MAX_CHAIN_BYTES = 16 << 10;
   private static final Object LIBRARY_LOCK = new Object();
@@ -31,6 +28,7 @@ final class NativeContext {
 
   private final AtomicInteger referenceCount = new AtomicInteger(1);
   private final PeerVerifier verifier;
+  private final boolean isCertificateOptional;
   private final ClusterClock clock;
   private final @Nullable TicketKeys ticketKeys;
   private long contextAddress;
@@ -42,16 +40,19 @@ final class NativeContext {
   NativeContext(
       TlsMaterial material,
       TlsSettings.ClientCertificates clientCertificates,
+      CipherSuites cipherSuites,
       PeerVerifier verifier,
       @Nullable TicketKeys ticketKeys,
       ClusterClock clock)
       throws IOException {
     this.verifier = verifier;
+    this.isCertificateOptional = clientCertificates == TlsSettings.ClientCertificates.OPTIONAL;
     this.clock = clock;
     this.ticketKeys = ticketKeys;
     loadLibrary();
     try {
       configureContext(clientCertificates);
+      configureCiphers(cipherSuites);
       parseIdentity(material.identity());
       SSL.freeSSL(createSsl(true));
     } catch (Exception e) {
@@ -87,7 +88,6 @@ final class NativeContext {
     if (ticketKeys != null) {
       SSLContext.clearOptions(contextAddress, SSL.SSL_OP_NO_TICKET);
     }
-    SSLContext.setCipherSuite(contextAddress, TLS_1_2_CIPHERS, false);
     // The library's default list changes between its versions.
     SSLContext.setCurvesList(contextAddress, "X25519MLKEM768", "X25519", "P-256", "P-384", "P-521");
     SSLContext.setSessionIdContext(contextAddress, "onelog".getBytes(US_ASCII));
@@ -110,6 +110,25 @@ final class NativeContext {
           case REQUIRED -> SSL.SSL_CVERIFY_REQUIRED;
         },
         MAX_CHAIN_LENGTH);
+  }
+
+  private void configureCiphers(CipherSuites cipherSuites) throws Exception {
+    String ciphers = cipherSuites.formatTls12Ciphers();
+    if (ciphers.isEmpty()) {
+      SSLContext.setOptions(contextAddress, SSL.SSL_OP_NO_TLSv1_2);
+    } else {
+      SSLContext.setCipherSuite(contextAddress, ciphers, false);
+    }
+    if (!cipherSuites.equals(CipherSuites.DEFAULT)) {
+      SSLContext.setOptions(contextAddress, SSL.SSL_OP_CIPHER_SERVER_PREFERENCE);
+    }
+  }
+
+  /** Keeps the server of {@code ssl} from asking for a certificate, unless it requires one. */
+  void omitOptionalCertificateRequest(long ssl) {
+    if (isCertificateOptional) {
+      SSL.setVerify(ssl, SSL.SSL_CVERIFY_NONE, MAX_CHAIN_LENGTH);
+    }
   }
 
   private void parseIdentity(CertifiedKey identity) throws Exception {

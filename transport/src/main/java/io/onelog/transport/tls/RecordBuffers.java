@@ -19,7 +19,10 @@ final class RecordBuffers {
   /** For input that is not in a direct buffer. */
   final ByteBuffer inputRecords = ByteBuffer.allocateDirect(TlsSession.MAX_PLAINTEXT_BYTES);
 
-  final ByteBuffer outputRecords = ByteBuffer.allocateDirect(2 * OUTPUT_BYTES);
+  /**
+   * With a CBC suite, the smallest records that a peer can ask for exceed twice their plaintext.
+   */
+  final ByteBuffer outputRecords = ByteBuffer.allocateDirect(3 * OUTPUT_BYTES);
 
   private final ByteBuffer outputPlaintext = ByteBuffer.allocateDirect(OUTPUT_BYTES);
   private final EventLoop loop;

@@ -112,14 +112,25 @@ public final class TlsEndpoint {
     if (clusterNodeId == null) {
       TicketKeys ticketKeys = new TicketKeys(listenerName, settings, material);
       replaceContext(
-          new NativeContext(material, settings.clientCertificates(), verifier, ticketKeys, clock));
+          new NativeContext(
+              material,
+              settings.clientCertificates(),
+              settings.cipherSuites(),
+              verifier,
+              ticketKeys,
+              clock));
     } else {
       if (checksIdentity) {
         checkOwnCertificate(material, verifier, clusterNodeId);
       }
       NativeContext candidate =
           new NativeContext(
-              material, TlsSettings.ClientCertificates.REQUIRED, verifier, null, clock);
+              material,
+              TlsSettings.ClientCertificates.REQUIRED,
+              settings.cipherSuites(),
+              verifier,
+              null,
+              clock);
       try {
         if (checksIdentity) {
           checkOwnHandshake(candidate);

@@ -90,7 +90,11 @@ final class TlsSession {
   /** Processes {@code records} as far as the handshake goes. This does the public-key work. */
   Step advanceHandshake(byte[] records) {
     if (maxRecordBytes == 0) {
-      maxRecordBytes = isServer ? RecordSizeLimit.parseClientHello(records) : MAX_PLAINTEXT_BYTES;
+      ClientHello hello = isServer ? ClientHello.parse(records) : ClientHello.DEFAULT;
+      maxRecordBytes = hello.maxRecordBytes();
+      if (hello.isChromiumWebSocket()) {
+        context.omitOptionalCertificateRequest(ssl);
+      }
     }
     StepContext current = STEP_CONTEXT.get();
     Step step = new Step();

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param ticketSecretFile the secret from which session ticket keys are derived. A session resumes
  *     on every node that has the same one; with null, only in the process that created it.
  * @param defaultKind the kind of a peer whose certificate has no Onelog URN
+ * @param cipherSuites applies to the listeners that use BoringSSL
  */
 public record TlsSettings(
     Path certificateFile,
@@ -19,7 +20,8 @@ public record TlsSettings(
     @Nullable Path caFile,
     @Nullable Path ticketSecretFile,
     ClientCertificates clientCertificates,
-    PeerIdentity.Kind defaultKind) {
+    PeerIdentity.Kind defaultKind,
+    CipherSuites cipherSuites) {
 
   /** Whether a listener asks for a certificate. One that is presented must always be valid. */
   public enum ClientCertificates {
@@ -35,5 +37,16 @@ public record TlsSettings(
     if (defaultKind == PeerIdentity.Kind.NODE) {
       throw new IllegalArgumentException("default_identity must be device or user");
     }
+  }
+
+  public TlsSettings withCipherSuites(CipherSuites newSuites) {
+    return new TlsSettings(
+        certificateFile,
+        keyFile,
+        caFile,
+        ticketSecretFile,
+        clientCertificates,
+        defaultKind,
+        newSuites);
   }
 }

@@ -59,7 +59,7 @@ class RecordSizeLimitTest {
   void shouldParseExtensions(String extensionsHex, int expectedBytes) {
     String helloHex = "00".repeat(44) + "000213010100" + extensionsHex.replace(" ", "");
 
-    assertThat(RecordSizeLimit.parseClientHello(HexFormat.of().parseHex(helloHex)))
+    assertThat(ClientHello.parse(HexFormat.of().parseHex(helloHex)).maxRecordBytes())
         .isEqualTo(expectedBytes);
   }
 

@@ -55,12 +55,20 @@ final class TlsEngineBenchmark {
     TlsMaterial material = new TlsMaterial(node, authority.signer().chain(), null);
     Path unused = Path.of("");
     TlsSettings settings =
-        new TlsSettings(unused, unused, unused, null, ClientCertificates.OPTIONAL, Kind.DEVICE);
+        new TlsSettings(
+            unused,
+            unused,
+            unused,
+            null,
+            ClientCertificates.OPTIONAL,
+            Kind.DEVICE,
+            CipherSuites.DEFAULT);
     jdkContext = JdkTls.createContext(node, JdkTls.createTrustManager(material.authorities()));
     nativeContext =
         new NativeContext(
             material,
             ClientCertificates.OPTIONAL,
+            CipherSuites.DEFAULT,
             new PeerVerifier(material, Kind.DEVICE, false, ClusterClock.createForHost()),
             new TicketKeys("mqtt", settings, material),
             ClusterClock.createForHost());

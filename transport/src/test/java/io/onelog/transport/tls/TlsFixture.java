@@ -79,7 +79,8 @@ final class TlsFixture implements AutoCloseable {
         writeFile(name + "-ca.pem", Pem.formatCertificates(CA.signer().chain())),
         writeFile(name + ".secret", "s".repeat(32)),
         mode,
-        Kind.DEVICE);
+        Kind.DEVICE,
+        CipherSuites.DEFAULT);
   }
 
   private Path writeFile(String name, String text) throws IOException {

@@ -1,13 +1,23 @@
 package io.onelog.transport.tls;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 
 /**
- * Finds the record size that a ClientHello asks for. BoringSSL ignores both extensions, but a
- * device with a small receive buffer closes the connection at a larger record all the same.
+ * What a ClientHello says that BoringSSL does not act on.
+ *
+ * @param maxRecordBytes the most plaintext per record. BoringSSL ignores both extensions that limit
+ *     it, but a device with a small receive buffer closes the connection at a larger record all the
+ *     same.
+ * @param isChromiumWebSocket whether it has GREASE, Encrypted Client Hello, and ALPN with only
+ *     {@code http/1.1}. Chromium cancels a WebSocket whose server asks for a certificate. ALPN
+ *     alone would also match libraries that log in with one.
  */
-final class RecordSizeLimit {
+record ClientHello(int maxRecordBytes, boolean isChromiumWebSocket) {
+  static final ClientHello DEFAULT = new ClientHello(TlsSession.MAX_PLAINTEXT_BYTES, false);
+
   /** The record header, the handshake header, the version and the random. */
   private static final int SESSION_ID_OFFSET = 5 + 4 + 2 + 32;
 
@@ -19,10 +29,17 @@ final class RecordSizeLimit {
 
   private static final int MIN_RECORD_SIZE_LIMIT = 64;
 
-  private RecordSizeLimit() {}
+  private static final int ALPN = 16;
+  private static final byte[] ALPN_HTTP_1_1 = "\0\011\010http/1.1".getBytes(US_ASCII);
+  private static final int ENCRYPTED_CLIENT_HELLO = 0xFE0D;
 
-  /** Returns the most plaintext per record for a client whose first records are {@code records}. */
-  static int parseClientHello(byte[] records) {
+  /** RFC 8701: the reserved values are 0x0A0A, 0x1A1A and so on. */
+  private static final int GREASE_MASK = 0x0F0F;
+
+  private static final int GREASE_BITS = 0x0A0A;
+
+  /** Parses a client's first {@code records}. */
+  static ClientHello parse(byte[] records) {
     try {
       ByteBuffer hello = ByteBuffer.wrap(records);
       readSlice(hello, SESSION_ID_OFFSET);
@@ -33,22 +50,28 @@ final class RecordSizeLimit {
       return parseExtensions(readSlice(hello, hello.getChar()));
     } catch (BufferUnderflowException | IndexOutOfBoundsException _) {
       // BoringSSL refuses a malformed ClientHello, and joins one that spans records.
-      return TlsSession.MAX_PLAINTEXT_BYTES;
+      return DEFAULT;
     }
   }
 
-  private static int parseExtensions(ByteBuffer extensions) {
+  private static ClientHello parseExtensions(ByteBuffer extensions) {
     int maxBytes = TlsSession.MAX_PLAINTEXT_BYTES;
+    boolean hasGrease = false;
+    boolean hasEncryptedHello = false;
+    boolean offersOnlyHttp = false;
     while (extensions.hasRemaining()) {
       int type = extensions.getChar();
       ByteBuffer value = readSlice(extensions, extensions.getChar());
+      hasGrease |= (type & GREASE_MASK) == GREASE_BITS;
+      hasEncryptedHello |= type == ENCRYPTED_CLIENT_HELLO;
+      offersOnlyHttp |= type == ALPN && value.equals(ByteBuffer.wrap(ALPN_HTTP_1_1));
       if (type == MAX_FRAGMENT_LENGTH) {
         maxBytes = Math.min(maxBytes, 256 << Math.clamp(value.get(), 1, 4));
       } else if (type == RECORD_SIZE_LIMIT) {
         maxBytes = Math.min(maxBytes, Math.max(MIN_RECORD_SIZE_LIMIT, value.getChar()) - 1);
       }
     }
-    return maxBytes;
+    return new ClientHello(maxBytes, hasGrease && hasEncryptedHello && offersOnlyHttp);
   }
 
   private static ByteBuffer readSlice(ByteBuffer input, int length) {
