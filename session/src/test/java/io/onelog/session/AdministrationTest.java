@@ -10,6 +10,7 @@ import io.onelog.session.testing.Device;
 import io.onelog.session.testing.InMemoryShard;
 import io.onelog.session.testing.SessionCluster;
 import io.onelog.stream.mapping.MessageProperties;
+import io.onelog.stream.mapping.MqttMessage;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -91,6 +92,24 @@ class AdministrationTest {
     SessionDescription session = applyAction(Action.DESCRIBE);
     assertThat(session.pendingCount()).isZero();
     assertThat(session.expiredCount()).isOne();
+  }
+
+  @Test
+  void shouldShowExpiredRetainedMessageThatOnlyItsReplacementHolds() {
+    MqttMessage stale =
+        new MqttMessage(TOPIC, 1, true, new byte[1], MessageProperties.NONE.withExpirySeconds(5));
+    cluster.publish(stale);
+    cluster.settle();
+    cluster.getShard(cluster.getStreams().resolveShard(stale)).deleteRecords();
+    device.acknowledging = false;
+    device.connect(0).subscribe(TOPIC, 1).disconnect();
+    cluster.publishRetained(TOPIC, 1, "new");
+    cluster.failOver(shard, 100);
+    cluster.runForSeconds(6);
+
+    assertThat(applyAction(Action.DESCRIBE).pending())
+        .map(SessionDescription.PendingDelivery::state)
+        .containsExactly(DeliveryState.EXPIRED, DeliveryState.QUEUED);
   }
 
   @Test

@@ -6,14 +6,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.onelog.core.ShardId;
 import io.onelog.metadata.EventSetting;
 import io.onelog.metadata.StreamKind;
+import io.onelog.metadata.capacity.HeapShare;
+import io.onelog.session.server.protocol.ResolvedOffsetsQuery;
 import io.onelog.session.testing.Device;
 import io.onelog.session.testing.InMemoryEvents;
+import io.onelog.session.testing.InMemoryShard;
 import io.onelog.session.testing.SessionCluster;
 import io.onelog.stream.mapping.MessageProperties;
 import io.onelog.stream.mapping.MqttMessage;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -291,6 +296,157 @@ class OutcomeEventTest {
     assertThat(events.getDeliveries().getFirst()).containsEntry("stream", "commands");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldReportBacklogThatRetentionDeletesUnread(boolean isResumed) {
+    startCluster(SessionCluster.TINY_CONFIG);
+    device.disconnect();
+    IntStream.range(0, 9).forEach(index -> sendCommand("c" + index, 1, NO_EXPIRY));
+    getCommandShard("d1").deleteRecords();
+    sendCommand("kept", 1, NO_EXPIRY);
+    failOverIf(true);
+    if (isResumed) {
+      device.connect(0);
+    }
+    cluster.runForSeconds(20);
+    failOverIf(true);
+    device.connect(0);
+    cluster.runForSeconds(1);
+
+    assertThat(events.getDeliveries())
+        .map(
+            event ->
+                event.get("offset") + ".." + event.get("end_offset") + " " + event.get("reason"))
+        .containsExactlyInAnyOrder(
+            "0..null deleted",
+            "1..null deleted",
+            "2..null deleted",
+            "3..null deleted",
+            "4..9 deleted",
+            "9..null null");
+  }
+
+  @Test
+  void shouldReportCommandsThatRetentionDeletesBeforeRouting() {
+    cluster.runForSeconds(3);
+    cluster.getSessionShard("d1").setWritable(false);
+    sendCommand("a", 1, NO_EXPIRY);
+    sendCommand("b", 1, NO_EXPIRY);
+    cluster.runForSeconds(3);
+    getCommandShard("d1").deleteRecords();
+    cluster.getSessionShard("d1").setWritable(true);
+    cluster.runForSeconds(3);
+    failOverIf(true);
+    cluster.runForSeconds(3);
+
+    assertThat(events.getDeliveries())
+        .singleElement()
+        .satisfies(
+            event ->
+                assertThat(event)
+                    .containsAllEntriesOf(
+                        Map.of(
+                            "outcome",
+                            "dropped",
+                            "reason",
+                            "deleted",
+                            "offset",
+                            "0",
+                            "end_offset",
+                            "2"))
+                    .doesNotContainKey("client_id"));
+  }
+
+  @Test
+  void shouldReportLeaseThatIsReturnedToEndedGroup() {
+    String filter = "$share/g/" + formatTopic("pool");
+    Device member = new Device(cluster, "member").connect(0).subscribe(filter, 1);
+    member.acknowledging = false;
+    sendMessage(formatTopic("pool"), "a", 1, NO_EXPIRY);
+    member.handle.unsubscribe(List.of(filter), _ -> {});
+    cluster.runForSeconds(2);
+    member.disconnect();
+    cluster.runForSeconds(5);
+
+    assertThat(events.formatOutcomes())
+        .containsExactly("member a unconfirmed offline", filter + " a dropped unsubscribed");
+  }
+
+  /** One queue is compacted after the disconnect has ended the other. */
+  @Test
+  void shouldReportQos0RecordOnceBehindQueueOfAnotherSubscription() {
+    startCluster(SessionCluster.TINY_CONFIG);
+    cluster.createStream(10, "sites", "sites/{key}/#");
+    cluster.setEvents(10, EventSetting.ON);
+    Device subscriber =
+        new Device(cluster, "s")
+            .connect(0)
+            .subscribe("sites/a/lasting", 1)
+            .subscribe("sites/a/brief", 0);
+    for (int index = 0; index < 12; index++) {
+      new Device(cluster, "idle" + index).connect(0).subscribe("sites/a/lasting", 1).disconnect();
+    }
+    subscriber.acknowledging = false;
+    IntStream.range(0, 6).forEach(index -> sendMessage("sites/a/lasting", "c" + index, 1, 20));
+    sendMessage("sites/a/brief", "brief", 1, NO_EXPIRY);
+    subscriber.disconnect();
+    IntStream.range(6, 60).forEach(index -> sendMessage("sites/a/lasting", "c" + index, 1, 20));
+    cluster.runForSeconds(90);
+
+    assertThat(events.formatOutcomes())
+        .filteredOn(text -> text.startsWith("s "))
+        .hasSize(61)
+        .doesNotHaveDuplicates()
+        .contains("s brief dropped offline");
+  }
+
+  /** Each unmatched command separates two ranges of the concentrator's matches. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldReportOrCountEachUnmatchedCommandOfLaggingHomeShard(boolean isMemoryShort) {
+    String hubId =
+        findKey("hub", id -> !cluster.getSessionShard(id).equals(cluster.getSessionShard("x")));
+    String matchedKey =
+        findKey(
+            "m",
+            key ->
+                !cluster.getSessionShard(key).equals(cluster.getSessionShard(hubId))
+                    && !cluster.getSessionShard(key).equals(cluster.getSessionShard("x")));
+    new Device(cluster, hubId).connect(0).subscribe(formatTopic(matchedKey), 1);
+    if (isMemoryShort) {
+      cluster.setShareBytes(HeapShare.SESSIONS, 1 << 20);
+    }
+    int commandCount = 3_000;
+    for (int round = 0; round < 2; round++) {
+      cluster.getSessionShard("x").setWritable(false);
+      for (int index = 0; index < commandCount / 2 * (isMemoryShort ? 2 : 1); index++) {
+        cluster.produce(
+            cluster
+                .getStreams()
+                .resolveShard(SessionCluster.createMessage(formatTopic("x"), 1, "")),
+            List.of(SessionCluster.createMessage(formatTopic(matchedKey), 1, "")));
+        cluster.publish(formatTopic("x"), 1, "");
+        cluster.getSimulator().runFor(Duration.ofMillis(5));
+      }
+      cluster.runForSeconds(3);
+      cluster.failOver(cluster.getSessionShard(hubId), 100);
+      cluster.getSessionShard("x").setWritable(true);
+      cluster.runForSeconds(20);
+    }
+
+    long reportedCount = events.formatOutcomes().stream().filter("x no_subscriber"::equals).count();
+    long gapCount =
+        events.getDeliveries().stream()
+            .mapToLong(event -> Long.parseLong(event.getOrDefault("count", "0")))
+            .sum();
+    assertThat(gapCount > 0).isEqualTo(isMemoryShort);
+    assertThat(reportedCount + gapCount).isEqualTo(commandCount * (isMemoryShort ? 2L : 1L));
+    assertThat(cluster.getMessageCount(ResolvedOffsetsQuery.class)).isPositive();
+    long queryCount = cluster.getMessageCount(ResolvedOffsetsQuery.class);
+    cluster.runForSeconds(10);
+    assertThat(cluster.getMessageCount(ResolvedOffsetsQuery.class)).isEqualTo(queryCount);
+  }
+
   @Test
   void shouldReportNoSubscriberOnlyIfNoShardHasMatched() {
     Device concentrator = new Device(cluster, "hub").connect(0);
@@ -378,6 +534,19 @@ class OutcomeEventTest {
       cluster.failOver(cluster.getSessionShard("d1"), 0);
       cluster.runForSeconds(1);
     }
+  }
+
+  private static String findKey(String prefix, Predicate<String> isSuitable) {
+    return IntStream.range(0, 1_000)
+        .mapToObj(index -> prefix + index)
+        .filter(isSuitable)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private InMemoryShard getCommandShard(String key) {
+    return cluster.getShard(
+        cluster.getStreams().resolveShard(SessionCluster.createMessage(formatTopic(key), 1, "")));
   }
 
   private static String formatTopic(String key) {

@@ -20,6 +20,8 @@ record FocusedScenarioKind(
           createSeparated(3, UnreadReportScenario::new),
           createSeparated(3, FullWalScenario::new),
           createSeparated(6, ReadIntentScenario::new),
+          new FocusedScenarioKind(
+              _ -> ClusterShape.createFixedShape(), DeletedCommandScenario::new),
           new FocusedScenarioKind(ClusterShape::drawShape, UnalteredDeliveryScenario::new),
           new FocusedScenarioKind(ClusterShape::drawShape, ClockStepScenario::new),
           new FocusedScenarioKind(ClusterShape::drawShape, RetainedScanScenario::new),

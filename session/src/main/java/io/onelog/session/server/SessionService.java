@@ -15,6 +15,7 @@ import io.onelog.session.protocol.ChannelHeartbeat;
 import io.onelog.session.protocol.CredentialRequest;
 import io.onelog.session.protocol.GatewayFrame;
 import io.onelog.session.server.protocol.MatchQuery;
+import io.onelog.session.server.protocol.ResolvedOffsetsQuery;
 import io.onelog.session.server.protocol.UnreadOffsetsQuery;
 import io.onelog.session.server.routing.LogReader;
 import io.onelog.session.server.routing.Router;
@@ -174,6 +175,18 @@ public final class SessionService {
             runIfLeader(shardIndex, events -> events.getResolver().handleQuery(sender, query));
           }
         });
+    messenger.register(
+        ResolvedOffsetsQuery.class,
+        (sender, query) -> {
+          for (int shardIndex : query.shardIndexes()) {
+            runIfLeader(shardIndex, events -> events.getResolver().handleQuery(sender, query));
+          }
+        });
+    messenger.register(
+        ResolvedOffsetsQuery.Reply.class,
+        (_, reply) ->
+            runIfLeader(
+                reply.senderShardIndex(), events -> events.getResolver().handleReply(reply)));
     messenger.register(
         MatchQuery.Reply.class,
         (_, reply) ->

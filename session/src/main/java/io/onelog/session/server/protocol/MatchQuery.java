@@ -23,9 +23,11 @@ public record MatchQuery(
    * The committed answer of one shard.
    *
    * @param matchedBits the words of a bit set, by index in the query
+   * @param unknownBits the same for the records whose matches the shard had no memory to keep
    */
   @Since(V3)
   @TypeId(1753)
-  public record Reply(long queryId, int senderShardIndex, int shardIndex, long[] matchedBits)
+  public record Reply(
+      long queryId, int senderShardIndex, int shardIndex, long[] matchedBits, long[] unknownBits)
       implements Message {}
 }

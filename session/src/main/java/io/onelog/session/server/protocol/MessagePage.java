@@ -1,5 +1,8 @@
 package io.onelog.session.server.protocol;
 
+import static io.onelog.core.codec.ClusterVersion.V3;
+
+import io.onelog.core.codec.Since;
 import io.onelog.stream.server.retained.RetainedChange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param transfers for retained messages: the transfers that include some of them
  * @param deletionNumber the source has yet to remove the retained messages of the streams that were
  *     deleted after this {@link io.onelog.metadata.StreamDeletion#number}
+ * @param deletedEndOffset 0, unless records from {@code fromOffset} up to this offset were deleted
+ *     unread. No message precedes it.
  */
 public record MessagePage(
     int shardIndex,
@@ -24,14 +29,34 @@ public record MessagePage(
     @Nullable String afterTopic,
     List<String> changedTopics,
     List<RetainedChange.Transfer> transfers,
-    long deletionNumber) {
+    long deletionNumber,
+    @Since(V3) long deletedEndOffset) {
   /** The {@code deletionNumber} of a page that no deletion of another stream affects. */
   public static final long ALL_DELETIONS = Long.MAX_VALUE;
 
   /** Creates a page of the log. */
   public MessagePage(
       int shardIndex, long fromOffset, long nextOffset, List<SourceMessage> messages) {
-    this(shardIndex, fromOffset, nextOffset, messages, null, List.of(), List.of(), ALL_DELETIONS);
+    this(shardIndex, fromOffset, nextOffset, messages, 0);
+  }
+
+  /** Creates a page of the log that lacks records below {@code deletedEndOffset}. */
+  public MessagePage(
+      int shardIndex,
+      long fromOffset,
+      long nextOffset,
+      List<SourceMessage> messages,
+      long deletedEndOffset) {
+    this(
+        shardIndex,
+        fromOffset,
+        nextOffset,
+        messages,
+        null,
+        List.of(),
+        List.of(),
+        ALL_DELETIONS,
+        deletedEndOffset > fromOffset ? deletedEndOffset : 0);
   }
 
   /** Returns a page of retained messages that has only {@code subset}. */
@@ -44,6 +69,7 @@ public record MessagePage(
         subsetAfterTopic,
         changedTopics,
         transfers,
-        deletionNumber);
+        deletionNumber,
+        deletedEndOffset);
   }
 }

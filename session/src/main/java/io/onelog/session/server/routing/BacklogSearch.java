@@ -26,6 +26,9 @@ public final class BacklogSearch {
   /** When the search joined the reads of its {@link SharedScan}. */
   long joinedAtNanos;
 
+  /** The greatest {@link MessagePage#deletedEndOffset} of the pages since then. */
+  long deletedEndOffset;
+
   /**
    * Creates a search that gives {@code callback} one page, unless {@code isNeeded} is false by
    * then. The page covers at least {@code fromOffset}, and may end before or after {@code

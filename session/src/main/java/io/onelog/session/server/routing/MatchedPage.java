@@ -63,6 +63,7 @@ final class MatchedPage {
       index = indexes.nextSetBit(index + 1);
     }
     long nextOffset = index < 0 ? page.nextOffset() : offsets[index];
-    return new MessagePage(page.shardIndex(), search.fromOffset, nextOffset, messages);
+    return new MessagePage(
+        page.shardIndex(), search.fromOffset, nextOffset, messages, search.deletedEndOffset);
   }
 }

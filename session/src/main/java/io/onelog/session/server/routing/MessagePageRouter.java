@@ -101,6 +101,9 @@ final class MessagePageRouter {
 
   private void routePage(PollProgress progress, MessagePage page) {
     ShardId source = new ShardId(progress.getPoll().streamId(), page.shardIndex());
+    if (page.deletedEndOffset() > 0) {
+      skipDeletedRecords(progress, source, page.deletedEndOffset());
+    }
     List<SourceMessage> messages = page.messages();
     int count = 0;
     while (count < messages.size() && (count == 0 || !budget.isExhausted())) {
@@ -120,6 +123,19 @@ final class MessagePageRouter {
                   messages.subList(count, messages.size())));
     }
     progress.setRoutedOffset(source.index(), nextOffset);
+  }
+
+  private void skipDeletedRecords(PollProgress progress, ShardId source, long endOffset) {
+    for (int shardIndex : targets.keySet()) {
+      PollProgress.Receiver receiver =
+          progress.admitMessage(shardIndex, source.index(), endOffset - 1);
+      if (receiver != null) {
+        receiver
+            .target()
+            .skipDeletedRecords(source, receiver.positions()[source.index()], endOffset);
+        receiver.positions()[source.index()] = endOffset;
+      }
+    }
   }
 
   private void routeMessage(PollProgress progress, ShardId source, SourceMessage message) {

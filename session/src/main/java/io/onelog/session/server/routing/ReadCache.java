@@ -91,7 +91,9 @@ public final class ReadCache {
   void putPage(ShardId source, Selection selection, MessagePage page) {
     if (selection.offsets().length > 0) {
       page.messages().forEach(message -> putMessage(source, message));
-    } else if (selection.selectsLogMessages() && page.nextOffset() > page.fromOffset()) {
+    } else if (selection.selectsLogMessages()
+        && page.nextOffset() > page.fromOffset()
+        && page.deletedEndOffset() == 0) {
       putValue(Key.ofSearch(source, selection), page.messages(), page.nextOffset());
     }
   }

@@ -28,6 +28,9 @@ public interface RouteTarget {
    */
   void routeMessage(ShardId source, SourceMessage message, List<IndexEntry> matches);
 
+  /** Passes the records of {@code source} in a range that was deleted before it was routed. */
+  void skipDeletedRecords(ShardId source, long offset, long endOffset);
+
   /** The answer to a poll of the stream has been routed. */
   void onPositionsAdvanced(int streamId);
 

@@ -168,6 +168,7 @@ final class SharedScan {
     }
     joined.add(search);
     search.joinedAtNanos = loop.getMonotonicNanos();
+    search.deletedEndOffset = 0;
     List<String> filters = search.filters.topicFilters();
     int[] keyHashes = search.filters.keyHashes();
     for (int filterIndex = 0; filterIndex < filters.size(); filterIndex++) {
@@ -265,6 +266,7 @@ final class SharedScan {
     nextOffset = result.nextOffset();
     int searchIndex = 0;
     for (BacklogSearch search : joined) {
+      search.deletedEndOffset = Math.max(search.deletedEndOffset, result.deletedEndOffset());
       if (hasReachedEnd(search)
           || (searchIndex++ < MAX_PROGRESS_REPORTS_PER_PAGE && isProgressDue(search))) {
         dueSearches.add(search);

@@ -244,6 +244,7 @@ final class LogScanner {
             selection,
             selector,
             budget,
+            startOffset,
             readOffset,
             callback);
     if (readOffset == selection.endOffset()
@@ -272,6 +273,11 @@ final class LogScanner {
     /** The offset at which a limit ends the scan. */
     private long stopOffset;
 
+    /** Whether compaction may have removed records that a session has yet to read. */
+    private final boolean detectsGaps;
+
+    private long expectedOffset;
+    private long deletedEndOffset;
     private int recordCount;
 
     Scan(
@@ -280,6 +286,7 @@ final class LogScanner {
         Selection selection,
         RecordSelector selector,
         Budget budget,
+        long deletedEndOffset,
         long startOffset,
         Consumer<@Nullable MessagePage> callback) {
       this.shardId = shardId;
@@ -289,7 +296,13 @@ final class LogScanner {
       this.budget = budget;
       this.startOffset = startOffset;
       this.callback = callback;
+      this.deletedEndOffset = deletedEndOffset;
       stopOffset = selection.endOffset();
+      expectedOffset = startOffset;
+      detectsGaps =
+          config.deleteUnread()
+              && config.cleanup().isCompacted()
+              && selection.offsets().length == 0;
     }
 
     @Override
@@ -301,6 +314,10 @@ final class LogScanner {
           entry.getRecordCount() > RECORDS_PER_SLICE ? largeEntryReader : smallEntryReader;
       records.wrap(entry.sliceRecords(), startOffset);
       while (records.next() && records.getOffset() < stopOffset) {
+        if (!advanceToOffset(records.getOffset())) {
+          break;
+        }
+        expectedOffset++;
         if (budget.isSpent() || messages.size() >= selection.maxMessages() || !admitRecord()) {
           stopOffset = records.getOffset();
         } else if (selector.selectRecord(records, config.template())) {
@@ -315,14 +332,35 @@ final class LogScanner {
     @Override
     public void onReadCompleted(long nextOffset) {
       scannedRecords.increment(recordCount);
+      advanceToOffset(Math.min(nextOffset, stopOffset));
       callback.accept(
           new MessagePage(
-              shardId.index(), selection.fromOffset(), Math.min(nextOffset, stopOffset), messages));
+              shardId.index(),
+              selection.fromOffset(),
+              Math.min(nextOffset, stopOffset),
+              messages,
+              versionGate.isActive(V3) ? deletedEndOffset : 0));
     }
 
     @Override
     public void onReadFailed() {
       callback.accept(null);
+    }
+
+    /**
+     * Notes a gap before {@code offset}, and returns false if messages precede it and so end the
+     * scan.
+     */
+    private boolean advanceToOffset(long offset) {
+      if (detectsGaps && offset > expectedOffset) {
+        if (!messages.isEmpty()) {
+          stopOffset = expectedOffset;
+          return false;
+        }
+        deletedEndOffset = offset;
+      }
+      expectedOffset = offset;
+      return true;
     }
 
     /** Counts the next record, and returns false if the scan must yield the loop before it. */

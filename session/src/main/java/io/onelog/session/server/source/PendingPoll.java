@@ -13,7 +13,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -46,6 +48,10 @@ final class PendingPoll {
   private final long[] positions;
 
   private final long[] barrierOffsets;
+
+  /** The {@link MessagePage#deletedEndOffset} of each slot whose scan has one. It ends the poll. */
+  private final Map<Integer, Long> deletedEndOffsetsBySlot = new HashMap<>();
+
   private final BitSet retainedSlots = new BitSet();
   private final SortedMap<Integer, List<SourceMessage>> unsentMessagesBySlot = new TreeMap<>();
   private final PollWindow.Reservation budget;
@@ -159,6 +165,13 @@ final class PendingPoll {
     positions[slot] = message.offset() + 1;
     if (budget.isSpent()) {
       close();
+    }
+  }
+
+  /** Ends the poll if it is live in {@code shardIndex}, so that its successor scans for itself. */
+  void endIfLive(int shardIndex) {
+    if (isLive && Arrays.binarySearch(poll.shardIndexes(), shardIndex) >= 0) {
+      sendReply(Poll.ReplyKind.FINAL);
     }
   }
 
@@ -280,6 +293,9 @@ final class PendingPoll {
   private void finishScan(int slot, @Nullable MessagePage page) {
     if (page != null) {
       positions[slot] = page.nextOffset();
+      if (page.deletedEndOffset() > 0) {
+        deletedEndOffsetsBySlot.put(slot, page.deletedEndOffset());
+      }
       if (!page.messages().isEmpty()) {
         unsentMessagesBySlot.put(slot, page.messages());
       }
@@ -297,6 +313,7 @@ final class PendingPoll {
     // Answering with records left unscanned yields the loop; the next poll continues.
     if (poll.barrier() != null
         || budget.isSpent()
+        || !deletedEndOffsetsBySlot.isEmpty()
         || (needsOwnScans && !Arrays.equals(positions, sentOffsets))) {
       sendReply(Poll.ReplyKind.FINAL);
     } else if (!needsOwnScans && Arrays.stream(positions).allMatch(offset -> offset >= 0)) {
@@ -345,7 +362,13 @@ final class PendingPoll {
   private void addPage(int slot, List<SourceMessage> messages, List<MessagePage> pages) {
     long position = getPosition(slot);
     if (position != sentOffsets[slot]) {
-      pages.add(new MessagePage(poll.shardIndexes()[slot], sentOffsets[slot], position, messages));
+      pages.add(
+          new MessagePage(
+              poll.shardIndexes()[slot],
+              sentOffsets[slot],
+              position,
+              messages,
+              deletedEndOffsetsBySlot.getOrDefault(slot, 0L)));
       sentOffsets[slot] = position;
       // The tail moves back if a poll that is behind it becomes live.
       positions[slot] = position;

@@ -162,7 +162,8 @@ final class RetainedReader {
               null,
               topics.stream().filter(isChanged).toList(),
               List.of(),
-              MessagePage.ALL_DELETIONS));
+              MessagePage.ALL_DELETIONS,
+              0));
     }
 
     /**
@@ -318,7 +319,8 @@ final class RetainedReader {
               listTransfers(getTable(replica), messages),
               template.isCatchAll()
                   ? ((DeletionOffsetSource) replica.getStateMachine()).getDeletionNumber()
-                  : MessagePage.ALL_DELETIONS));
+                  : MessagePage.ALL_DELETIONS,
+              0));
     }
 
     /** Returns whether the page has room for another message. */

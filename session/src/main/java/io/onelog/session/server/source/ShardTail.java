@@ -22,6 +22,7 @@ final class ShardTail {
   private final ShardId shardId;
   private final StreamSource.Context context;
   private final PollIndex index;
+  private final Runnable pollEnder;
 
   private final List<PendingPoll> matchingPolls = new ArrayList<>();
   private final Runnable scanTask = this::scanNewRecords;
@@ -41,7 +42,11 @@ final class ShardTail {
   private boolean isScanScheduled;
   private int pollCount;
 
-  ShardTail(ShardId shardId, StreamSource.Context context, PollIndex index) {
+  /**
+   * {@code pollEnder} ends the live polls, which cannot report records that were deleted unread.
+   */
+  ShardTail(ShardId shardId, StreamSource.Context context, PollIndex index, Runnable pollEnder) {
+    this.pollEnder = pollEnder;
     this.shardId = shardId;
     this.context = context;
     this.index = index;
@@ -70,6 +75,10 @@ final class ShardTail {
     if (replica == null
         || VisibleRecords.ofOriginals(replica).getEndOffset() <= position
         || !replica.canServeReads()) {
+      return;
+    }
+    if (VisibleRecords.ofOriginals(replica).getStartOffset() > position) {
+      pollEnder.run();
       return;
     }
     scanEndOffset = VisibleRecords.ofOriginals(replica).getEndOffset();

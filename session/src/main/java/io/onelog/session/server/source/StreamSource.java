@@ -107,7 +107,13 @@ final class StreamSource {
 
   ShardTail getTail(int shardIndex) {
     return tailsByShardIndex.computeIfAbsent(
-        shardIndex, index -> new ShardTail(new ShardId(streamId, index), context, livePolls));
+        shardIndex,
+        index ->
+            new ShardTail(
+                new ShardId(streamId, index),
+                context,
+                livePolls,
+                () -> pollsByPeer.values().forEach(poll -> poll.endIfLive(index))));
   }
 
   /**

@@ -46,4 +46,11 @@ public sealed interface EventChange {
   @Since(V3)
   @TypeId(7)
   record MarkMatched(ShardId source, long offset) implements EventChange {}
+
+  /**
+   * Removes the ranges of {@link MarkMatched} that lie below {@code endOffsets}, by shard index.
+   */
+  @Since(V3)
+  @TypeId(8)
+  record ForgetMatches(int streamId, long[] endOffsets) implements EventChange {}
 }

@@ -59,6 +59,8 @@ public final class EventState {
       case EventChange.StartOutcomes start ->
           streamsById.put(start.streamId(), new ReportedStream(start));
       case EventChange.StopOutcomes stop -> streamsById.remove(stop.streamId());
+      case EventChange.ForgetMatches forget ->
+          requireNonNull(findStream(forget.streamId())).forgetMatches(forget.endOffsets());
       case EventChange.MarkMatched mark ->
           requireNonNull(findStream(mark.source().streamId()))
               .markMatched(mark.source(), mark.offset());

@@ -54,13 +54,14 @@ public sealed interface OutboxEvent {
    * The result of those commands of a client, from {@code first} up to {@code endOffset}, that it
    * would have read from the log.
    *
+   * @param clientId null for commands that were deleted before their subscribers were known
    * @param filter null if the result applies to all of its subscriptions
    */
   @Since(V3)
   @TypeId(5)
   record RangeOutcome(
       long timeMs,
-      String clientId,
+      @Nullable String clientId,
       DeliveryResult result,
       CommandReference first,
       long endOffset,

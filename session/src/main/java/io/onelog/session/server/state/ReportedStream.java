@@ -11,17 +11,15 @@ import org.agrona.collections.LongArrayList;
  * home shards.
  */
 public final class ReportedStream {
-  /** Beyond this, the two oldest ranges of a stream shard become one. */
-  private static final int MAX_RANGE_COUNT = 512;
-
   /** A stream in a snapshot. */
   public record Image(EventChange.StartOutcomes start, List<long[]> matchedRanges) {}
 
   private final EventChange.StartOutcomes start;
+  private int rangeCount;
 
   /**
-   * By shard index, the ascending starts and ends of the ranges that may have matched. The first
-   * one includes the records before the start.
+   * By shard index, the ascending starts and ends of the ranges that have matched. The first one
+   * starts at 0, and stands for the records of which nothing is known.
    */
   private final List<LongArrayList> matchedRanges = new ArrayList<>();
 
@@ -37,6 +35,7 @@ public final class ReportedStream {
   ReportedStream(Image image) {
     start = image.start();
     for (long[] bounds : image.matchedRanges()) {
+      rangeCount += bounds.length / 2 - 1;
       matchedRanges.add(
           new LongArrayList(bounds.clone(), bounds.length, LongArrayList.DEFAULT_NULL_VALUE));
     }
@@ -51,29 +50,78 @@ public final class ReportedStream {
     return start.startOffsets()[source.index()];
   }
 
-  /** Returns false only if no {@link EventChange.MarkMatched} can have named the record. */
-  public boolean mayHaveMatched(ShardId source, long offset) {
+  public int getShardCount() {
+    return matchedRanges.size();
+  }
+
+  /** Returns the number of ranges that {@link EventChange.ForgetMatches} could remove. */
+  public int getRangeCount() {
+    return rangeCount;
+  }
+
+  /** Returns the lowest offset of {@code source} for which {@link #hasMatched} has an answer. */
+  public long getKnownOffset(ShardId source) {
+    return matchedRanges.get(source.index()).getLong(1);
+  }
+
+  /** Returns whether a {@link EventChange.MarkMatched} has named the record. */
+  public boolean hasMatched(ShardId source, long offset) {
     LongArrayList bounds = matchedRanges.get(source.index());
-    int index = bounds.size() - 2;
-    while (bounds.getLong(index) > offset) {
-      index -= 2;
-    }
-    return offset < bounds.getLong(index + 1);
+    int index = findRangeIndex(bounds, offset);
+    return index > 0 && offset < bounds.getLong(index + 1);
+  }
+
+  /** Returns, by shard index, the offset below which the older half of the ranges lie. */
+  public long[] listMedianOffsets() {
+    return matchedRanges.stream()
+        .mapToLong(bounds -> bounds.getLong(bounds.size() / 4 * 2 + 1))
+        .toArray();
   }
 
   void markMatched(ShardId source, long offset) {
     LongArrayList bounds = matchedRanges.get(source.index());
     long endOffset = bounds.getLong(bounds.size() - 1);
-    if (offset == endOffset) {
+    if (offset == endOffset && bounds.size() > 2) {
       bounds.setLong(bounds.size() - 1, offset + 1);
-    } else if (offset > endOffset) {
+    } else if (offset >= endOffset) {
       bounds.addLong(offset);
       bounds.addLong(offset + 1);
+      rangeCount++;
     }
-    if (bounds.size() > 2 * MAX_RANGE_COUNT) {
-      bounds.removeAt(2);
-      bounds.removeAt(1);
+  }
+
+  void forgetMatches(long[] endOffsets) {
+    for (int shardIndex = 0;
+        shardIndex < Math.min(endOffsets.length, matchedRanges.size());
+        shardIndex++) {
+      LongArrayList bounds = matchedRanges.get(shardIndex);
+      int index = findRangeIndex(bounds, endOffsets[shardIndex]);
+      int keptIndex =
+          index > 0 && bounds.getLong(index + 1) > endOffsets[shardIndex] ? index : index + 2;
+      LongArrayList kept = new LongArrayList();
+      kept.addLong(0);
+      kept.addLong(bounds.getLong(keptIndex - 1));
+      for (int boundIndex = keptIndex; boundIndex < bounds.size(); boundIndex++) {
+        kept.addLong(bounds.getLong(boundIndex));
+      }
+      rangeCount -= (bounds.size() - kept.size()) / 2;
+      matchedRanges.set(shardIndex, kept);
     }
+  }
+
+  /** Returns the index in {@code bounds} of the last start that is at most {@code offset}. */
+  private static int findRangeIndex(LongArrayList bounds, long offset) {
+    int low = 0;
+    int high = bounds.size() / 2 - 1;
+    while (low < high) {
+      int middle = (low + high + 1) >>> 1;
+      if (bounds.getLong(2 * middle) <= offset) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return 2 * low;
   }
 
   Image takeImage() {

@@ -14,6 +14,7 @@ import io.onelog.session.server.routing.StreamInterest;
 import io.onelog.session.server.routing.SupersededMessageFilter.Scan;
 import io.onelog.session.server.shard.OperationLog;
 import io.onelog.session.server.shard.SessionShardContext;
+import io.onelog.session.server.shard.outbox.OutcomeRecorder;
 import io.onelog.session.server.state.ActiveSubscription;
 import io.onelog.session.server.state.BacklogCursor;
 import io.onelog.session.server.state.DeliveryOptions;
@@ -57,6 +58,7 @@ public final class BacklogReader<T extends InboxOwner> {
   private final StreamCursors cursors;
   private final InboxPolicy policy;
   private final FilterPauser pauser;
+  private final OutcomeRecorder outcomes;
   private final Consumer<T> onRefilled;
   private final BudgetedJob refillJob;
   private Set<T> scheduled = new LinkedHashSet<>();
@@ -75,7 +77,9 @@ public final class BacklogReader<T extends InboxOwner> {
       MessageSink<T> cache,
       StreamCursors cursors,
       InboxPolicy policy,
+      OutcomeRecorder outcomes,
       Consumer<T> onRefilled) {
+    this.outcomes = outcomes;
     this.context = context;
     this.replica = replica;
     this.log = log;
@@ -423,6 +427,17 @@ public final class BacklogReader<T extends InboxOwner> {
       if (options != null) {
         cache.offerMessage(owner, firstSequence + entries.size(), message);
         entries.add(new InboxEntry(source, message.offset(), options, false));
+      }
+    }
+    if (page.deletedEndOffset() > 0) {
+      // The checkpoint could otherwise end the entry between the events and their operation.
+      cursors.checkpointStream(source.streamId());
+      if (pauser.hasPausedFilter(session, source)) {
+        for (ActiveSubscription running : subscriptions) {
+          outcomes.recordDeletedRecords(session, cursor, running.getFilter(), page, nextOffset);
+        }
+      } else {
+        outcomes.recordDeletedRecords(session, cursor, null, page, nextOffset);
       }
     }
     appendRefill(session, source, entries, nextOffset);

@@ -90,7 +90,14 @@ public final class Dispatcher {
             this::dispatchAfterCommit);
     backlogs =
         new BacklogReader<>(
-            context, replica, log, cache::offerMessage, cursors, policy, this::dispatchAfterCommit);
+            context,
+            replica,
+            log,
+            cache::offerMessage,
+            cursors,
+            policy,
+            outcomes,
+            this::dispatchAfterCommit);
   }
 
   /** Takes the {@code message} of the entry that was just added to the inbox. */

@@ -63,25 +63,39 @@ final class ExpiredEntrySearch {
 
   private void readEntry(long sequence) {
     InboxEntry entry = Objects.requireNonNull(session.getInbox().getEntry(sequence));
+    startRead(sequence, entry, Selection.ofOffsets(new long[] {entry.offset()}));
+  }
+
+  private void startRead(long sequence, InboxEntry entry, Selection selection) {
     pendingReadCount++;
     context
         .logReader()
         .readRecords(
             entry.source(),
-            Selection.ofOffsets(new long[] {entry.offset()}),
+            selection,
             () -> pendingReadCount > 0,
-            page -> checkEntry(sequence, entry, page));
+            page -> checkEntry(sequence, entry, selection, page));
   }
 
-  private void checkEntry(long sequence, InboxEntry entry, MessagePage page) {
-    for (SourceMessage message : page.messages()) {
-      if (message.offset() == entry.offset()
-          && !session.getInbox().isReportedSent(sequence)
-          && expiries
-              .resolveExpiry(session, sequence, entry, message)
-              .hasExpired(context.loop().getClock().getDeliveryReference())) {
-        expiredSequences.add(sequence);
+  /** Like a delivery, it searches for the copy of a retained message whose record is gone. */
+  private void checkEntry(long sequence, InboxEntry entry, Selection selection, MessagePage page) {
+    SourceMessage message =
+        page.messages().stream()
+            .filter(each -> each.offset() == entry.offset())
+            .findFirst()
+            .orElse(null);
+    if (message == null) {
+      long searchOffset = selection.selectsLogMessages() ? entry.scanOffset() : page.nextOffset();
+      if (entry.scanOffset() != InboxEntry.NOT_SCANNED
+          && searchOffset != Long.MAX_VALUE
+          && !context.logReader().isSourceDeleted(entry.source())) {
+        startRead(sequence, entry, Selection.ofCopies(selection.offsets(), searchOffset));
       }
+    } else if (!session.getInbox().isReportedSent(sequence)
+        && expiries
+            .resolveExpiry(session, sequence, entry, message)
+            .hasExpired(context.loop().getClock().getDeliveryReference())) {
+      expiredSequences.add(sequence);
     }
     if (--pendingReadCount == 0) {
       finishSearch();

@@ -101,6 +101,11 @@ public final class InboxRouter implements RouteTarget {
   }
 
   @Override
+  public void skipDeletedRecords(ShardId source, long offset, long endOffset) {
+    recorder.recordDeletedRecords(source, offset, endOffset);
+  }
+
+  @Override
   public void onStreamsChanged() {
     cursors.reconcileStreams();
   }

@@ -129,7 +129,8 @@ public final class ShardLeader implements ShareTransport.Leader {
     dispatcher = createDispatcher(policy, outcomes);
     members = createShareMembers(policy);
     groups =
-        new ShareGroups(context, services.shareTransport(), replica, state, log, cursors, policy);
+        new ShareGroups(
+            context, services.shareTransport(), replica, state, log, cursors, policy, outcomes);
     inboxRouter =
         new InboxRouter(
             context,

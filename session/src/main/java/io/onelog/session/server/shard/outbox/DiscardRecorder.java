@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.onelog.core.ShardId;
 import io.onelog.session.protocol.DeliveryResult;
 import io.onelog.session.server.routing.StreamInterest;
+import io.onelog.session.server.shard.OperationLog;
 import io.onelog.session.server.shard.SessionShardContext;
 import io.onelog.session.server.state.ActiveSubscription;
 import io.onelog.session.server.state.BacklogCursor;
@@ -14,10 +15,12 @@ import io.onelog.session.server.state.Session;
 import io.onelog.session.server.state.SessionOperation;
 import io.onelog.session.server.state.SessionShardState;
 import io.onelog.session.server.state.ShareChange;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -30,6 +33,7 @@ public final class DiscardRecorder {
 
   private final SessionShardContext context;
   private final SessionShardState state;
+  private final OperationLog log;
   private final OutcomeRecorder outcomes;
   private final IntFunction<long @Nullable []> positionLookup;
 
@@ -37,8 +41,10 @@ public final class DiscardRecorder {
   public DiscardRecorder(
       SessionShardContext context,
       SessionShardState state,
+      OperationLog log,
       OutcomeRecorder outcomes,
       IntFunction<long @Nullable []> positionLookup) {
+    this.log = log;
     this.context = context;
     this.state = state;
     this.outcomes = outcomes;
@@ -95,6 +101,7 @@ public final class DiscardRecorder {
               .map(ActiveSubscription::getFilter)
               .collect(Collectors.toSet());
       if (!endedFilters.isEmpty()) {
+        bypassMixedQueues(session, endedFilters::contains);
         recordUnread(
             session, endedFilters::contains, new TreeMap<>(), DeliveryResult.OFFLINE, null);
       }
@@ -120,6 +127,9 @@ public final class DiscardRecorder {
    */
   private void recordSubscriptionEnd(
       Session session, @Nullable String filter, DeliveryResult result) {
+    if (filter != null) {
+      bypassMixedQueues(session, filter::equals);
+    }
     Map<ShardId, Long> rangeOffsets = new TreeMap<>();
     for (BacklogCursor cursor : session.getBacklog()) {
       if (filter == null) {
@@ -135,6 +145,27 @@ public final class DiscardRecorder {
   }
 
   /**
+   * A record that stays queued may become a range, whose cursor then meets the later records of all
+   * filters. So a cursor takes over each source in which such a record precedes one of an ending
+   * filter, and reports both.
+   */
+  private void bypassMixedQueues(Session session, Predicate<String> isEnding) {
+    Set<ShardId> keptSources = new HashSet<>();
+    Set<ShardId> mixedSources = new TreeSet<>();
+    for (QueuedDelivery queued : listQueuedDeliveries(session, Integer.MAX_VALUE)) {
+      if (!queued.filters().stream().allMatch(isEnding)) {
+        keptSources.add(queued.source());
+      } else if (keptSources.contains(queued.source())
+          && outcomes.isStreamReported(queued.source().streamId())) {
+        mixedSources.add(queued.source());
+      }
+    }
+    mixedSources.forEach(
+        source ->
+            log.bufferOperation(new SessionOperation.BypassQueues(session.getSessionId(), source)));
+  }
+
+  /**
    * Reports the records that only the queues of ending filters have, and the ranges from {@code
    * rangeOffsets} on.
    */
@@ -147,6 +178,10 @@ public final class DiscardRecorder {
     int remainingCount = MAX_QUEUED_EVENT_COUNT;
     for (QueuedDelivery queued : listQueuedDeliveries(session, Integer.MAX_VALUE)) {
       if (!queued.filters().stream().allMatch(isEnding)) {
+        continue;
+      }
+      BacklogCursor cursor = session.findBacklogCursor(queued.source());
+      if (cursor != null && cursor.offset() <= queued.offset()) {
         continue;
       }
       if (queued.isRange() || remainingCount-- <= 0) {

@@ -134,14 +134,19 @@ public final class EventEncoder {
     return reason.name().toLowerCase(Locale.ROOT);
   }
 
-  private static byte[] writeConnection(JsonGenerator json, String clientId, long connectionEpoch)
-      throws IOException {
+  private static byte @Nullable [] writeConnection(
+      JsonGenerator json, String clientId, long connectionEpoch) throws IOException {
     // An epoch can exceed the integers of a JSON parser.
     json.writeStringField("connection_id", Long.toString(connectionEpoch));
     return writeClientId(json, clientId);
   }
 
-  private static byte[] writeClientId(JsonGenerator json, String clientId) throws IOException {
+  private static byte @Nullable [] writeClientId(JsonGenerator json, @Nullable String clientId)
+      throws IOException {
+    if (clientId == null) {
+      json.writeNullField("client_id");
+      return null;
+    }
     String name =
         clientId.startsWith(SharedFilter.GROUP_ID_PREFIX)
             ? clientId.substring(SharedFilter.GROUP_ID_PREFIX.length())

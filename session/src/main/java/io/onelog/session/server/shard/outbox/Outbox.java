@@ -93,7 +93,7 @@ public final class Outbox {
     }
   }
 
-  void countLostEvents(EventQueue.Id queueId, long count) {
+  public void countLostEvents(EventQueue.Id queueId, long count) {
     context.metrics().lostEvents.increment((double) count);
     bufferChange(new EventChange.CountLost(queueId, count, getTimeMillis()));
   }
@@ -134,6 +134,11 @@ public final class Outbox {
     if (queueId != EventQueue.Id.UNMATCHED) {
       getForwarder(queueId).forwardAfterCommit();
     }
+  }
+
+  /** Returns the memory for the logged matches of one stream. */
+  public long getMatchLimitBytes() {
+    return Math.max(MIN_QUEUE_LIMIT_BYTES, memory.getOutboxLimitBytes() / 8);
   }
 
   /**

@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.ShardId;
 import io.onelog.session.protocol.DeliveryResult;
+import io.onelog.session.server.protocol.MessagePage;
 import io.onelog.session.server.protocol.SourceMessage;
 import io.onelog.session.server.shard.OperationLog;
 import io.onelog.session.server.shard.SessionMetrics;
 import io.onelog.session.server.shard.SessionShardContext;
+import io.onelog.session.server.state.BacklogCursor;
 import io.onelog.session.server.state.EventQueue;
 import io.onelog.session.server.state.EventState;
 import io.onelog.session.server.state.InboxEntry;
@@ -109,8 +111,32 @@ public final class OutcomeRecorder {
     }
   }
 
-  void recordRange(
+  /**
+   * Precedes the operation that moves {@code cursor} of {@code session} over {@code page}, up to
+   * {@code nextOffset}.
+   */
+  public void recordDeletedRecords(
       Session session,
+      BacklogCursor cursor,
+      @Nullable String filter,
+      MessagePage page,
+      long nextOffset) {
+    long offset =
+        filter == null
+            ? cursor.offset()
+            : Math.max(cursor.offset(), cursor.startOffsets().getOrDefault(filter, 0L));
+    recordRange(
+        session,
+        cursor.source(),
+        offset,
+        Math.min(nextOffset, page.deletedEndOffset()),
+        DeliveryResult.DELETED,
+        filter);
+  }
+
+  /** A null {@code session} stands for any subscriber of records that were never routed. */
+  void recordRange(
+      @Nullable Session session,
       ShardId source,
       long offset,
       long endOffset,
@@ -123,7 +149,7 @@ public final class OutcomeRecorder {
           EventQueue.Id.DELIVERIES,
           new OutboxEvent.RangeOutcome(
               outbox.getTimeMillis(),
-              session.getClientId(),
+              session == null ? null : session.getClientId(),
               result,
               new OutboxEvent.CommandReference(stream.getName(), source, startOffset, null),
               endOffset,

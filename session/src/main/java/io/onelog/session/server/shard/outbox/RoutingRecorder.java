@@ -93,6 +93,17 @@ public final class RoutingRecorder {
   }
 
   /**
+   * Reports a range of {@code source} that was deleted before it was routed, and logs that it is
+   * passed.
+   */
+  public void recordDeletedRecords(ShardId source, long offset, long endOffset) {
+    if (outcomes.isReported(source, endOffset - 1)) {
+      outcomes.recordRange(null, source, offset, endOffset, DeliveryResult.DELETED, null);
+      log.appendOperation(new SessionOperation.Route(source, endOffset - 1, List.of(), List.of()));
+    }
+  }
+
+  /**
    * Returns the offline sessions that would get {@code message} at QoS 0, and for which nothing
    * keeps it.
    */

@@ -39,7 +39,8 @@ public final class LeaderEvents {
     expirer =
         new OfflineExpirer(context, replica, state, log, services.commands(), outcomes, parts);
     PresenceRecorder presence = new PresenceRecorder(state, outbox);
-    DiscardRecorder discards = new DiscardRecorder(context, state, outcomes, cursors::getPositions);
+    DiscardRecorder discards =
+        new DiscardRecorder(context, state, log, outcomes, cursors::getPositions);
     log.setObserver(
         operation -> {
           presence.observeOperation(operation);

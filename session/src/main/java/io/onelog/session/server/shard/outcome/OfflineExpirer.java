@@ -189,6 +189,9 @@ final class OfflineExpirer {
     if (!unreferencedStreamIds.isEmpty()) {
       listReferences(session)
           .forEach(reference -> unreferencedStreamIds.remove(reference.source().streamId()));
+      state.getShares().getMembers(session).values().stream()
+          .flatMap(member -> member.getLeases().values().stream())
+          .forEach(lease -> unreferencedStreamIds.remove(lease.source().streamId()));
     }
     // A connection drops expired messages when their turn comes.
     if (session.isConnected() && !session.isShareGroup()) {

@@ -6,6 +6,7 @@ import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.session.protocol.ClientIdPartitioner;
 import io.onelog.session.server.protocol.MatchQuery;
+import io.onelog.session.server.protocol.ResolvedOffsetsQuery;
 import io.onelog.session.server.shard.OperationLog;
 import io.onelog.session.server.shard.SessionShardContext;
 import io.onelog.session.server.shard.delivery.StreamCursors;
@@ -18,11 +19,15 @@ import io.onelog.session.server.state.ReportedStream;
 import io.onelog.session.server.state.SessionOperation;
 import io.onelog.session.server.state.SessionShardState;
 import io.onelog.transport.Endpoint;
+import io.onelog.transport.Message;
 import io.onelog.transport.Messenger;
 import java.util.BitSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +45,13 @@ public final class UnmatchedResolver {
       long queryId,
       List<OutboxEvent.Unmatched> commands,
       BitSet unansweredShards,
-      BitSet matchedCommands) {}
+      BitSet matchedCommands,
+      BitSet unknownCommands) {}
+
+  private record Requester(int shardIndex, int streamId) {}
+
+  private record PendingReply(
+      Endpoint receiver, long queueEndIndex, ResolvedOffsetsQuery.Reply reply) {}
 
   private final SessionShardContext context;
   private final Messenger messenger;
@@ -48,6 +59,11 @@ public final class UnmatchedResolver {
   private final OperationLog log;
   private final Outbox outbox;
   private final StreamCursors cursors;
+  private final MatchPruner pruner;
+
+  /** Each is sent once the commands that were unmatched at its creation are resolved. */
+  private final Map<Requester, PendingReply> pendingReplies = new LinkedHashMap<>();
+
   private @Nullable Round round;
   private int waitTickCount;
 
@@ -64,11 +80,35 @@ public final class UnmatchedResolver {
     this.log = log;
     this.outbox = outbox;
     this.cursors = cursors;
+    pruner = new MatchPruner(context, state, outbox, this::sendToLeaders);
+  }
+
+  /** Answers {@code query} with the present positions, once nothing below them is unresolved. */
+  public void handleQuery(Endpoint sender, ResolvedOffsetsQuery query) {
+    long[] positions = cursors.getPositions(query.streamId());
+    if (positions != null) {
+      cursors.checkpointStream(query.streamId());
+      pendingReplies.putIfAbsent(
+          new Requester(query.senderShardIndex(), query.streamId()),
+          new PendingReply(
+              sender,
+              state.getEvents().getQueue(EventQueue.Id.UNMATCHED).getEndIndex(),
+              new ResolvedOffsetsQuery.Reply(
+                  query.senderShardIndex(),
+                  state.getShardIndex(),
+                  query.streamId(),
+                  positions.clone())));
+    }
+  }
+
+  public void handleReply(ResolvedOffsetsQuery.Reply reply) {
+    pruner.handleReply(reply);
   }
 
   /** Answers {@code query}, unless this shard has yet to route one of its records. */
   public void handleQuery(Endpoint sender, MatchQuery query) {
     BitSet matched = new BitSet();
+    BitSet unknown = new BitSet();
     context.loop().getWorkBudget().charge(query.offsets().length / HoldScan.ENTRIES_PER_WORK_UNIT);
     for (int index = 0; index < query.offsets().length; index++) {
       ShardId source = query.sources().get(index);
@@ -79,7 +119,11 @@ public final class UnmatchedResolver {
           || positions[source.index()] <= query.offsets()[index]) {
         return;
       }
-      matched.set(index, stream.mayHaveMatched(source, query.offsets()[index]));
+      long offset = query.offsets()[index];
+      // A record from before this shard's start of outcomes has none, as if it had matched.
+      matched.set(
+          index, offset < stream.getStartOffset(source) || stream.hasMatched(source, offset));
+      unknown.set(index, offset < stream.getKnownOffset(source));
     }
     // A new leader could otherwise route the records again, to other subscriptions.
     query.sources().stream().map(ShardId::streamId).distinct().forEach(cursors::checkpointStream);
@@ -88,7 +132,8 @@ public final class UnmatchedResolver {
             query.queryId(),
             query.senderShardIndex(),
             state.getShardIndex(),
-            matched.toLongArray());
+            matched.toLongArray(),
+            unknown.toLongArray());
     log.runAfterDeferredCommit(() -> messenger.send(sender, reply));
   }
 
@@ -96,6 +141,7 @@ public final class UnmatchedResolver {
     if (round != null && round.queryId() == reply.queryId()) {
       round.unansweredShards().clear(reply.shardIndex());
       round.matchedCommands().or(BitSet.valueOf(reply.matchedBits()));
+      round.unknownCommands().or(BitSet.valueOf(reply.unknownBits()));
     }
   }
 
@@ -113,6 +159,19 @@ public final class UnmatchedResolver {
     }
     if (round != null && waitTickCount++ % TICKS_PER_QUERY == 0) {
       sendQueries(round);
+    }
+    sendDueReplies();
+    pruner.onTick();
+  }
+
+  private void sendDueReplies() {
+    long startIndex = state.getEvents().getQueue(EventQueue.Id.UNMATCHED).getStartIndex();
+    for (Iterator<PendingReply> replies = pendingReplies.values().iterator(); replies.hasNext(); ) {
+      PendingReply pending = replies.next();
+      if (pending.queueEndIndex() <= startIndex) {
+        replies.remove();
+        log.runAfterDeferredCommit(() -> messenger.send(pending.receiver(), pending.reply()));
+      }
     }
   }
 
@@ -134,7 +193,11 @@ public final class UnmatchedResolver {
     unansweredShards.set(0, context.router().getSessionShardCount());
     unansweredShards.clear(state.getShardIndex());
     return new Round(
-        context.loop().getRandom().nextLong(), commands, unansweredShards, new BitSet());
+        context.loop().getRandom().nextLong(),
+        commands,
+        unansweredShards,
+        new BitSet(),
+        new BitSet());
   }
 
   private void sendQueries(Round current) {
@@ -146,9 +209,17 @@ public final class UnmatchedResolver {
     }
     List<ShardId> sources = commands.stream().map(OutboxEvent.CommandReference::source).toList();
     long[] offsets = commands.stream().mapToLong(OutboxEvent.CommandReference::offset).toArray();
+    sendToLeaders(
+        current.unansweredShards(),
+        indexes ->
+            new MatchQuery(current.queryId(), state.getShardIndex(), indexes, sources, offsets));
+  }
+
+  /** Sends each loop that leads some of {@code shards} one message with their indexes. */
+  private void sendToLeaders(BitSet shards, Function<int[], Message> messageFactory) {
     ClusterMetadata metadata = context.metadataView().getMetadata();
     Map<Endpoint, IntArrayList> shardsByLeader = new TreeMap<>();
-    for (int shardIndex : current.unansweredShards().stream().toArray()) {
+    for (int shardIndex : shards.stream().toArray()) {
       int leaderId = metadata.getLeaderId(new ShardId(StreamInfo.SESSION_STREAM_ID, shardIndex));
       if (leaderId != ShardInfo.NO_NODE) {
         shardsByLeader
@@ -159,15 +230,7 @@ public final class UnmatchedResolver {
       }
     }
     shardsByLeader.forEach(
-        (leader, indexes) ->
-            messenger.send(
-                leader,
-                new MatchQuery(
-                    current.queryId(),
-                    state.getShardIndex(),
-                    indexes.toIntArray(),
-                    sources,
-                    offsets)));
+        (leader, indexes) -> messenger.send(leader, messageFactory.apply(indexes.toIntArray())));
   }
 
   /** The other shards answer for no stream that is deleted or no longer reported. */
@@ -183,12 +246,19 @@ public final class UnmatchedResolver {
         outbox.addEvent(EventQueue.Id.UNMATCHED, unmatched);
       }
     }
+    // The commands that were added again follow those for which the replies wait.
+    pendingReplies.clear();
     round = null;
   }
 
   private void finishRound(Round finished) {
     for (int index = 0; index < finished.commands().size(); index++) {
-      if (!finished.matchedCommands().get(index)) {
+      if (finished.matchedCommands().get(index)) {
+        continue;
+      }
+      if (finished.unknownCommands().get(index)) {
+        outbox.countLostEvents(EventQueue.Id.DELIVERIES, 1);
+      } else {
         outbox.addEvent(EventQueue.Id.DELIVERIES, finished.commands().get(index));
       }
     }

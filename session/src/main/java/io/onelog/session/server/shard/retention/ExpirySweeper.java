@@ -378,6 +378,7 @@ public final class ExpirySweeper {
                 }));
     if (nextOffset > cursor.offset()) {
       cursors.checkpointStream(sweep.source.streamId());
+      outcomes.recordDeletedRecords(session, cursor, null, page, nextOffset);
       for (SourceMessage message : page.messages()) {
         DeliveryOptions options =
             message.offset() < nextOffset && outcomes.isReported(sweep.source, message.offset())

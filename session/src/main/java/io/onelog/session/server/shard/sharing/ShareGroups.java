@@ -8,6 +8,7 @@ import io.onelog.replication.Replica;
 import io.onelog.security.Principal;
 import io.onelog.session.SharedFilter;
 import io.onelog.session.Subscription;
+import io.onelog.session.protocol.DeliveryResult;
 import io.onelog.session.server.protocol.ShareFrame;
 import io.onelog.session.server.shard.OperationLog;
 import io.onelog.session.server.shard.SessionShardContext;
@@ -16,6 +17,7 @@ import io.onelog.session.server.shard.delivery.InboxOwner;
 import io.onelog.session.server.shard.delivery.InboxPolicy;
 import io.onelog.session.server.shard.delivery.StreamCursors;
 import io.onelog.session.server.shard.delivery.SubscribeBarrier;
+import io.onelog.session.server.shard.outbox.OutcomeRecorder;
 import io.onelog.session.server.state.FilterQueues;
 import io.onelog.session.server.state.Session;
 import io.onelog.session.server.state.SessionIds;
@@ -71,6 +73,7 @@ public final class ShareGroups {
   private final StreamCursors cursors;
   private final BacklogReader<Group> backlogs;
   private final InboxPolicy policy;
+  private final OutcomeRecorder outcomes;
   private final BudgetedJob leaseJob;
   private final Map<Long, Group> groups = new HashMap<>();
   private final SequencedSet<Group> dueGroups = new LinkedHashSet<>();
@@ -88,7 +91,9 @@ public final class ShareGroups {
       SessionShardState state,
       OperationLog log,
       StreamCursors cursors,
-      InboxPolicy policy) {
+      InboxPolicy policy,
+      OutcomeRecorder outcomes) {
+    this.outcomes = outcomes;
     this.transport = transport;
     this.context = context;
     this.replica = replica;
@@ -97,7 +102,14 @@ public final class ShareGroups {
     this.cursors = cursors;
     backlogs =
         new BacklogReader<>(
-            context, replica, log, (_, _, _) -> {}, cursors, policy, this::scheduleLeases);
+            context,
+            replica,
+            log,
+            (_, _, _) -> {},
+            cursors,
+            policy,
+            outcomes,
+            this::scheduleLeases);
     this.policy = policy;
     prober = new MemberProber(context, transport, state, this::findReport);
     leaseJob = new BudgetedJob(context.loop(), this::leaseNextGroup);
@@ -274,6 +286,11 @@ public final class ShareGroups {
   private void endLeases(Group group, long memberId, List<Long> finished, List<Long> returned) {
     if (getMember(group, memberId).getStatus() == Status.ORPHANED) {
       context.metrics().endedSessionMessages.increment(returned.size());
+      for (long number : returned) {
+        ShareFrame.Lease lease = requireNonNull(getMember(group, memberId).getLeases().get(number));
+        outcomes.recordUnsent(
+            group.session, lease.source(), lease.offset(), DeliveryResult.UNSUBSCRIBED);
+      }
       finished.addAll(returned);
       returned.clear();
     }
