@@ -27,6 +27,7 @@
     <module>replication</module>
     <module>stream</module>
     <module>tiering</module>
+    <module>transaction</module>
     <module>security</module>
     <module>session</module>
     <module>mqtt</module>

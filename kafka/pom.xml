@@ -15,6 +15,11 @@
   <dependencies>
     <dependency>
       <groupId>io.onelog</groupId>
+      <artifactId>onelog-transaction</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.onelog</groupId>
       <artifactId>onelog-security</artifactId>
       <version>${project.version}</version>
     </dependency>

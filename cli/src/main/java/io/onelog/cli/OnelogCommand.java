@@ -13,6 +13,7 @@ import io.onelog.cli.admin.PublishCommand;
 import io.onelog.cli.admin.ShardsCommand;
 import io.onelog.cli.admin.StreamCommand;
 import io.onelog.cli.admin.TailCommand;
+import io.onelog.cli.admin.TransactionCommand;
 import io.onelog.cli.client.CommandException;
 import io.onelog.cli.client.ExitCodes;
 import io.onelog.cli.client.Output;
@@ -54,6 +55,7 @@ public final class OnelogCommand implements CommandLine.IVersionProvider {
           StreamCommand.class,
           ShardsCommand.class,
           GroupCommand.class,
+          TransactionCommand.class,
           DeviceCommand.class,
           PublishCommand.class,
           TailCommand.class,

@@ -35,6 +35,7 @@ class ArchitectureTest {
           "replication",
           "stream",
           "tiering",
+          "transaction",
           "security",
           "session",
           "mqtt",
@@ -71,11 +72,12 @@ class ArchitectureTest {
       replication, core transport storage metadata
       stream,      core transport storage metadata replication
       tiering,     core transport storage metadata replication stream
+      transaction, core transport storage metadata replication stream
       security,    core metadata stream
       session,     core transport storage metadata replication stream security
       mqtt,        core metadata stream security session
-      kafka,       core transport storage metadata replication stream security
-      server,      core transport storage metadata replication stream tiering security session mqtt kafka
+      kafka,       core transport storage metadata replication stream transaction security
+      server,      core transport storage metadata replication stream tiering transaction security session mqtt kafka
       bench,       core transport
       """)
   void shouldPointDependenciesTowardTheLog(String module, String dependencies) {

@@ -35,6 +35,9 @@ import io.onelog.kafka.site.ForwardedRequestServer;
 import io.onelog.kafka.site.RequestForwarder;
 import io.onelog.kafka.site.SitePortAnnouncer;
 import io.onelog.kafka.site.SiteRouter;
+import io.onelog.kafka.transaction.CoordinatorLocator;
+import io.onelog.kafka.transaction.TransactionAdminHandler;
+import io.onelog.kafka.transaction.TransactionHandler;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.MetadataView;
@@ -43,6 +46,7 @@ import io.onelog.replication.ReadableReplicas;
 import io.onelog.security.Authorizer;
 import io.onelog.security.UserAuthenticator;
 import io.onelog.stream.server.BatchProducer;
+import io.onelog.transaction.client.TransactionClient;
 import io.onelog.transport.Messenger;
 import java.util.ArrayList;
 import java.util.List;
@@ -130,7 +134,14 @@ public final class KafkaService {
 
     ApiRegistry registry = new ApiRegistry();
     new MetadataHandler(cluster, shards, loop, config.topics()).registerApis(registry);
-    new ProducerIdHandler(config.produce(), cluster, errors, loop).registerApis(registry);
+    CoordinatorLocator locator = new CoordinatorLocator(environment.getVersionGate(), cluster);
+    TransactionClient transactions =
+        TransactionClient.getForMainLoop(environment, messenger, metadata);
+    ProducerIdHandler producerIds = new ProducerIdHandler(config.produce(), cluster, errors, loop);
+    new TransactionHandler(loop, cluster, locator, transactions, producerIds, errors)
+        .registerApis(registry);
+    new TransactionAdminHandler(loop.getClock(), cluster, locator, transactions, errors)
+        .registerApis(registry);
     new ListOffsetsHandler(loop, cluster, shards, errors).registerApis(registry);
     new LeaderEpochHandler(loop, cluster, shards, errors).registerApis(registry);
     TopicDeletionTimes deletionTimes = new TopicDeletionTimes(loop, view);
@@ -138,7 +149,7 @@ public final class KafkaService {
     new ConfigHandler(cluster, errors).registerApis(registry);
     new AlterConfigsHandler(cluster, errors).registerApis(registry);
     new DeleteRecordsHandler(loop, cluster, shards, deletionTimes, errors).registerApis(registry);
-    coordinator.registerApis(registry, errors);
+    coordinator.registerApis(registry, errors, locator, transactions);
     new AclRefusalHandler(errors).registerApis(registry);
     guards.registerGuards(registry, quotas, cluster, config.topics());
     Authorizer authorizer = new Authorizer(view);

@@ -337,6 +337,43 @@ public sealed interface Command {
   record CommitOffsets(String groupId, int generation, Map<ShardId, CommittedOffset> offsets)
       implements GroupCommand {}
 
+  /** Creates the stream of {@link StreamKind#TRANSACTIONS}, unless it exists. */
+  @Since(ClusterVersion.V3)
+  @TypeId(1900)
+  record CreateTransactionStream() implements Command {}
+
+  /**
+   * Names a transaction and its coordinator. A command that has it is refused with {@code
+   * COORDINATOR_FENCED} unless {@code leaderEpoch} is current, so a coordinator's first image shows
+   * all that its predecessors will ever stage.
+   */
+  record TransactionOrigin(
+      String transactionalId,
+      long transactionNumber,
+      ShardId coordinatorShardId,
+      int leaderEpoch) {}
+
+  /**
+   * Adds to a transaction's {@link StagedOffsets}, creating the group if necessary. A late request
+   * is refused with {@code SUPERSEDED}.
+   *
+   * @param generation refused with {@code CONFLICT} if below the saved one, unless it is negative
+   */
+  @Since(ClusterVersion.V3)
+  @TypeId(1901)
+  record StageOffsets(
+      String groupId,
+      TransactionOrigin origin,
+      int generation,
+      Map<ShardId, CommittedOffset> offsets)
+      implements GroupCommand {}
+
+  /** Commits or discards a transaction's {@link StagedOffsets}, if it has any. */
+  @Since(ClusterVersion.V3)
+  @TypeId(1902)
+  record CompleteStagedOffsets(String groupId, TransactionOrigin origin, boolean isCommit)
+      implements GroupCommand {}
+
   /** Deletes a group that has no members, with its offsets. */
   @TypeId(12)
   record DeleteGroup(String groupId) implements GroupCommand {}

@@ -3,6 +3,7 @@ package io.onelog.metadata;
 import io.onelog.metadata.access.AccessControl;
 import io.onelog.metadata.access.AccessRule;
 import io.onelog.metadata.access.User;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,9 @@ public final class ControllerSizes {
 
   /** The release, index entry and lag sample of one stream of a group. */
   private static final int GROUP_STREAM_BYTES = 160;
+
+  /** A map entry with its key and its {@link CommittedOffset} or {@link StagedOffsets}. */
+  private static final int STAGED_OFFSET_BYTES = 144;
 
   private ControllerSizes() {}
 
@@ -62,7 +66,19 @@ public final class ControllerSizes {
     return new GroupSize(
         offsetBytes,
         measureMembers(group.membership(), group.protection()),
-        group.getOffsetTable().computeMetadataBytes());
+        group.getOffsetTable().computeMetadataBytes()
+            + measureStagedOffsets(group.stagedOffsets()));
+  }
+
+  public static long measureStagedOffsets(Map<String, StagedOffsets> stagedById) {
+    long sizeBytes = 0;
+    for (Map.Entry<String, StagedOffsets> entry : stagedById.entrySet()) {
+      sizeBytes += STAGED_OFFSET_BYTES + measureString(entry.getKey());
+      for (CommittedOffset offset : entry.getValue().offsets().values()) {
+        sizeBytes += STAGED_OFFSET_BYTES + measureString(offset.metadata());
+      }
+    }
+    return sizeBytes;
   }
 
   public static long measureEmptyGroup(String groupId) {

@@ -1,6 +1,10 @@
 package io.onelog.metadata;
 
+import static io.onelog.core.codec.ClusterVersion.V3;
+
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.Since;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,6 +19,7 @@ import java.util.stream.Stream;
  * @param offsets for existing shards only, in ascending shard order
  * @param lastActiveMs the controller's running time at the last save, commit or release; not a wall
  *     clock
+ * @param stagedOffsets by transactional id
  */
 public record GroupInfo(
     String groupId,
@@ -22,10 +27,17 @@ public record GroupInfo(
     GroupMembership membership,
     Map<ShardId, CommittedOffset> offsets,
     long lastActiveMs,
-    GroupProtection protection) {
+    GroupProtection protection,
+    @Since(V3) Map<String, StagedOffsets> stagedOffsets) {
+
+  public static final int MAX_ID_LENGTH = 1_024;
 
   public GroupInfo {
     offsets = OffsetTable.copyOf(offsets);
+    stagedOffsets =
+        stagedOffsets.isEmpty()
+            ? Map.of()
+            : Collections.unmodifiableMap(new TreeMap<>(stagedOffsets));
   }
 
   /** Returns a group that has never been saved and has no offsets. */
@@ -35,7 +47,8 @@ public record GroupInfo(
 
   /** Returns a group of version 0 without offsets. */
   public static GroupInfo createWithMembership(String groupId, GroupMembership membership) {
-    return new GroupInfo(groupId, 0, membership, Map.of(), 0, GroupProtection.createProvisional(0));
+    return new GroupInfo(
+        groupId, 0, membership, Map.of(), 0, GroupProtection.createProvisional(0), Map.of());
   }
 
   public OffsetTable getOffsetTable() {
@@ -47,11 +60,24 @@ public record GroupInfo(
   }
 
   public GroupInfo withOffsets(Map<ShardId, CommittedOffset> newOffsets, long newLastActiveMs) {
-    return new GroupInfo(groupId, version, membership, newOffsets, newLastActiveMs, protection);
+    return new GroupInfo(
+        groupId, version, membership, newOffsets, newLastActiveMs, protection, stagedOffsets);
   }
 
   public GroupInfo withProtection(GroupProtection newProtection) {
-    return new GroupInfo(groupId, version, membership, offsets, lastActiveMs, newProtection);
+    return new GroupInfo(
+        groupId, version, membership, offsets, lastActiveMs, newProtection, stagedOffsets);
+  }
+
+  public GroupInfo withStagedOffsets(Map<String, StagedOffsets> newStagedOffsets) {
+    return new GroupInfo(
+        groupId, version, membership, offsets, lastActiveMs, protection, newStagedOffsets);
+  }
+
+  /** Returns whether an unfinished transaction may change the offset in {@code shardId}. */
+  public boolean hasStagedOffset(ShardId shardId) {
+    return stagedOffsets.values().stream()
+        .anyMatch(staged -> staged.offsets().containsKey(shardId));
   }
 
   /**

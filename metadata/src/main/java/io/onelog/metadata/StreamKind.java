@@ -21,7 +21,9 @@ public enum StreamKind {
   DELIVERY_EVENTS,
 
   /** The starts and ends of connections and sessions. */
-  PRESENCE_EVENTS;
+  PRESENCE_EVENTS,
+  /** The coordinators of Kafka transactions. The first transactional producer creates it. */
+  TRANSACTIONS;
 
   @Since(V3)
   @ProtocolConstant
@@ -35,11 +37,16 @@ public enum StreamKind {
   @ProtocolConstant
   public static final int PRESENCE_EVENTS_ID = FIRST_RESERVED_ID + 2;
 
+  @Since(V3)
+  @ProtocolConstant
+  public static final int TRANSACTIONS_ID = FIRST_RESERVED_ID + 3;
+
   public static StreamKind fromStreamId(int streamId) {
     return switch (streamId) {
       case StreamInfo.SESSION_STREAM_ID -> SESSIONS;
       case DELIVERY_EVENTS_ID -> DELIVERY_EVENTS;
       case PRESENCE_EVENTS_ID -> PRESENCE_EVENTS;
+      case TRANSACTIONS_ID -> TRANSACTIONS;
       default -> CLIENT;
     };
   }
@@ -59,7 +66,7 @@ public enum StreamKind {
 
   /** Returns whether the stream holds state of the broker, which clients never see. */
   public boolean isInternal() {
-    return this == SESSIONS;
+    return this == SESSIONS || this == TRANSACTIONS;
   }
 
   /** Returns whether only session shards write the stream, and clients may read it. */

@@ -28,6 +28,7 @@ import io.onelog.server.config.NodeConfig;
 import io.onelog.session.client.CredentialClient;
 import io.onelog.tiering.TieringService;
 import io.onelog.tiering.restore.RestoreFiles;
+import io.onelog.transaction.client.TransactionClient;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import io.onelog.transport.NetworkMessenger;
@@ -302,6 +303,10 @@ public final class Node {
         .register(messenger);
 
     return new QueryClient(environment, messenger);
+  }
+
+  public TransactionClient getTransactionClient() {
+    return TransactionClient.getForMainLoop(environment, messenger, metadata.getClient());
   }
 
   /** See {@link NetworkMessenger#attachEndpoint}. */

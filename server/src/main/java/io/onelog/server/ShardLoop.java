@@ -19,6 +19,7 @@ import io.onelog.stream.server.StreamService;
 import io.onelog.tiering.keys.KeyIndexConfig;
 import io.onelog.tiering.keys.KeyIndexFiles;
 import io.onelog.tiering.keys.KeyIndexer;
+import io.onelog.transaction.server.TransactionService;
 import io.onelog.transport.Messenger;
 import java.util.List;
 
@@ -60,11 +61,15 @@ record ShardLoop(
             streams::createFenceClient,
             decompressor,
             store.getMaxEntryBytes());
+    TransactionService transactions =
+        new TransactionService(
+            environment, modules.transaction(), messenger, metadata, replication);
     replication.start(
-        (replica, stream) ->
-            stream.holdsSessions()
-                ? sessions.createStateMachine(replica)
-                : streams.createStateMachine(replica, stream),
+        transactions.extendFactory(
+            (replica, stream) ->
+                stream.holdsSessions()
+                    ? sessions.createStateMachine(replica)
+                    : streams.createStateMachine(replica, stream)),
         retentionGuard);
     new WriteProgressReporter(
             messenger,

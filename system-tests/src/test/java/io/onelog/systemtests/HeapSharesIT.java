@@ -93,6 +93,7 @@ class HeapSharesIT {
           PACKET_IDS,
           CLIENT_FENCES,
           PRODUCERS,
+          TRANSACTIONS,
           SHARD_REPLICAS,
           CONTROLLER,
           MQTT_CONNECTIONS,

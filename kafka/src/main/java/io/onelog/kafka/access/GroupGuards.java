@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
@@ -99,14 +100,22 @@ final class GroupGuards {
         });
   }
 
-  /** The handler refuses every other key type. */
+  /** The handler refuses the types other than groups and transactional ids. */
   private void guardFindCoordinator(KafkaRequest request, FindCoordinatorRequestData body) {
     Predicate<String> isAllowed =
-        key -> body.keyType() != GROUP_KEY_TYPE || isGroupAllowed(request, DESCRIBE, key);
+        key ->
+            body.keyType() == GROUP_KEY_TYPE
+                ? isGroupAllowed(request, DESCRIBE, key)
+                : Guards.isTransactionAllowed(request, DESCRIBE, key);
+    Supplier<Short> denial =
+        () ->
+            body.keyType() == GROUP_KEY_TYPE
+                ? guards.denyGroup(request)
+                : guards.denyTransaction(request);
     if (request.getVersion() < FIRST_VERSION_WITH_KEY_LIST && !isAllowed.test(body.key())) {
       request.respond(
           new FindCoordinatorResponseData()
-              .setErrorCode(guards.denyGroup(request))
+              .setErrorCode(denial.get())
               .setErrorMessage(null)
               .setNodeId(-1)
               .setPort(-1));
@@ -122,7 +131,7 @@ final class GroupGuards {
                 .add(
                     new Coordinator()
                         .setKey(key)
-                        .setErrorCode(guards.denyGroup(request))
+                        .setErrorCode(denial.get())
                         .setErrorMessage(null)
                         .setNodeId(-1)
                         .setPort(-1));

@@ -20,6 +20,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.function.Predicate;
 import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.utils.internals.ImplicitLinkedHashCollection;
 
 /** Registers the guards of all APIs, and holds what they share. */
@@ -37,6 +38,7 @@ public final class Guards {
     new ConfigGuards(this).registerGuards(registry);
     new GroupGuards(this, directory).registerGuards(registry);
     new OffsetGuards(this).registerGuards(registry);
+    new TransactionGuards(this).registerGuards(registry);
   }
 
   static boolean isStreamAllowed(KafkaRequest request, AccessOperation operation, String name) {
@@ -45,6 +47,11 @@ public final class Guards {
 
   static boolean isGroupAllowed(KafkaRequest request, AccessOperation operation, String groupId) {
     return request.getPermissions().isAllowed(operation, Resource.GROUP, groupId);
+  }
+
+  static boolean isTransactionAllowed(
+      KafkaRequest request, AccessOperation operation, String transactionalId) {
+    return request.getPermissions().isAllowed(operation, Resource.TRANSACTION, transactionalId);
   }
 
   static boolean isClusterAllowed(KafkaRequest request, AccessOperation operation) {
@@ -118,6 +125,12 @@ public final class Guards {
   short denyGroup(KafkaRequest request) {
     request.markDenied();
     return errors.recordError(GROUP_AUTHORIZATION_FAILED);
+  }
+
+  /** Counts a refusal and returns its error code. */
+  short denyTransaction(KafkaRequest request) {
+    request.markDenied();
+    return errors.recordError(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED);
   }
 
   /** Counts a refusal and returns its error code. */

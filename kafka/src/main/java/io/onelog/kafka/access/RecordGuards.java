@@ -77,8 +77,13 @@ final class RecordGuards {
     if (request.isAnonymous()) {
       return;
     }
+    boolean isIdAllowed =
+        body.transactionalId() == null
+            || Guards.isTransactionAllowed(request, WRITE, body.transactionalId());
     List<TopicProduceData> denied =
-        removeDenied(body.topicData(), topic -> isStreamAllowed(request, WRITE, topic.name()));
+        removeDenied(
+            body.topicData(),
+            topic -> isIdAllowed && isStreamAllowed(request, WRITE, topic.name()));
     if (body.acks() == 0 && !denied.isEmpty()) {
       request.closeConnection(
           KafkaCloseReason.FAILED_UNACKNOWLEDGED_PRODUCE,
@@ -90,11 +95,13 @@ final class RecordGuards {
         ProduceResponseData.class,
         response -> {
           response.setThrottleTimeMs(throttleTimeMs);
-          denied.forEach(topic -> response.responses().add(denyProduce(request, topic)));
+          denied.forEach(
+              topic -> response.responses().add(denyProduce(request, topic, isIdAllowed)));
         });
   }
 
-  private TopicProduceResponse denyProduce(KafkaRequest request, TopicProduceData topic) {
+  private TopicProduceResponse denyProduce(
+      KafkaRequest request, TopicProduceData topic, boolean isIdAllowed) {
     TopicProduceResponse result = new TopicProduceResponse().setName(topic.name());
     for (var partition : topic.partitionData()) {
       result
@@ -103,16 +110,21 @@ final class RecordGuards {
               new PartitionProduceResponse()
                   .setIndex(partition.index())
                   .setBaseOffset(-1)
-                  .setErrorCode(guards.denyTopic(request)));
+                  .setErrorCode(
+                      isIdAllowed ? guards.denyTopic(request) : guards.denyTransaction(request)));
     }
     return result;
   }
 
   private void guardInitProducerId(KafkaRequest request, InitProducerIdRequestData body) {
-    if (!request.getPermissions().isAllowedOnAny(WRITE, Resource.STREAM)) {
+    String id = body.transactionalId();
+    if (id == null
+        ? !request.getPermissions().isAllowedOnAny(WRITE, Resource.STREAM)
+        : !Guards.isTransactionAllowed(request, WRITE, id)) {
       request.respond(
           new InitProducerIdResponseData()
-              .setErrorCode(guards.denyCluster(request))
+              .setErrorCode(
+                  id == null ? guards.denyCluster(request) : guards.denyTransaction(request))
               .setProducerEpoch((short) -1));
     }
   }

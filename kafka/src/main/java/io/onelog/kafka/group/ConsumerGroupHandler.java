@@ -5,6 +5,7 @@ import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.kafka.protocol.KafkaRequest;
+import io.onelog.kafka.protocol.RegexCheck;
 import io.onelog.metadata.StreamInfo;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -122,7 +123,7 @@ final class ConsumerGroupHandler {
       return Errors.UNSUPPORTED_ASSIGNOR;
     }
     if (body.subscribedTopicRegex() != null
-        && !TopicSubscription.isValidRegex(body.subscribedTopicRegex())) {
+        && !RegexCheck.isValidRegex(body.subscribedTopicRegex())) {
       return Errors.INVALID_REGULAR_EXPRESSION;
     }
     Errors error = coordinator.checkHeartbeat(body.groupId(), heartbeat.memberId());

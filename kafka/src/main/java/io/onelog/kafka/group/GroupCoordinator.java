@@ -6,9 +6,11 @@ import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.kafka.protocol.KafkaRequest;
+import io.onelog.kafka.transaction.CoordinatorLocator;
 import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.ShardInfo;
+import io.onelog.transaction.client.TransactionClient;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -41,8 +43,6 @@ public final class GroupCoordinator {
 
   /** librdkafka repeats FindCoordinator at once, and follows the last answer. */
   private static final Duration REDIRECT_DURATION = Duration.ofMillis(500);
-
-  private static final int MAX_GROUP_ID_LENGTH = 1_024;
 
   private static final Set<Errors> EXPELLING_ERRORS =
       EnumSet.of(
@@ -81,11 +81,19 @@ public final class GroupCoordinator {
   }
 
   /** Registers the handlers of all group APIs. */
-  public void registerApis(ApiRegistry registry, ErrorCounter errors) {
+  public void registerApis(
+      ApiRegistry registry,
+      ErrorCounter errors,
+      CoordinatorLocator locator,
+      TransactionClient transactions) {
+    new FindCoordinatorHandler(this, locator, errors).registerApis(registry);
     new MembershipHandler(this, config, errors).registerApis(registry);
     new ConsumerGroupHandler(this, config, cluster, errors, environment.loop().getRandom())
         .registerApis(registry);
-    new OffsetCommitHandler(this, config, cluster, errors, environment.loop())
+    OffsetCommitHandler commits =
+        new OffsetCommitHandler(this, config, cluster, errors, environment.loop());
+    commits.registerApis(registry);
+    new TxnOffsetCommitHandler(this, commits, transactions, environment.loop())
         .registerApis(registry);
     new OffsetFetchHandler(this, cluster, errors).registerApis(registry);
     new GroupAdminHandler(this, cluster, errors).registerApis(registry);
@@ -159,7 +167,7 @@ public final class GroupCoordinator {
   }
 
   static boolean isValidGroupId(String groupId) {
-    return !groupId.isEmpty() && groupId.length() <= MAX_GROUP_ID_LENGTH;
+    return !groupId.isEmpty() && groupId.length() <= GroupInfo.MAX_ID_LENGTH;
   }
 
   boolean isCoordinator(String groupId) {

@@ -1,13 +1,9 @@
 package io.onelog.kafka.group;
 
-import io.onelog.kafka.cluster.Broker;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.kafka.protocol.KafkaRequest;
 import java.util.function.Consumer;
-import org.apache.kafka.common.message.FindCoordinatorRequestData;
-import org.apache.kafka.common.message.FindCoordinatorResponseData;
-import org.apache.kafka.common.message.FindCoordinatorResponseData.Coordinator;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -20,10 +16,8 @@ import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 
-/** Serves FindCoordinator, JoinGroup, SyncGroup, Heartbeat and LeaveGroup. */
+/** Serves JoinGroup, SyncGroup, Heartbeat and LeaveGroup. */
 final class MembershipHandler {
-  private static final byte GROUP_KEY_TYPE = 0;
-  private static final int FIRST_VERSION_WITH_KEY_LIST = 4;
   private static final int FIRST_VERSION_WITH_MEMBER_LIST = 3;
 
   private final GroupCoordinator coordinator;
@@ -39,46 +33,10 @@ final class MembershipHandler {
   }
 
   void registerApis(ApiRegistry registry) {
-    registry.register(
-        FindCoordinatorRequestData.class, 4, ApiKeys.FIND_COORDINATOR, this::handleFindCoordinator);
     registry.register(JoinGroupRequestData.class, 9, ApiKeys.JOIN_GROUP, this::handleJoin);
     registry.register(SyncGroupRequestData.class, 5, ApiKeys.SYNC_GROUP, this::handleSync);
     registry.register(HeartbeatRequestData.class, 4, ApiKeys.HEARTBEAT, this::handleHeartbeat);
     registry.register(LeaveGroupRequestData.class, 5, ApiKeys.LEAVE_GROUP, this::handleLeave);
-  }
-
-  private void handleFindCoordinator(KafkaRequest request, FindCoordinatorRequestData body) {
-    FindCoordinatorResponseData response = new FindCoordinatorResponseData();
-    if (request.getVersion() >= FIRST_VERSION_WITH_KEY_LIST) {
-      body.coordinatorKeys()
-          .forEach(
-              key ->
-                  response.coordinators().add(describeCoordinator(request, body.keyType(), key)));
-    } else {
-      Coordinator result = describeCoordinator(request, body.keyType(), body.key());
-      response
-          .setErrorCode(result.errorCode())
-          .setErrorMessage(result.errorMessage())
-          .setNodeId(result.nodeId())
-          .setHost(result.host())
-          .setPort(result.port());
-    }
-    request.respond(response);
-  }
-
-  private Coordinator describeCoordinator(KafkaRequest request, byte keyType, String key) {
-    Coordinator result =
-        new Coordinator().setKey(key).setNodeId(-1).setPort(-1).setErrorMessage(null);
-    if (keyType != GROUP_KEY_TYPE) {
-      // Java and librdkafka both treat this code as fatal and show the message with it.
-      return result
-          .setErrorCode(errors.recordError(Errors.CLUSTER_AUTHORIZATION_FAILED))
-          .setErrorMessage("Onelog does not support transactions; remove transactional.id");
-    }
-    Broker broker = coordinator.advertiseCoordinator(request, key);
-    return broker == null
-        ? result.setErrorCode(errors.recordError(Errors.COORDINATOR_NOT_AVAILABLE))
-        : result.setNodeId(broker.id()).setHost(broker.host()).setPort(broker.port());
   }
 
   private void handleJoin(KafkaRequest request, JoinGroupRequestData body) {

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
@@ -62,8 +63,26 @@ final class OffsetCommitHandler {
         (request, body) -> handleCommit(request, body, createOrigin(request, body)));
   }
 
+  /**
+   * The valid offsets of a request.
+   *
+   * @param responseFactory gives their partitions an error, beside those of the invalid ones
+   */
+  record ParsedCommit(
+      Map<ShardId, CommittedOffset> offsets,
+      Function<Errors, OffsetCommitResponseData> responseFactory) {}
+
   private void handleCommit(
       KafkaRequest request, OffsetCommitRequestData body, CommitOrigin origin) {
+    ParsedCommit commit = parseCommit(body, origin);
+    commitOffsets(
+        request,
+        body,
+        commit.offsets(),
+        error -> request.respond(commit.responseFactory().apply(error)));
+  }
+
+  ParsedCommit parseCommit(OffsetCommitRequestData body, CommitOrigin origin) {
     OffsetCommitResponseData response = new OffsetCommitResponseData();
     Map<ShardId, CommittedOffset> offsets = new TreeMap<>();
     List<OffsetCommitResponsePartition> validPartitions = new ArrayList<>();
@@ -93,13 +112,11 @@ final class OffsetCommitHandler {
         }
       }
     }
-    commitOffsets(
-        request,
-        body,
+    return new ParsedCommit(
         offsets,
         error -> {
           validPartitions.forEach(result -> result.setErrorCode(errors.recordError(error)));
-          request.respond(response);
+          return response;
         });
   }
 

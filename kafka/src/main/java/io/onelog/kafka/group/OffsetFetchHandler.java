@@ -59,7 +59,8 @@ final class OffsetFetchHandler {
 
   private void respond(KafkaRequest request, OffsetFetchRequestData body, boolean isCurrent) {
     if (request.getVersion() < FIRST_VERSION_WITH_GROUP_LIST) {
-      OffsetFetchResponseGroup result = describeGroup(toGroupRequest(body), isCurrent);
+      OffsetFetchResponseGroup result =
+          describeGroup(toGroupRequest(body), body.requireStable(), isCurrent);
       request.respond(toSingleGroupResponse(result));
       return;
     }
@@ -70,7 +71,7 @@ final class OffsetFetchHandler {
       if (!results.containsKey(group.groupId())) {
         OffsetFetchResponseGroup result =
             offsetCount < MAX_RESPONSE_OFFSETS
-                ? describeGroup(group, isCurrent)
+                ? describeGroup(group, body.requireStable(), isCurrent)
                 : new OffsetFetchResponseGroup()
                     .setGroupId(group.groupId())
                     .setErrorCode(errors.recordError(Errors.COORDINATOR_LOAD_IN_PROGRESS));
@@ -81,7 +82,8 @@ final class OffsetFetchHandler {
     request.respond(new OffsetFetchResponseData().setGroups(List.copyOf(results.values())));
   }
 
-  private OffsetFetchResponseGroup describeGroup(OffsetFetchRequestGroup query, boolean isCurrent) {
+  private OffsetFetchResponseGroup describeGroup(
+      OffsetFetchRequestGroup query, boolean requiresStable, boolean isCurrent) {
     GroupInfo group = cluster.getClient().getGroups().getGroup(query.groupId());
     Map<ShardId, CommittedOffset> offsets = group == null ? Map.of() : group.offsets();
     OffsetFetchResponseGroup result = new OffsetFetchResponseGroup().setGroupId(query.groupId());
@@ -91,6 +93,14 @@ final class OffsetFetchHandler {
       result.topics().add(topicResult);
       for (int index : topic.getValue()) {
         ShardId shardId = cluster.findShardId(topic.getKey(), index);
+        if (requiresStable && group != null && shardId != null && group.hasStagedOffset(shardId)) {
+          topicResult
+              .partitions()
+              .add(
+                  describeOffset(index, NO_OFFSET)
+                      .setErrorCode(errors.recordError(Errors.UNSTABLE_OFFSET_COMMIT)));
+          continue;
+        }
         CommittedOffset offset =
             shardId == null
                 ? NO_OFFSET

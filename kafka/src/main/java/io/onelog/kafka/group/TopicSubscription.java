@@ -2,8 +2,6 @@ package io.onelog.kafka.group;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.re2j.Pattern;
-import com.google.re2j.PatternSyntaxException;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.StreamInfo;
 import java.util.List;
@@ -22,28 +20,6 @@ import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
  */
 record TopicSubscription(List<String> names, String regex) {
   static final TopicSubscription EMPTY = new TopicSubscription(List.of(), "");
-
-  private static final int MAX_REGEX_LENGTH = 4_096;
-
-  /** Counted repetitions are compiled into copies, so nested ones multiply the memory. */
-  private static final long MAX_EXPANDED_REGEX_LENGTH = 8_192;
-
-  private static final Pattern REPETITION = Pattern.compile("\\{(?:\\d+,)?(\\d{1,9}),?\\}");
-
-  /** After one of these, a repetition may apply to more than one character. */
-  private static final List<String> OPERAND_ENDS = List.of(")", "}", "?", "*", "+", "\\E");
-
-  static boolean isValidRegex(String regex) {
-    if (regex.length() > MAX_REGEX_LENGTH || isExpansionTooLong(regex)) {
-      return false;
-    }
-    try {
-      Pattern.compile(regex);
-      return true;
-    } catch (PatternSyntaxException _) {
-      return false;
-    }
-  }
 
   /** Returns this subscription with the fields that {@code heartbeat} sets. */
   TopicSubscription applyHeartbeat(ConsumerGroupHeartbeatRequestData heartbeat) {
@@ -66,24 +42,5 @@ record TopicSubscription(List<String> names, String regex) {
     SortedMap<Integer, Integer> shardCounts = new TreeMap<>();
     streams.forEach(stream -> shardCounts.put(stream.id(), stream.getShardCount()));
     return shardCounts;
-  }
-
-  /** Assumes that each repeated group spans the whole of {@code regex}, which needs no parser. */
-  private static boolean isExpansionTooLong(String regex) {
-    long length = regex.length();
-    long copyCount = 1;
-    for (var matcher = REPETITION.matcher(regex); matcher.find(); ) {
-      long count = Math.max(1, Long.parseLong(matcher.group(1)));
-      String prefix = regex.substring(0, matcher.start());
-      if (OPERAND_ENDS.stream().anyMatch(prefix::endsWith)) {
-        copyCount *= count;
-      } else {
-        length += count;
-      }
-      if (length * copyCount > MAX_EXPANDED_REGEX_LENGTH) {
-        return true;
-      }
-    }
-    return false;
   }
 }

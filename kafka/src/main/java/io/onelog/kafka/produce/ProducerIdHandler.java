@@ -5,12 +5,15 @@ import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.kafka.protocol.KafkaRequest;
+import io.onelog.kafka.protocol.RequestHandler;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -27,13 +30,15 @@ public final class ProducerIdHandler {
    */
   private static final Duration MAX_BLOCK_AGE = Duration.ofMinutes(1);
 
+  private record Allocation(KafkaRequest request, LongConsumer onId, Consumer<Errors> onError) {}
+
   private final EventLoop loop;
   private final ProduceConfig config;
   private final ClusterView cluster;
   private final ErrorCounter errors;
 
   /** Holds at most one request per connection. */
-  private final Set<KafkaRequest> waitingRequests = new LinkedHashSet<>();
+  private final Set<Allocation> waitingAllocations = new LinkedHashSet<>();
 
   private long nextId;
   private long endId;
@@ -48,26 +53,37 @@ public final class ProducerIdHandler {
     this.errors = errors;
   }
 
-  public void registerApis(ApiRegistry registry) {
+  /** {@code transactionalHandler} gets the requests that have a transactional id. */
+  public void registerApis(
+      ApiRegistry registry, RequestHandler<InitProducerIdRequestData> transactionalHandler) {
     registry.register(
-        InitProducerIdRequestData.class, 4, ApiKeys.INIT_PRODUCER_ID, this::handleInitProducerId);
+        InitProducerIdRequestData.class,
+        5,
+        ApiKeys.INIT_PRODUCER_ID,
+        (request, body) -> {
+          if (body.transactionalId() == null) {
+            allocateId(
+                request,
+                id -> request.respond(new InitProducerIdResponseData().setProducerId(id)),
+                error -> refuse(request, error));
+          } else {
+            transactionalHandler.handleRequest(request, body);
+          }
+        });
   }
 
-  private void handleInitProducerId(KafkaRequest request, InitProducerIdRequestData body) {
-    if (body.transactionalId() == null) {
-      assignId(request);
-    } else {
-      refuse(request, Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED);
-    }
+  /** Calls one of the callbacks, unless the connection of {@code request} closes first. */
+  public void allocateId(KafkaRequest request, LongConsumer onId, Consumer<Errors> onError) {
+    allocateId(new Allocation(request, onId, onError));
   }
 
-  private void assignId(KafkaRequest request) {
+  private void allocateId(Allocation allocation) {
     boolean isBlockRecent = loop.getMonotonicNanos() - allocatedAtNanos < MAX_BLOCK_AGE.toNanos();
     if ((nextId < endId && isBlockRecent) || cluster.isIsolated()) {
-      assignIdFromBlock(request);
+      assignIdFromBlock(allocation);
     } else {
-      waitingRequests.add(request);
-      request.setCloseListener(() -> waitingRequests.remove(request));
+      waitingAllocations.add(allocation);
+      allocation.request().setCloseListener(() -> waitingAllocations.remove(allocation));
       if (!allocating) {
         allocating = true;
         Command allocate = new Command.AllocateProducerIds(config.producerIdBlockSize());
@@ -78,23 +94,23 @@ public final class ProducerIdHandler {
 
   private void completeAllocation(CommandResult result) {
     allocating = false;
-    List<KafkaRequest> requests = List.copyOf(waitingRequests);
-    waitingRequests.clear();
+    List<Allocation> allocations = List.copyOf(waitingAllocations);
+    waitingAllocations.clear();
     if (result.isOk()) {
       nextId = result.value();
       endId = nextId + config.producerIdBlockSize();
       allocatedAtNanos = loop.getMonotonicNanos();
-      requests.forEach(this::assignId);
+      allocations.forEach(this::allocateId);
     } else {
-      requests.forEach(this::assignIdFromBlock);
+      allocations.forEach(this::assignIdFromBlock);
     }
   }
 
-  private void assignIdFromBlock(KafkaRequest request) {
+  private void assignIdFromBlock(Allocation allocation) {
     if (nextId < endId) {
-      request.respond(new InitProducerIdResponseData().setProducerId(nextId++));
+      allocation.onId().accept(nextId++);
     } else {
-      refuse(request, Errors.COORDINATOR_LOAD_IN_PROGRESS);
+      allocation.onError().accept(Errors.COORDINATOR_LOAD_IN_PROGRESS);
     }
   }
 

@@ -8,6 +8,8 @@ import java.util.TreeMap;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
+import org.apache.kafka.common.message.ApiVersionsResponseData.FinalizedFeatureKey;
+import org.apache.kafka.common.message.ApiVersionsResponseData.SupportedFeatureKey;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -18,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 /** The APIs that one loop offers, with their version ranges, guards and handlers. */
 public final class ApiRegistry {
   private static final int MAX_API_VERSIONS_VERSION = 4;
+  private static final String TRANSACTION_FEATURE = "transaction.version";
+  private static final short TRANSACTION_VERSION = 2;
 
   /** An offered API. Its lowest version is the lowest that the codec can parse. */
   record Api<T extends ApiMessage>(
@@ -137,6 +141,22 @@ public final class ApiRegistry {
 
   ApiVersionsResponseData describeVersions(Errors error) {
     ApiVersionsResponseData response = new ApiVersionsResponseData().setErrorCode(error.code());
+    // Clients then follow KIP-890. Before cluster version 3 they find no coordinator.
+    response.setFinalizedFeaturesEpoch(0);
+    response
+        .supportedFeatures()
+        .add(
+            new SupportedFeatureKey()
+                .setName(TRANSACTION_FEATURE)
+                .setMinVersion((short) 1)
+                .setMaxVersion(TRANSACTION_VERSION));
+    response
+        .finalizedFeatures()
+        .add(
+            new FinalizedFeatureKey()
+                .setName(TRANSACTION_FEATURE)
+                .setMinVersionLevel(TRANSACTION_VERSION)
+                .setMaxVersionLevel(TRANSACTION_VERSION));
     for (Api<?> api : apisById.values()) {
       // librdkafka before 2.11.1 disables gzip, snappy and LZ4 unless Produce v0 is advertised.
       short minVersion = api.key() == ApiKeys.PRODUCE ? 0 : api.key().oldestVersion();

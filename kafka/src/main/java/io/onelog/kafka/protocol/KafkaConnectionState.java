@@ -30,6 +30,9 @@ public final class KafkaConnectionState {
   private int redirectNodeId;
   private long redirectEndNanos;
 
+  /** Confined to the main loop. */
+  private ObservedTransaction observedTransaction = ObservedTransaction.NONE;
+
   /** Confined to the connection's loop. */
   private final List<Attachment> attachments = new ArrayList<>(0);
 
@@ -63,6 +66,14 @@ public final class KafkaConnectionState {
    */
   public void replaceConnectionId(long newConnectionId) {
     connectionId = newConnectionId;
+  }
+
+  public ObservedTransaction getObservedTransaction() {
+    return observedTransaction;
+  }
+
+  public void setObservedTransaction(ObservedTransaction transaction) {
+    observedTransaction = transaction;
   }
 
   public long getAcceptedAtNanos() {

@@ -60,6 +60,7 @@ final class RepeatedKeyCheck {
       Set.of(
           ApiKeys.PRODUCE,
           ApiKeys.METADATA,
+          ApiKeys.ADD_PARTITIONS_TO_TXN,
           ApiKeys.CREATE_TOPICS,
           ApiKeys.DELETE_TOPICS,
           ApiKeys.DELETE_GROUPS,

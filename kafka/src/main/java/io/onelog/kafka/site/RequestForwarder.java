@@ -180,7 +180,7 @@ public final class RequestForwarder implements PeerListener {
   }
 
   private void failAttempt(Attempt attempt) {
-    if (attempt.api() == ApiKeys.OFFSET_COMMIT) {
+    if (attempt.api() == ApiKeys.OFFSET_COMMIT || attempt.api() == ApiKeys.TXN_OFFSET_COMMIT) {
       attempt.request().getClientState().replaceConnectionId(loop.getRandom().nextLong());
     }
     // The group coordinator may not have seen the image that has caused this.

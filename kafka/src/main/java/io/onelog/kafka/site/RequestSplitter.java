@@ -37,6 +37,7 @@ import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -103,6 +104,7 @@ final class RequestSplitter {
       case LeaveGroupRequestData data -> data.groupId();
       case ConsumerGroupHeartbeatRequestData data -> data.groupId();
       case OffsetCommitRequestData data -> data.groupId();
+      case TxnOffsetCommitRequestData data -> data.groupId();
       case OffsetDeleteRequestData data -> data.groupId();
       default -> null;
     };

@@ -308,13 +308,13 @@ class ProduceHandlerTest {
   }
 
   @Test
-  void shouldRefuseTransactionalProducerWithMessage() {
+  void shouldRefuseShareGroupWithMessage() {
     FindCoordinatorResponseData response =
-        leader.call(new FindCoordinatorRequestData().setKey("id").setKeyType((byte) 1), 3);
+        leader.call(new FindCoordinatorRequestData().setKey("id").setKeyType((byte) 2), 3);
 
     assertThat(Errors.forCode(response.errorCode()).exception())
         .isNotInstanceOf(RetriableException.class);
-    assertThat(response.errorMessage()).contains("does not support transactions");
+    assertThat(response.errorMessage()).contains("does not support share groups");
   }
 
   /** Apache Kafka applies {@code timeout_ms} only with {@code acks=all}. */

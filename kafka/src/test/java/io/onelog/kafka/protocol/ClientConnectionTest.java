@@ -59,7 +59,7 @@ class ClientConnectionTest {
     ApiVersionsResponseData response = client.call(new ApiVersionsRequestData(), 4);
 
     assertThat(response.apiKeys().find(ApiKeys.PRODUCE.id).minVersion()).isZero();
-    assertThat(response.apiKeys().find(ApiKeys.ADD_PARTITIONS_TO_TXN.id)).isNull();
+    assertThat(response.apiKeys().find(ApiKeys.SHARE_FETCH.id)).isNull();
   }
 
   @Test
@@ -93,7 +93,7 @@ class ClientConnectionTest {
     "00000002 0003, malformed_request",
     // An unknown API, an API that is not offered, and Produce v2.
     "0000000a 7fff 0000 00000001 ffff, unsupported_request",
-    "0000000a 0018 0000 00000001 ffff, unsupported_request",
+    "0000000a 004e 0001 00000001 ffff, unsupported_request",
     "0000000a 0000 0002 00000001 ffff, unsupported_request",
     // Metadata that claims 2^31 - 1 topics, a long client id, and an invalid UTF-8 client id.
     "0000000e 0003 0001 00000001 ffff 7fffffff, malformed_request",

@@ -31,6 +31,8 @@ import io.onelog.stream.server.shard.ShardConfig;
 import io.onelog.testkit.SimulatedLoop;
 import io.onelog.testkit.SimulatedProcess;
 import io.onelog.testkit.Simulator;
+import io.onelog.transaction.server.TransactionConfig;
+import io.onelog.transaction.server.TransactionService;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -240,7 +242,14 @@ public final class KafkaCluster {
             node.replication(),
             new KafkaDecompressor(),
             new KafkaCompressor());
-    node.replication().start(streams, RetentionGuard.NONE);
+    TransactionService transactions =
+        new TransactionService(
+            environment,
+            TransactionConfig.DEFAULT,
+            node.messenger(),
+            node.metadataClient(),
+            node.replication());
+    node.replication().start(transactions.extendFactory(streams), RetentionGuard.NONE);
     return new KafkaService.ShardLoop(
         environment, node.messenger(), node.metadataClient(), node.replication(), streams);
   }

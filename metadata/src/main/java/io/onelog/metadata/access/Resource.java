@@ -1,5 +1,8 @@
 package io.onelog.metadata.access;
 
+import static io.onelog.core.codec.ClusterVersion.V3;
+
+import io.onelog.core.codec.Since;
 import java.util.Locale;
 
 /** The kind of thing that a rule is about. */
@@ -15,11 +18,14 @@ public enum Resource {
   /** The Prometheus endpoint. */
   METRICS,
   /** Users and rules. */
-  ACCESS;
+  ACCESS,
+  /** A Kafka producer's transactional id. */
+  @Since(V3)
+  TRANSACTION;
 
   /** Returns whether there are many resources of this kind, which rules select by name. */
   public boolean isNamed() {
-    return this == STREAM || this == GROUP || this == CLIENT;
+    return this == STREAM || this == GROUP || this == CLIENT || this == TRANSACTION;
   }
 
   /** Returns whether {@code operation} has a meaning for this kind of resource. */
@@ -27,7 +33,7 @@ public enum Resource {
     return switch (operation) {
       case DESCRIBE, MANAGE -> this != METRICS;
       case READ -> this == STREAM || this == GROUP || this == METRICS;
-      case WRITE -> this == STREAM || this == CLIENT;
+      case WRITE -> this == STREAM || this == CLIENT || this == TRANSACTION;
     };
   }
 

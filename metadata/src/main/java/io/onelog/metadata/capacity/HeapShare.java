@@ -20,6 +20,8 @@ public enum HeapShare {
   CLIENT_FENCES(2, 0),
   /** The latest batches of idempotent Kafka producers. */
   PRODUCERS(2, 0),
+  /** Transactional ids, with the partitions of their transactions. */
+  TRANSACTIONS(1, 0),
   RETAINED_MESSAGES(7, 0),
   /** The fixed cost of each shard replica. */
   SHARD_REPLICAS(3, 0),
@@ -32,7 +34,7 @@ public enum HeapShare {
   /** Publishes that wait for their commit. */
   PUBLISH_BUFFERS(3, 16),
   /** Requests and responses of Kafka connections. */
-  KAFKA_BUFFERS(5, 0),
+  KAFKA_BUFFERS(4, 0),
   /** Members of consumer groups that the controller has not saved. */
   GROUP_MEMBERS(1, 0),
   /** Messages on their way from the log to the gateways. */

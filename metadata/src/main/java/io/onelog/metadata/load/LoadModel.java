@@ -10,7 +10,7 @@ import io.onelog.metadata.LoadProfile;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.PlacementConfig;
 import io.onelog.metadata.ShardLoad;
-import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.StreamKind;
 import io.onelog.metadata.protocol.LoadReport;
 import io.onelog.metadata.state.ControllerRecord;
 import java.util.HashMap;
@@ -63,7 +63,7 @@ public final class LoadModel {
         .forEach(
             (shardId, load) -> {
               if (metadata.getLeaderId(shardId) == nodeId
-                  && shardId.streamId() != StreamInfo.SESSION_STREAM_ID) {
+                  && !StreamKind.fromStreamId(shardId.streamId()).isInternal()) {
                 Average average = averages.computeIfAbsent(shardId, _ -> new Average());
                 average.sizeBytes = load.sizeBytes();
                 average.rateSum += load.bytesPerSecond();

@@ -7,7 +7,7 @@ import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ReplicaMove;
 import io.onelog.metadata.ShardInfo;
-import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.StreamKind;
 import io.onelog.metadata.state.ControllerRecord;
 import io.onelog.metadata.state.ControllerRecord.StartMove;
 import java.util.ArrayList;
@@ -121,7 +121,7 @@ public final class RepairPlanner {
         });
     shardIds.sort(
         Comparator.<ShardId>comparingInt(id -> countLiveMembers(plan.getShard(id)))
-            .thenComparing(id -> id.streamId() != StreamInfo.SESSION_STREAM_ID)
+            .thenComparing(id -> !StreamKind.fromStreamId(id.streamId()).isInternal())
             .thenComparingLong(diskBudget::getSizeBytes));
     for (ShardId shardId : shardIds) {
       for (int sourceId : listDeadReplicas(plan.getShard(shardId), isReplaceable)) {

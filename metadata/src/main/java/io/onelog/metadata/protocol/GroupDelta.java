@@ -1,12 +1,17 @@
 package io.onelog.metadata.protocol;
 
+import static io.onelog.core.codec.ClusterVersion.V3;
+
+import io.onelog.core.codec.Since;
 import io.onelog.metadata.ControllerSizes;
 import io.onelog.metadata.GroupDirectory;
 import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.GroupMembership;
 import io.onelog.metadata.GroupProtection;
 import io.onelog.metadata.OffsetTable;
+import io.onelog.metadata.StagedOffsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,6 +29,8 @@ public record GroupDelta(List<GroupChange> changes, List<String> deletedGroupIds
    * @param protection null if it did not change
    * @param membership null if it did not change, so that a commit does not resend assignments
    * @param offsets the new and changed offsets
+   * @param stagedOffsets the new and changed ones, by transactional id
+   * @param completedIds the transactional ids that no longer have staged offsets
    */
   public record GroupChange(
       String groupId,
@@ -32,7 +39,9 @@ public record GroupDelta(List<GroupChange> changes, List<String> deletedGroupIds
       @Nullable GroupProtection protection,
       @Nullable GroupMembership membership,
       OffsetTable.Columns offsets,
-      long[] deletedShardKeys) {
+      long[] deletedShardKeys,
+      @Since(V3) Map<String, StagedOffsets> stagedOffsets,
+      @Since(V3) List<String> completedIds) {
 
     /** Returns the changes that turn {@code base}, or no group, into {@code target}. */
     public static List<GroupChange> listChanges(@Nullable GroupInfo base, GroupInfo target) {
@@ -56,9 +65,37 @@ public record GroupDelta(List<GroupChange> changes, List<String> deletedGroupIds
                     .getColumns(),
                 row > 0
                     ? new long[0]
-                    : target.getOffsetTable().findDeletionsSince(previous.getOffsetTable())));
+                    : target.getOffsetTable().findDeletionsSince(previous.getOffsetTable()),
+                Map.of(),
+                row > 0
+                    ? List.of()
+                    : previous.stagedOffsets().keySet().stream()
+                        .filter(id -> !target.stagedOffsets().containsKey(id))
+                        .toList()));
       }
+      target
+          .stagedOffsets()
+          .forEach(
+              (id, staged) -> {
+                if (!staged.equals(previous.stagedOffsets().get(id))) {
+                  changes.add(createStagingChange(target, Map.of(id, staged)));
+                }
+              });
       return changes;
+    }
+
+    private static GroupChange createStagingChange(
+        GroupInfo target, Map<String, StagedOffsets> staged) {
+      return new GroupChange(
+          target.groupId(),
+          target.version(),
+          target.lastActiveMs(),
+          null,
+          null,
+          OffsetTable.copyOf(Map.of()).getColumns(),
+          new long[0],
+          staged,
+          List.of());
     }
 
     /** Returns an upper estimate of the heap that this change takes. */
@@ -68,11 +105,16 @@ public record GroupDelta(List<GroupChange> changes, List<String> deletedGroupIds
           + ControllerSizes.measureMembers(membership, protection)
           + (long) OffsetTable.MAX_OFFSET_BYTES * table.size()
           + table.computeMetadataBytes()
-          + (long) Long.BYTES * deletedShardKeys.length;
+          + (long) Long.BYTES * deletedShardKeys.length
+          + ControllerSizes.measureStagedOffsets(stagedOffsets)
+          + completedIds.stream().mapToLong(ControllerSizes::measureString).sum();
     }
 
     GroupInfo applyTo(@Nullable GroupInfo base) {
       GroupInfo previous = base == null ? GroupInfo.createEmpty(groupId) : base;
+      Map<String, StagedOffsets> staged = new HashMap<>(previous.stagedOffsets());
+      completedIds.forEach(staged::remove);
+      staged.putAll(stagedOffsets);
       return new GroupInfo(
           groupId,
           version,
@@ -82,7 +124,8 @@ public record GroupDelta(List<GroupChange> changes, List<String> deletedGroupIds
               .withoutShards(deletedShardKeys)
               .withOffsets(new OffsetTable(offsets)),
           lastActiveMs,
-          protection == null ? previous.protection() : protection);
+          protection == null ? previous.protection() : protection,
+          staged);
     }
   }
 

@@ -91,6 +91,7 @@ public final class ControllerBackup {
         group.membership(),
         offsets,
         group.lastActiveMs(),
-        group.protection());
+        group.protection(),
+        Map.of());
   }
 }

@@ -242,6 +242,10 @@ public final class ControllerStateMachine {
       case Command.SaveGroup save -> GroupRules.saveGroup(state, save);
       case Command.CommitOffsets commit ->
           GroupRules.commitOffsets(state, commit, batch.metadataVersion());
+      case Command.CreateTransactionStream _ -> TransactionRules.createStream(state);
+      case Command.StageOffsets stage -> TransactionRules.stageOffsets(state, stage);
+      case Command.CompleteStagedOffsets complete ->
+          TransactionRules.completeOffsets(state, complete);
       case Command.DeleteGroup delete -> GroupRules.deleteGroup(state, delete);
       case Command.DeleteOffsets delete -> GroupRules.deleteOffsets(state, delete);
       case Command.ProtectGroup protect -> GroupProtectionRules.protectGroup(state, protect);

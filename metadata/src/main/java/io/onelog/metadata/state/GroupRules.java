@@ -40,7 +40,8 @@ final class GroupRules {
             command.membership(),
             group.offsets(),
             state.runningTimeMs,
-            GroupProtectionRules.addSubscriptions(state, group, command)),
+            GroupProtectionRules.addSubscriptions(state, group, command),
+            group.stagedOffsets()),
         version);
   }
 
@@ -78,8 +79,10 @@ final class GroupRules {
     }
     return storeGroup(
         state,
-        group.withOffsets(
-            group.getOffsetTable().withOffsets(OffsetTable.copyOf(offsets)), state.runningTimeMs),
+        TransactionRules.supersedeStagedOffsets(group, offsets.keySet(), state.version + 1)
+            .withOffsets(
+                group.getOffsetTable().withOffsets(OffsetTable.copyOf(offsets)),
+                state.runningTimeMs),
         0);
   }
 
@@ -114,7 +117,9 @@ final class GroupRules {
         changed = GroupProtectionRules.removeSubscription(changed, stream);
       }
     }
-    state.putGroup(changed);
+    state.putGroup(
+        TransactionRules.supersedeStagedOffsets(
+            changed, Set.copyOf(command.shardIds()), state.version + 1));
     return CommandResult.OK;
   }
 
@@ -164,7 +169,7 @@ final class GroupRules {
     }
   }
 
-  private static GroupInfo getOrCreateGroup(ControllerState state, String groupId) {
+  static GroupInfo getOrCreateGroup(ControllerState state, String groupId) {
     GroupInfo group = state.getGroup(groupId);
     return group == null
         ? GroupInfo.createEmpty(groupId)
@@ -172,8 +177,7 @@ final class GroupRules {
         : group;
   }
 
-  private static CommandResult storeGroup(
-      ControllerState state, GroupInfo group, long resultValue) {
+  static CommandResult storeGroup(ControllerState state, GroupInfo group, long resultValue) {
     if (state.getGroupCount() >= MAX_GROUPS && state.getGroup(group.groupId()) == null) {
       return CommandResult.createFailure(
           Status.LIMIT_EXCEEDED, "the cluster already has " + MAX_GROUPS + " groups");

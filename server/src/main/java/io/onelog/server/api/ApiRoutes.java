@@ -20,6 +20,7 @@ public final class ApiRoutes {
     new CredentialRoutes(context).addRoutes(routes);
     new StreamRoutes(context).addRoutes(routes);
     new GroupRoutes(context).addRoutes(routes);
+    new TransactionRoutes(context).addRoutes(routes);
     new SessionRoutes(context).addRoutes(routes);
     new SessionListRoutes(context).addRoutes(routes);
     new PublishRoutes(context).addRoutes(routes);

@@ -14,6 +14,7 @@ import io.onelog.storage.disk.LocalFileSystem;
 import io.onelog.stream.client.PublishConfig;
 import io.onelog.stream.server.StreamServiceConfig;
 import io.onelog.tiering.TieringServiceConfig;
+import io.onelog.transaction.server.TransactionConfig;
 import io.onelog.transport.Messenger;
 import io.onelog.transport.TransportConfig;
 import java.time.Duration;
@@ -30,6 +31,7 @@ public record ModuleConfigs(
     ReplicationConfig replication,
     StreamServiceConfig stream,
     TieringServiceConfig tiering,
+    TransactionConfig transaction,
     PublishConfig publish,
     SessionConfig session,
     MqttConfig mqtt,
@@ -154,6 +156,7 @@ public record ModuleConfigs(
         ReplicationConfig.DEFAULT,
         StreamServiceConfig.DEFAULT,
         TieringServiceConfig.DEFAULT,
+        TransactionConfig.DEFAULT,
         PublishConfig.DEFAULT,
         SessionConfig.DEFAULT,
         mqtt,

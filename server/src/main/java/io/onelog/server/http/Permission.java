@@ -32,6 +32,8 @@ public enum Permission {
   MANAGE_STREAM(AccessOperation.MANAGE, Resource.STREAM),
   /** Deleting a group, and changing its offsets. */
   MANAGE_GROUP(AccessOperation.MANAGE, Resource.GROUP),
+  /** Aborting a transaction. */
+  MANAGE_TRANSACTION(AccessOperation.MANAGE, Resource.TRANSACTION),
   /** A device's connection, session and credential, without payloads. */
   DESCRIBE_CLIENT(AccessOperation.DESCRIBE, Resource.CLIENT),
   /** Disconnecting a device, deleting its session, and changing its credential. */

@@ -4,7 +4,6 @@ import static io.onelog.core.codec.ClusterVersion.V3;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.onelog.core.ShardId;
-import io.onelog.core.codec.ProtocolConstant;
 import io.onelog.core.codec.Since;
 import io.onelog.core.codec.TypeId;
 import io.onelog.metadata.ClusterMetadata;
@@ -34,14 +33,10 @@ public record TransactionCheck(
     boolean addsShard)
     implements Message {
 
-  @Since(V3)
-  @ProtocolConstant
-  public static final int COORDINATOR_STREAM_ID = StreamKind.FIRST_RESERVED_ID + 3;
-
   /** Returns the shard that coordinates {@code transactionalId}, or null if none exists yet. */
   public static @Nullable ShardId findCoordinatorShard(
       ClusterMetadata metadata, String transactionalId) {
-    StreamInfo stream = metadata.getStream(COORDINATOR_STREAM_ID);
+    StreamInfo stream = metadata.getStream(StreamKind.TRANSACTIONS_ID);
     if (stream == null) {
       return null;
     }

@@ -40,6 +40,15 @@ public record KafkaClients(LocalCluster cluster) {
         new StringSerializer());
   }
 
+  /** Creates a producer on which {@code initTransactions} has yet to be called. */
+  public static KafkaProducer<String, String> createTransactionalProducer(
+      String servers, String transactionalId) {
+    return new KafkaProducer<>(
+        Map.of("bootstrap.servers", servers, "transactional.id", transactionalId),
+        new StringSerializer(),
+        new StringSerializer());
+  }
+
   /** Creates a consumer that starts at the earliest offset and commits only on request. */
   public KafkaConsumer<String, String> createConsumer(String groupId) {
     return new KafkaConsumer<>(

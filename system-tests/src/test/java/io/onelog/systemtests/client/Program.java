@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
 
@@ -76,6 +77,18 @@ public final class Program implements AutoCloseable {
   public void writeLine(String line) throws IOException {
     process.getOutputStream().write((line + "\n").getBytes(UTF_8));
     process.getOutputStream().flush();
+  }
+
+  /** Sends {@code signal}, such as STOP or CONT. */
+  public void sendSignal(String signal) throws IOException, InterruptedException {
+    Process kill =
+        new ProcessBuilder("sh", "-c", "kill -s %s %d".formatted(signal, process.pid())).start();
+    assertThat(kill.waitFor()).as("exit code of kill -s %s for `%s`", signal, commandLine).isZero();
+  }
+
+  /** Replaces {@code file} with the standard error so far. */
+  public void saveErrors(Path file) throws IOException {
+    Files.copy(errorFile, file, StandardCopyOption.REPLACE_EXISTING);
   }
 
   public void closeInput() throws IOException {

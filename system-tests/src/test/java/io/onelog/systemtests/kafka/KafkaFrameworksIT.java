@@ -7,13 +7,8 @@ import io.onelog.systemtests.client.KafkaClients;
 import io.onelog.systemtests.client.Program;
 import io.onelog.systemtests.cluster.LocalCluster;
 import java.io.IOException;
-import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -219,21 +214,7 @@ class KafkaFrameworksIT {
         {"connector.class": "FileStreamSink", "topics": "readings", "file": "%s"}
         """
             .formatted(archive);
-    HttpRequest request =
-        HttpRequest.newBuilder(
-                URI.create("http://127.0.0.1:" + port + "/connectors/archiver/config"))
-            .header("Content-Type", "application/json")
-            .PUT(HttpRequest.BodyPublishers.ofString(settings))
-            .build();
-    try (HttpClient client = HttpClient.newHttpClient()) {
-      await()
-          .atMost(LocalCluster.TIMEOUT)
-          .ignoreException(ConnectException.class)
-          .untilAsserted(
-              () ->
-                  assertThat(client.send(request, HttpResponse.BodyHandlers.ofString()).body())
-                      .contains("\"tasks\""));
-    }
+    Programs.createConnector(port, "archiver", settings);
   }
 
   private void assertArchived(Path archive, String prefix) throws Exception {

@@ -1,10 +1,15 @@
 package io.onelog.systemtests.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.onelog.systemtests.client.KafkaClients;
 import io.onelog.systemtests.client.Program;
 import io.onelog.systemtests.cluster.LocalCluster;
 import java.util.Map;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.errors.ProducerFencedException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -16,6 +21,7 @@ class KafkaToolsIT {
       new LocalCluster(0, Map.of("ONELOG_TUNING_KAFKA_TOPICS_MQTT_ENABLED", "false"));
 
   private static final String GROUPS_TOOL = "consumer.group.ConsumerGroupCommand";
+  private static final String TRANSACTIONS_TOOL = "TransactionsCommand";
 
   @Test
   void shouldAdministerTopicAndItsSettings() throws Exception {
@@ -52,6 +58,51 @@ class KafkaToolsIT {
     assertThat(runTool(GROUPS_TOOL, "--group perf --describe"))
         .containsPattern("perf +commands +0 +0 +");
     assertThat(runTool(GROUPS_TOOL, "--group perf --delete")).contains("successful");
+  }
+
+  @Test
+  void shouldListDescribeAndAbortTransactionsWithBothTools() throws Exception {
+    try (var producer =
+        KafkaClients.createTransactionalProducer(CLUSTER.getBootstrapServers(), "stuck")) {
+      beginTransaction(producer);
+
+      assertThat(runTool(TRANSACTIONS_TOOL, "list"))
+          .containsPattern("stuck\\s+\\d\\s+\\d+\\s+Ongoing");
+      assertThat(runTool(TRANSACTIONS_TOOL, "describe --transactional-id stuck"))
+          .contains("Ongoing", "readings-0");
+      assertThat(runOnelog("transaction list")).containsPattern("stuck +Ongoing .* readings");
+      assertThat(runOnelog("transaction describe stuck")).containsPattern("readings +0");
+      runOnelog("transaction abort stuck --yes");
+
+      assertThatThrownBy(producer::commitTransaction).isInstanceOf(ProducerFencedException.class);
+    }
+    try (var producer =
+        KafkaClients.createTransactionalProducer(CLUSTER.getBootstrapServers(), "stuck")) {
+      beginTransaction(producer);
+
+      runTool(TRANSACTIONS_TOOL, "forceTerminateTransaction --transactionalId stuck");
+
+      assertThatThrownBy(producer::commitTransaction).isInstanceOf(ProducerFencedException.class);
+    }
+    assertThat(runOnelog("transaction list")).doesNotContain("stuck");
+    assertThat(runOnelog("transaction list --all")).containsPattern("stuck +Empty");
+  }
+
+  private static void beginTransaction(KafkaProducer<String, String> producer) throws Exception {
+    producer.initTransactions();
+    producer.beginTransaction();
+    producer.send(new ProducerRecord<>("readings", 0, "d1", "1")).get();
+  }
+
+  private static String runOnelog(String arguments) throws Exception {
+    return String.join(
+        "\n",
+        Program.run(
+            "%s %s %s"
+                .formatted(
+                    System.getProperty("onelog.launcher"),
+                    arguments,
+                    CLUSTER.getNode(0).formatCliOptions())));
   }
 
   private static String runTool(String className, String arguments) throws Exception {

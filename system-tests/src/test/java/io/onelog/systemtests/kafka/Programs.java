@@ -1,6 +1,15 @@
 package io.onelog.systemtests.kafka;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.onelog.systemtests.cluster.LocalCluster;
 import java.io.File;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.stream.Collectors;
@@ -48,7 +57,26 @@ final class Programs {
     return MODULE_DIRECTORY.resolve("src/test/clients/kafka").resolve(name);
   }
 
-  private static String formatJava(String classPath, String mainAndArguments) {
+  /** Waits until the Connect worker at {@code port} has accepted the JSON {@code settings}. */
+  static void createConnector(int port, String name, String settings) {
+    HttpRequest request =
+        HttpRequest.newBuilder(
+                URI.create("http://127.0.0.1:" + port + "/connectors/" + name + "/config"))
+            .header("Content-Type", "application/json")
+            .PUT(HttpRequest.BodyPublishers.ofString(settings))
+            .build();
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      await()
+          .atMost(LocalCluster.TIMEOUT)
+          .ignoreException(ConnectException.class)
+          .untilAsserted(
+              () ->
+                  assertThat(client.send(request, HttpResponse.BodyHandlers.ofString()).body())
+                      .contains("\"tasks\""));
+    }
+  }
+
+  static String formatJava(String classPath, String mainAndArguments) {
     return "%s/bin/java -Xmx384m -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2 -cp %s %s"
         .formatted(System.getProperty("java.home"), classPath, mainAndArguments);
   }

@@ -1,8 +1,10 @@
 package io.onelog.systemtests.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.onelog.core.codec.ClusterVersion;
+import io.onelog.systemtests.client.KafkaClients;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 
 class RollingUpgradeIT {
@@ -47,9 +50,12 @@ class RollingUpgradeIT {
           .contains("finalize` raises it to " + NEW_VERSION);
       assertThat(cluster.runCommand("health --json").output()).contains("upgrade_pending");
       load.ensureRunning(0, 1, 2);
+      assertThatThrownBy(() -> commitTransaction(cluster))
+          .hasStackTraceContaining("transactions need cluster version 3");
       assertThat(cluster.runSuccessfully("upgrade finalize"))
           .contains("The cluster version is " + NEW_VERSION);
 
+      commitTransaction(cluster);
       cluster.runSuccessfully("node reserve-stop 0 --wait");
       killAndRestartNode(cluster, load, NEW_BUILD, 1);
       assertThat(cluster.fetchDocument(1, "/v1/membership").get("stop_leases")).hasToString("[0]");
@@ -60,6 +66,16 @@ class RollingUpgradeIT {
       cluster.runSuccessfully("node reserve-stop 2 --wait");
 
       assertThat(load.finishAndAudit()).containsPattern("Devices: +[1-9][0-9,]* disconnects");
+    }
+  }
+
+  private static void commitTransaction(OperatedCluster cluster) {
+    try (var producer =
+        KafkaClients.createTransactionalProducer(cluster.getKafkaAddress(0), "billing")) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      var _ = producer.send(new ProducerRecord<>("mqtt", "bills/1", "1"));
+      producer.commitTransaction();
     }
   }
 

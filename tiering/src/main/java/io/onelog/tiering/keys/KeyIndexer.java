@@ -121,7 +121,7 @@ public final class KeyIndexer {
     }
     StreamInfo stream = metadataView.getMetadata().getStream(shardId.streamId());
     ShardDirectory directory = ShardDirectory.find(metadataView.getMetadata(), shardId);
-    if (stream != null && !stream.holdsSessions() && directory != null) {
+    if (stream != null && !stream.isInternal() && directory != null) {
       indexes.put(shardId, new ShardKeyIndex(loop, files, replica, directory));
     }
   }

@@ -1,6 +1,7 @@
 package io.onelog.stream.server.shard;
 
 import io.onelog.core.loop.Cancellable;
+import io.onelog.metadata.StreamKind;
 import io.onelog.replication.Replica;
 import io.onelog.stream.protocol.TransactionCheck;
 import io.onelog.stream.protocol.TransactionalWrite;
@@ -62,7 +63,7 @@ final class OrphanDetector {
 
   private void checkTransaction(OpenTransaction open) {
     // A leader's metadata is at least as new as that with which the transaction was opened.
-    if (context.view().getMetadata().getStream(TransactionCheck.COORDINATOR_STREAM_ID) == null) {
+    if (context.view().getMetadata().getStream(StreamKind.TRANSACTIONS_ID) == null) {
       abortIfOpen(open);
       return;
     }

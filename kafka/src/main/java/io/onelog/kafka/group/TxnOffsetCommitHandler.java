@@ -1,0 +1,162 @@
+package io.onelog.kafka.group;
+
+import io.onelog.core.loop.EventLoop;
+import io.onelog.kafka.protocol.ApiRegistry;
+import io.onelog.kafka.protocol.KafkaCloseReason;
+import io.onelog.kafka.protocol.KafkaRequest;
+import io.onelog.kafka.transaction.TransactionErrors;
+import io.onelog.transaction.client.TransactionClient;
+import io.onelog.transaction.protocol.CoordinatorOperation;
+import io.onelog.transaction.protocol.CoordinatorResult;
+import io.onelog.transaction.protocol.ProducerEpoch;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitResponseData;
+import org.apache.kafka.common.message.TxnOffsetCommitResponseData.TxnOffsetCommitResponsePartition;
+import org.apache.kafka.common.message.TxnOffsetCommitResponseData.TxnOffsetCommitResponseTopic;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+
+/**
+ * Serves TxnOffsetCommit. It checks the member, and the transaction's coordinator then has the
+ * controller stage the offsets, so that they cannot arrive there after the transaction's end.
+ */
+final class TxnOffsetCommitHandler {
+  private static final int FIRST_VERSION_THAT_ADDS_GROUP = 5;
+
+  private final GroupCoordinator coordinator;
+  private final OffsetCommitHandler parser;
+  private final TransactionClient transactions;
+  private final EventLoop loop;
+
+  TxnOffsetCommitHandler(
+      GroupCoordinator coordinator,
+      OffsetCommitHandler parser,
+      TransactionClient transactions,
+      EventLoop loop) {
+    this.coordinator = coordinator;
+    this.parser = parser;
+    this.transactions = transactions;
+    this.loop = loop;
+  }
+
+  void registerApis(ApiRegistry registry) {
+    registry.register(
+        TxnOffsetCommitRequestData.class, 5, ApiKeys.TXN_OFFSET_COMMIT, this::handleCommit);
+  }
+
+  private void handleCommit(KafkaRequest request, TxnOffsetCommitRequestData body) {
+    OffsetCommitRequestData commit = toOffsetCommit(body);
+    OffsetCommitHandler.ParsedCommit parsed =
+        parser.parseCommit(
+            commit, request.getClientState().createCommitOrigin(body.generationIdOrMemberEpoch()));
+    Consumer<Errors> responder =
+        error ->
+            request.respond(
+                toResponse(
+                    parsed
+                        .responseFactory()
+                        .apply(
+                            error == Errors.STALE_MEMBER_EPOCH
+                                ? Errors.ILLEGAL_GENERATION
+                                : error)));
+    Errors error = checkMember(commit);
+    if (error != Errors.NONE || parsed.offsets().isEmpty()) {
+      coordinator.confirmError(body.groupId(), error, responder);
+      return;
+    }
+    CoordinatedGroup group = coordinator.loadGroup(body.groupId());
+    transactions.submitOperation(
+        new CoordinatorOperation.StageOffsets(
+            body.transactionalId(),
+            new ProducerEpoch(body.producerId(), body.producerEpoch()),
+            body.groupId(),
+            request.getVersion() >= FIRST_VERSION_THAT_ADDS_GROUP,
+            namesMember(commit) ? group.getCommitGeneration(commit) : -1,
+            parsed.offsets()),
+        result -> handleResult(request, result, group, responder));
+  }
+
+  private void handleResult(
+      KafkaRequest request,
+      CoordinatorResult result,
+      CoordinatedGroup group,
+      Consumer<Errors> responder) {
+    if (result.status() == CoordinatorResult.Status.SUPERSEDED) {
+      // An error would be retried on this connection. A live client retries on a new one.
+      request.closeConnection(
+          KafkaCloseReason.SUPERSEDED_COMMIT, "another connection has since sent greater offsets");
+      return;
+    }
+    if (result.status() == CoordinatorResult.Status.UNAVAILABLE) {
+      request.getClientState().replaceConnectionId(loop.getRandom().nextLong());
+    }
+    // The epoch of a consumer group may rise without affecting the member, which should retry.
+    responder.accept(
+        result.status() == CoordinatorResult.Status.STALE_GENERATION
+                && group instanceof ConsumerGroup
+            ? Errors.COORDINATOR_LOAD_IN_PROGRESS
+            : TransactionErrors.toError(result, ApiKeys.TXN_OFFSET_COMMIT, request.getVersion()));
+  }
+
+  /** As in Kafka, a producer need not name a member, and a rebalance does not refuse its commit. */
+  private Errors checkMember(OffsetCommitRequestData commit) {
+    if (!GroupCoordinator.isValidGroupId(commit.groupId())) {
+      return Errors.INVALID_GROUP_ID;
+    }
+    Errors error = coordinator.checkWritable(commit.groupId());
+    if (error == Errors.NONE && namesMember(commit)) {
+      error = coordinator.loadGroup(commit.groupId()).checkCommit(commit);
+    }
+    return error == Errors.REBALANCE_IN_PROGRESS ? Errors.NONE : error;
+  }
+
+  private static boolean namesMember(OffsetCommitRequestData commit) {
+    return commit.generationIdOrMemberEpoch() >= 0
+        || !commit.memberId().isEmpty()
+        || commit.groupInstanceId() != null;
+  }
+
+  private static OffsetCommitRequestData toOffsetCommit(TxnOffsetCommitRequestData body) {
+    OffsetCommitRequestData commit =
+        new OffsetCommitRequestData()
+            .setGroupId(body.groupId())
+            .setGenerationIdOrMemberEpoch(body.generationIdOrMemberEpoch())
+            .setMemberId(body.memberId())
+            .setGroupInstanceId(body.groupInstanceId());
+    for (var topic : body.topics()) {
+      OffsetCommitRequestTopic copy = new OffsetCommitRequestTopic().setName(topic.name());
+      commit.topics().add(copy);
+      for (var partition : topic.partitions()) {
+        copy.partitions()
+            .add(
+                new OffsetCommitRequestPartition()
+                    .setPartitionIndex(partition.partitionIndex())
+                    .setCommittedOffset(partition.committedOffset())
+                    .setCommittedLeaderEpoch(partition.committedLeaderEpoch())
+                    .setCommittedMetadata(partition.committedMetadata()));
+      }
+    }
+    return commit;
+  }
+
+  private static TxnOffsetCommitResponseData toResponse(OffsetCommitResponseData committed) {
+    TxnOffsetCommitResponseData response = new TxnOffsetCommitResponseData();
+    for (var topic : committed.topics()) {
+      TxnOffsetCommitResponseTopic copy = new TxnOffsetCommitResponseTopic().setName(topic.name());
+      response.topics().add(copy);
+      for (var partition : topic.partitions()) {
+        copy.partitions()
+            .add(
+                new TxnOffsetCommitResponsePartition()
+                    .setPartitionIndex(partition.partitionIndex())
+                    .setErrorCode(partition.errorCode()));
+      }
+    }
+    return response;
+  }
+}

@@ -1,0 +1,103 @@
+package io.onelog.server.api;
+
+import io.onelog.core.ShardId;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.StreamKind;
+import io.onelog.server.http.ApiException;
+import io.onelog.server.http.ApiException.Code;
+import io.onelog.server.http.ApiRequest;
+import io.onelog.server.http.Permission;
+import io.onelog.server.http.Routes;
+import io.onelog.transaction.client.TransactionClient;
+import io.onelog.transaction.protocol.CoordinatorOperation;
+import io.onelog.transaction.protocol.CoordinatorResult;
+import io.onelog.transaction.protocol.TransactionState;
+import io.onelog.transaction.protocol.TransactionalId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** Kafka's transactional ids. */
+final class TransactionRoutes {
+  private final ApiContext context;
+
+  TransactionRoutes(ApiContext context) {
+    this.context = context;
+  }
+
+  void addRoutes(Routes routes) {
+    routes.addRoute("GET", "/v1/transactions", Permission.DESCRIBE_CLUSTER, this::listIds);
+    routes.addRoute(
+        "GET",
+        "/v1/transactions/{id}",
+        Permission.DESCRIBE_CLUSTER,
+        request -> describeId(fetchId(request.getPathParameter("id"))));
+    routes.addRoute(
+        "POST", "/v1/transactions/{id}/abort", Permission.AUTHENTICATED, this::abortTransaction);
+  }
+
+  private TransactionView.Listing listIds(ApiRequest request) {
+    request.checkQueryParameterNames(List.of("all"));
+    boolean includesIdle = request.getBooleanQueryParameter("all").orElse(false);
+    ClusterMetadata metadata = context.fetchCurrentMetadata();
+    List<ShardId> shardIds = new ArrayList<>();
+    StreamInfo stream = metadata.getStream(StreamKind.TRANSACTIONS_ID);
+    if (stream != null) {
+      stream.forEachShard((shardId, _) -> shardIds.add(shardId));
+    }
+    CoordinatorResult result =
+        callCoordinators(
+            (client, callback) ->
+                client.listIds(shardIds, id -> includesIdle || id.getState().isActive(), callback));
+    long nowMs = context.mainLoop().getClock().getElapsedMillis();
+    return new TransactionView.Listing(
+        result.ids().stream().map(id -> TransactionView.describeId(id, metadata, nowMs)).toList());
+  }
+
+  private TransactionView abortTransaction(ApiRequest request) {
+    TransactionalId id = fetchId(request.getAuthorizedName("id", Permission.MANAGE_TRANSACTION));
+    CoordinatorOperation abort =
+        new CoordinatorOperation.AbortTransaction(id.name(), id.transaction().number());
+    if (id.getState() != TransactionState.ONGOING
+        || !callCoordinators((client, callback) -> client.submitOperation(abort, callback))
+            .isOk()) {
+      throw new ApiException(
+          Code.CONFLICT,
+          "the transaction of '" + id.name() + "' is not ongoing, or has ended meanwhile");
+    }
+    return describeId(fetchId(id.name()));
+  }
+
+  private TransactionalId fetchId(String name) {
+    CoordinatorOperation describe = new CoordinatorOperation.DescribeId(name);
+    List<TransactionalId> ids =
+        context.fetchCurrentMetadata().getStream(StreamKind.TRANSACTIONS_ID) == null
+            ? List.of()
+            : callCoordinators((client, callback) -> client.submitOperation(describe, callback))
+                .ids();
+    if (ids.isEmpty()) {
+      throw new ApiException(Code.NOT_FOUND, "transactional id '" + name + "' does not exist");
+    }
+    return ids.getFirst();
+  }
+
+  private TransactionView describeId(TransactionalId id) {
+    return TransactionView.describeId(
+        id, context.mainLoop().getMetadata(), context.mainLoop().getClock().getElapsedMillis());
+  }
+
+  private CoordinatorResult callCoordinators(
+      BiConsumer<TransactionClient, Consumer<CoordinatorResult>> call) {
+    CoordinatorResult result =
+        context
+            .mainLoop()
+            .awaitResult(callback -> call.accept(context.node().getTransactionClient(), callback));
+    if (result.status() == CoordinatorResult.Status.UNAVAILABLE) {
+      throw new ApiException(
+          Code.UNAVAILABLE, "a transaction coordinator has not answered; see `onelog health`");
+    }
+    return result;
+  }
+}

@@ -1,0 +1,43 @@
+package io.onelog.server.api;
+
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.transaction.protocol.Transaction;
+import io.onelog.transaction.protocol.TransactionalId;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A transactional id in {@code GET /v1/transactions}.
+ *
+ * @param state as Kafka names it
+ * @param ageMs since the transaction began; null unless it is active
+ * @param partitions by stream name
+ */
+public record TransactionView(
+    String id,
+    String state,
+    long producerId,
+    int producerEpoch,
+    int timeoutMs,
+    @Nullable Long ageMs,
+    Map<String, List<Integer>> partitions,
+    List<String> groups) {
+  /** The body of {@code GET /v1/transactions}. */
+  public record Listing(List<TransactionView> transactions) {}
+
+  static TransactionView describeId(TransactionalId id, ClusterMetadata metadata, long nowMs) {
+    Transaction transaction = id.transaction();
+    return new TransactionView(
+        id.name(),
+        id.getState().getKafkaName(),
+        id.producer().producerId(),
+        id.producer().epoch(),
+        id.timeoutMs(),
+        id.getState().isActive()
+            ? Long.valueOf(Math.max(0, nowMs - transaction.startedAtMs()))
+            : null,
+        transaction.listPartitions(metadata),
+        transaction.groupIds());
+  }
+}

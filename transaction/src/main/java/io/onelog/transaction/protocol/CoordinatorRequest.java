@@ -1,0 +1,25 @@
+package io.onelog.transaction.protocol;
+
+import static io.onelog.core.codec.ClusterVersion.V3;
+
+import io.onelog.core.ShardId;
+import io.onelog.core.codec.Since;
+import io.onelog.core.codec.TypeId;
+import io.onelog.transport.Message;
+
+/**
+ * Goes from a node's main loop to the leader of a coordinator shard.
+ *
+ * @param leaderEpoch any other leader refuses the request, so a copy that was sent before a
+ *     failover cannot follow its repetition
+ */
+@Since(V3)
+@TypeId(1903)
+public record CoordinatorRequest(
+    long requestId, ShardId shardId, int leaderEpoch, CoordinatorOperation operation)
+    implements Message {
+  /** Goes to the request's sender. */
+  @Since(V3)
+  @TypeId(1904)
+  public record Reply(long requestId, CoordinatorResult result) implements Message {}
+}

@@ -1,0 +1,160 @@
+package io.onelog.transaction.server;
+
+import static io.onelog.core.codec.ClusterVersion.V3;
+
+import io.onelog.core.codec.FormatHeader;
+import io.onelog.core.codec.RecordCodec;
+import io.onelog.core.codec.Since;
+import io.onelog.core.codec.TypeId;
+import io.onelog.core.codec.VersionGate;
+import io.onelog.core.codec.WireReader;
+import io.onelog.core.codec.WireWriter;
+import io.onelog.metadata.capacity.StateBudget;
+import io.onelog.replication.SlicedTask;
+import io.onelog.transaction.protocol.TransactionalId;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The transactional ids of one shard. A log entry and a snapshot have the same format: a header,
+ * then {@link Row}s, each of which replaces all that is known about its id.
+ */
+final class IdTable {
+  @Since(V3)
+  private static final FormatHeader HEADER = new FormatHeader(1, 1);
+
+  private static final RecordCodec<Row> ROW_CODEC = RecordCodec.of(Row.class);
+
+  /** One change of the table. */
+  sealed interface Row {
+    @Since(V3)
+    @TypeId(1)
+    record Put(TransactionalId id) implements Row {}
+
+    @Since(V3)
+    @TypeId(2)
+    record Remove(String name) implements Row {}
+  }
+
+  private final VersionGate versionGate;
+  private final StateBudget.Account account;
+  private final NavigableMap<String, TransactionalId> idsByName = new TreeMap<>();
+  private final Map<String, TransactionalId> activeIdsByName = new TreeMap<>();
+  private final NavigableSet<TransactionalId> idleIds =
+      new TreeSet<>(
+          Comparator.comparingLong(TransactionalId::updatedAtMs)
+              .thenComparing(TransactionalId::name));
+  private long sizeBytes;
+
+  IdTable(VersionGate versionGate, StateBudget.Account account) {
+    this.versionGate = versionGate;
+    this.account = account;
+  }
+
+  StateBudget.Account getAccount() {
+    return account;
+  }
+
+  @Nullable TransactionalId getId(String name) {
+    return idsByName.get(name);
+  }
+
+  Collection<TransactionalId> getIdsAfter(String name) {
+    return idsByName.tailMap(name, false).values();
+  }
+
+  List<TransactionalId> listActiveIds() {
+    return List.copyOf(activeIdsByName.values());
+  }
+
+  @Nullable TransactionalId findLongestIdleId() {
+    return idleIds.isEmpty() ? null : idleIds.first();
+  }
+
+  void putId(TransactionalId id) {
+    removeId(id.name());
+    idsByName.put(id.name(), id);
+    if (id.getState().isActive()) {
+      activeIdsByName.put(id.name(), id);
+    } else {
+      idleIds.add(id);
+    }
+    addBytes(id.measureBytes());
+  }
+
+  void removeId(String name) {
+    TransactionalId removed = idsByName.remove(name);
+    if (removed != null) {
+      activeIdsByName.remove(name);
+      idleIds.remove(removed);
+      addBytes(-removed.measureBytes());
+    }
+  }
+
+  private void addBytes(long deltaBytes) {
+    sizeBytes += deltaBytes;
+    account.setUsedBytes(sizeBytes);
+  }
+
+  /** Returns an entry with the rows of the next {@code names}, of about {@code maxBytes}. */
+  @Since(V3)
+  ByteBuffer encodeEntry(Iterator<String> names, int maxBytes) {
+    WireWriter writer = HEADER.write(new WireWriter(), V3);
+    while (names.hasNext() && writer.getSize() < maxBytes) {
+      String name = names.next();
+      TransactionalId id = idsByName.get(name);
+      ROW_CODEC.write(writer, id == null ? new Row.Remove(name) : new Row.Put(id));
+    }
+    return ByteBuffer.wrap(writer.toByteArray());
+  }
+
+  void applyEntry(ByteBuffer state) {
+    applyRows(HEADER.read(new WireReader(state), versionGate), Integer.MAX_VALUE);
+  }
+
+  @Since(V3)
+  SlicedTask beginSnapshot(WireWriter output) {
+    Iterator<TransactionalId> ids = List.copyOf(idsByName.values()).iterator();
+    HEADER.write(output, V3);
+    return sliceBytes -> {
+      long endSize = (long) output.getSize() + sliceBytes;
+      while (ids.hasNext() && output.getSize() < endSize) {
+        ROW_CODEC.write(output, new Row.Put(ids.next()));
+      }
+      return !ids.hasNext();
+    };
+  }
+
+  SlicedTask beginRestore(@Nullable ByteBuffer snapshot) {
+    idsByName.clear();
+    activeIdsByName.clear();
+    idleIds.clear();
+    addBytes(-sizeBytes);
+    if (snapshot == null) {
+      return SlicedTask.COMPLETE;
+    }
+    WireReader reader = HEADER.read(new WireReader(snapshot), versionGate);
+    return sliceBytes -> applyRows(reader, sliceBytes);
+  }
+
+  /** Returns whether it has reached the end of {@code reader}. */
+  private boolean applyRows(WireReader reader, int maxBytes) {
+    int endRemaining = Math.max(0, reader.getBuffer().remaining() - maxBytes);
+    while (reader.getBuffer().remaining() > endRemaining) {
+      switch (ROW_CODEC.read(reader)) {
+        case Row.Put put -> putId(put.id());
+        case Row.Remove remove -> removeId(remove.name());
+      }
+    }
+    return endRemaining == 0;
+  }
+}

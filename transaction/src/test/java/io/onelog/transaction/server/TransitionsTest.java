@@ -1,0 +1,135 @@
+package io.onelog.transaction.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.core.ShardId;
+import io.onelog.transaction.protocol.CoordinatorOperation.AbortTransaction;
+import io.onelog.transaction.protocol.CoordinatorOperation.EndTransaction;
+import io.onelog.transaction.protocol.CoordinatorOperation.InitProducer;
+import io.onelog.transaction.protocol.CoordinatorResult.Status;
+import io.onelog.transaction.protocol.ProducerEpoch;
+import io.onelog.transaction.protocol.Transaction;
+import io.onelog.transaction.protocol.TransactionState;
+import io.onelog.transaction.protocol.TransactionalId;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TransitionsTest {
+  private static final String NAME = "billing";
+  private static final long SPARE_ID = 99;
+  private static final ProducerEpoch LAST_EPOCH = new ProducerEpoch(1, Short.MAX_VALUE - 1);
+  private static final ProducerEpoch ROTATED = new ProducerEpoch(SPARE_ID, 0);
+
+  private final Transitions rules = new Transitions(3, 1_000);
+
+  private static TransactionalId createIdle(ProducerEpoch producer) {
+    return new TransactionalId(
+        NAME, producer, ProducerEpoch.NONE, ProducerEpoch.NONE, 60_000, 0, Transaction.NONE);
+  }
+
+  private TransactionalId beginTransaction(TransactionalId id) {
+    return rules
+        .includeParticipants(id, id.producer(), List.of(new ShardId(1, 0)), List.of(), true)
+        .id();
+  }
+
+  private static EndTransaction createEnd(ProducerEpoch producer, boolean isCommit) {
+    return new EndTransaction(NAME, producer, isCommit, true, SPARE_ID, 0);
+  }
+
+  private static InitProducer createInit(ProducerEpoch expected) {
+    return new InitProducer(NAME, expected, 60_000, SPARE_ID);
+  }
+
+  /**
+   * The table in Kafka's TransactionCoordinator, for a repetition of the request that raised the
+   * epoch.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "true, true, OK",
+    "true, false, INVALID_STATE",
+    "false, false, OK",
+    "false, true, FENCED"
+  })
+  void shouldAnswerRepeatedEndAsKafkaDoes(boolean wasCommit, boolean isCommit, Status expected) {
+    ProducerEpoch producer = new ProducerEpoch(1, 5);
+    TransactionalId decided =
+        rules
+            .endTransaction(beginTransaction(createIdle(producer)), createEnd(producer, wasCommit))
+            .id();
+
+    for (TransactionalId id : List.of(decided, rules.completeTransaction(decided))) {
+      assertThat(rules.endTransaction(id, createEnd(producer, isCommit)))
+          .isEqualTo(new Transitions.Outcome(expected, id));
+    }
+    TransactionalId next = beginTransaction(rules.completeTransaction(decided));
+    assertThat(rules.endTransaction(next, createEnd(producer, isCommit)))
+        .isEqualTo(new Transitions.Outcome(Status.FENCED, next));
+  }
+
+  @Test
+  void shouldRotateProducerIdWhenCommitExhaustsEpochs() {
+    TransactionalId decided =
+        rules
+            .endTransaction(beginTransaction(createIdle(LAST_EPOCH)), createEnd(LAST_EPOCH, true))
+            .id();
+
+    assertThat(decided.producer()).isEqualTo(ROTATED);
+    assertThat(decided.marker()).isEqualTo(new ProducerEpoch(1, Short.MAX_VALUE));
+    assertThat(rules.endTransaction(decided, createEnd(LAST_EPOCH, true)).status())
+        .isEqualTo(Status.OK);
+  }
+
+  @Test
+  void shouldNeverGiveClientTheFinalEpoch() {
+    TransactionalId timedOut =
+        rules.completeTransaction(
+            rules.fenceProducer(beginTransaction(createIdle(LAST_EPOCH)), LAST_EPOCH));
+
+    assertThat(rules.endTransaction(timedOut, createEnd(LAST_EPOCH, false)).id().producer())
+        .isEqualTo(ROTATED);
+    for (TransactionalId id : List.of(timedOut, createIdle(LAST_EPOCH))) {
+      assertThat(rules.initProducer(id, createInit(LAST_EPOCH)).id().producer()).isEqualTo(ROTATED);
+      assertThat(rules.initProducer(id, createInit(ProducerEpoch.NONE)).id().producer())
+          .isEqualTo(ROTATED);
+    }
+  }
+
+  @Test
+  void shouldRaiseEpochOnceForRepeatedInit() {
+    ProducerEpoch producer = new ProducerEpoch(1, 5);
+    TransactionalId raised = rules.initProducer(createIdle(producer), createInit(producer)).id();
+
+    assertThat(raised.producer()).isEqualTo(new ProducerEpoch(1, 6));
+    assertThat(rules.initProducer(raised, createInit(producer)).id()).isEqualTo(raised);
+    TransactionalId ongoing = beginTransaction(raised);
+    assertThat(rules.initProducer(ongoing, createInit(producer)).id()).isEqualTo(ongoing);
+  }
+
+  @Test
+  void shouldNumberTransactionAboveThoseOfEarlierLeaders() {
+    TransactionalId idle = createIdle(new ProducerEpoch(1, 0));
+    long lostNumber = beginTransaction(idle).transaction().number();
+
+    assertThat(idle.transaction().beginNext(4, 0).number())
+        .isGreaterThan(lostNumber + Integer.MAX_VALUE);
+  }
+
+  @Test
+  void shouldAbortOnlyTheTransactionThatOperatorHasSeen() {
+    TransactionalId ongoing = beginTransaction(createIdle(new ProducerEpoch(1, 0)));
+    long number = ongoing.transaction().number();
+    TransactionalId committed =
+        rules.endTransaction(ongoing, createEnd(ongoing.producer(), true)).id();
+
+    assertThat(rules.abortTransaction(ongoing, new AbortTransaction(NAME, number - 1)).id())
+        .isEqualTo(ongoing);
+    assertThat(rules.abortTransaction(committed, new AbortTransaction(NAME, number)).status())
+        .isEqualTo(Status.INVALID_STATE);
+    assertThat(rules.abortTransaction(ongoing, new AbortTransaction(NAME, number)).id().getState())
+        .isEqualTo(TransactionState.PREPARE_ABORT);
+  }
+}
