@@ -141,13 +141,42 @@ public sealed interface Command {
       implements Command {}
 
   /**
-   * Raises the shard count of a stream that has no MQTT topics to {@code shardCount}.
+   * Raises the shard count of a stream to {@code shardCount}. If it has MQTT topics, this only
+   * makes a {@link GrowthRequest}, whose id is the result's value; {@link GrowthClient} awaits the
+   * outcome.
    *
    * @param validateOnly whether to report the outcome without changing the stream
    * @param replicas of each added shard, as in {@link CreateStream}
    */
   @TypeId(30)
   record AddShards(String name, int shardCount, boolean validateOnly, List<List<Integer>> replicas)
+      implements Command {}
+
+  /** Answers a {@link GrowthRequest} for shards that the sender leads. */
+  @Since(ClusterVersion.V3)
+  @TypeId(2000)
+  record ReportShardUsage(int streamId, long requestId, List<ShardUsage> shards)
+      implements Command {}
+
+  /**
+   * One shard's part of {@link ReportShardUsage}.
+   *
+   * @param hasDeviceState whether the shard has, or is about to get, a publish or a retained
+   *     message
+   * @param hasProducerBatches whether a Kafka producer has ever written to it
+   */
+  @Since(ClusterVersion.V3)
+  record ShardUsage(
+      int shardIndex, int leaderEpoch, boolean hasDeviceState, boolean hasProducerBatches) {}
+
+  /**
+   * Moves the keys of a parent's children to them. The sender leads the parent in {@code
+   * leaderEpoch}, has accepted no publish since {@code endOffset}, and has seen each child commit
+   * its inherited state.
+   */
+  @Since(ClusterVersion.V3)
+  @TypeId(2001)
+  record CompleteHandoff(ShardId parent, int leaderEpoch, int shardCount, long endOffset)
       implements Command {}
 
   /** Adds streams to the {@link ReadIntent} of each session shard index. */

@@ -2,7 +2,9 @@ package io.onelog.metadata;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.AddedIn;
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.FollowsRemoved;
+import io.onelog.core.codec.Since;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.BiConsumer;
@@ -14,11 +16,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id never reused within a cluster
  * @param uuid the Kafka topic id
- * @param shards by shard index; only a stream without MQTT topics can get more
+ * @param shards by shard index
  * @param inheritedProducerIdLimit producers with a lower id may have written to a deleted stream of
  *     this name
  * @param baseOffsets by shard index. Shards beyond this list start at 0.
  * @param seal null unless the stream is deleted
+ * @param growthSteps see {@link ShardRouting#steps}
  */
 public record StreamInfo(
     int id,
@@ -29,7 +32,9 @@ public record StreamInfo(
     @AddedIn(formatVersion = 4) long inheritedProducerIdLimit,
     @FollowsRemoved(type = int.class, firstVersion = 4, lastVersion = 5) @AddedIn(formatVersion = 6)
         List<BaseOffset> baseOffsets,
-    @AddedIn(formatVersion = 6) @Nullable StreamSeal seal) {
+    @AddedIn(formatVersion = 6) @Nullable StreamSeal seal,
+    @Since(ClusterVersion.V3) List<GrowthStep> growthSteps,
+    @Since(ClusterVersion.V3) @Nullable GrowthRequest growthRequest) {
 
   /** The id of the internal stream whose shards hold MQTT sessions. Clients never see it. */
   public static final int SESSION_STREAM_ID = 0;
@@ -41,10 +46,11 @@ public record StreamInfo(
   public StreamInfo {
     shards = List.copyOf(shards);
     baseOffsets = List.copyOf(baseOffsets);
+    growthSteps = List.copyOf(growthSteps);
   }
 
   public StreamInfo(int id, UUID uuid, String name, StreamConfig config, List<ShardInfo> shards) {
-    this(id, uuid, name, config, shards, 0, List.of(), null);
+    this(id, uuid, name, config, shards, 0, List.of(), null, List.of(), null);
   }
 
   /** Applies Kafka's rule for topic names. Such a name is also a valid MQTT topic level. */
@@ -103,6 +109,15 @@ public record StreamInfo(
     return BaseOffset.findInList(baseOffsets, shardIndex);
   }
 
+  public ShardRouting getRouting() {
+    return new ShardRouting(shards.size(), growthSteps);
+  }
+
+  /** Returns the request that the controller has yet to decide, if there is one. */
+  public @Nullable GrowthRequest findOpenGrowthRequest() {
+    return growthRequest == null || growthRequest.result() != null ? null : growthRequest;
+  }
+
   public boolean isSealed() {
     return seal != null;
   }
@@ -114,21 +129,71 @@ public record StreamInfo(
 
   public StreamInfo withSeal(StreamSeal newSeal) {
     return new StreamInfo(
-        id, uuid, name, config, shards, inheritedProducerIdLimit, baseOffsets, newSeal);
+        id,
+        uuid,
+        name,
+        config,
+        shards,
+        inheritedProducerIdLimit,
+        baseOffsets,
+        newSeal,
+        growthSteps,
+        growthRequest);
   }
 
   public StreamInfo withBaseOffsets(List<BaseOffset> newBaseOffsets) {
     return new StreamInfo(
-        id, uuid, name, config, shards, inheritedProducerIdLimit, newBaseOffsets, seal);
+        id,
+        uuid,
+        name,
+        config,
+        shards,
+        inheritedProducerIdLimit,
+        newBaseOffsets,
+        seal,
+        growthSteps,
+        growthRequest);
   }
 
   public StreamInfo withConfig(StreamConfig newConfig) {
     return new StreamInfo(
-        id, uuid, name, newConfig, shards, inheritedProducerIdLimit, baseOffsets, seal);
+        id,
+        uuid,
+        name,
+        newConfig,
+        shards,
+        inheritedProducerIdLimit,
+        baseOffsets,
+        seal,
+        growthSteps,
+        growthRequest);
   }
 
   public StreamInfo withShards(List<ShardInfo> newShards) {
     return new StreamInfo(
-        id, uuid, name, config, newShards, inheritedProducerIdLimit, baseOffsets, seal);
+        id,
+        uuid,
+        name,
+        config,
+        newShards,
+        inheritedProducerIdLimit,
+        baseOffsets,
+        seal,
+        growthSteps,
+        growthRequest);
+  }
+
+  public StreamInfo withGrowth(List<GrowthStep> newSteps, @Nullable GrowthRequest newRequest) {
+    return new StreamInfo(
+        id,
+        uuid,
+        name,
+        config,
+        shards,
+        inheritedProducerIdLimit,
+        baseOffsets,
+        seal,
+        newSteps,
+        newRequest);
   }
 }

@@ -164,6 +164,13 @@ final class InboundPublisher implements PublishListener {
     if (isDurableQos2 && !getOrCreateQos2().isShardUsed(shard)) {
       return openShard(shard, publication);
     }
+    if (isDurableQos2 && publication.getPendingChildIndex() != Publication.NO_CHILD) {
+      // The key is about to move, and the publish may have to follow it.
+      ShardId child = new ShardId(shard.streamId(), publication.getPendingChildIndex());
+      if (!getOrCreateQos2().isShardUsed(child)) {
+        return openShard(child, publication);
+      }
+    }
     WaitReason shardWait = checkShard(shard, packetBytes);
     if (shardWait != WaitReason.NONE) {
       return shardWait;
@@ -318,6 +325,11 @@ final class InboundPublisher implements PublishListener {
     }
   }
 
+  @Override
+  public boolean acceptMove(int packetId, ShardId shard) {
+    return getOrCreateQos2().movePacketId(packetId, shard);
+  }
+
   private Publication decodePublication(ByteBuffer packet, int packetBytes) {
     PublishDecoder decoder = context.publishDecoder;
     Publication publication = decoder.decode(output.getVersion(), packet, packetBytes);
@@ -419,7 +431,7 @@ final class InboundPublisher implements PublishListener {
   private void closeIfFenced(PublishOutcome outcome) {
     if (outcome == PublishOutcome.FENCED) {
       connection.close(CloseCause.PUBLISH_FENCED);
-    } else if (outcome == PublishOutcome.OWNERSHIP_EXPIRED) {
+    } else if (outcome == PublishOutcome.OWNERSHIP_EXPIRED || outcome == PublishOutcome.KEY_MOVED) {
       connection.close(CloseCause.SESSION_LOST);
     }
   }

@@ -42,6 +42,8 @@ final class InboundQos2 extends HeldPacketIds {
   /** Set while the first deferred packet is a PUBLISH whose first attempt is searched. */
   private @Nullable ResendProbe resendProbe;
 
+  private int moveCount;
+
   InboundQos2(
       MqttConnection connection,
       long sessionId,
@@ -122,6 +124,17 @@ final class InboundQos2 extends HeldPacketIds {
         packetId, isShardUncertain ? ANY_USED_SHARD : shard, publication.computeFingerprint());
   }
 
+  /** See {@link PublishListener#acceptMove}. */
+  boolean movePacketId(int packetId, ShardId shard) {
+    // A release that is queued behind the publish would not follow it.
+    if (findShard(packetId) == null || !isShardUsed(shard)) {
+      return false;
+    }
+    putPacketId(packetId, ANY_USED_SHARD, getFingerprint(packetId));
+    moveCount++;
+    return true;
+  }
+
   /**
    * Frees {@code packetId} of a durable session. Returns the number of outcomes that {@code
    * listener} gets with {@code token}, or {@link #NO_CAPACITY}.
@@ -170,6 +183,8 @@ final class InboundQos2 extends HeldPacketIds {
       return;
     }
     queriedShards = addShard(queriedShards, shard);
+    // A packet id that moves meanwhile is counted in the shard that has refused it.
+    int knownMoveCount = moveCount;
     connection.context.publishClient.probeHeldCount(
         shard,
         sessionId,
@@ -177,7 +192,7 @@ final class InboundQos2 extends HeldPacketIds {
         countPacketIds(shard),
         (_, outcome) -> {
           queriedShards = removeShard(queriedShards, shard);
-          if (outcome != PublishOutcome.PACKET_ID_HELD) {
+          if (outcome != PublishOutcome.PACKET_ID_HELD && moveCount == knownMoveCount) {
             inheritedShards = removeShard(inheritedShards, shard);
           }
         });

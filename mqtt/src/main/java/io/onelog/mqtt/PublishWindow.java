@@ -1,5 +1,6 @@
 package io.onelog.mqtt;
 
+import io.onelog.core.ShardId;
 import io.onelog.stream.client.PublishListener;
 import io.onelog.stream.client.PublishOutcome;
 import java.time.Duration;
@@ -117,9 +118,17 @@ final class PublishWindow {
     if (slotCount == 0) {
       return listener;
     }
-    return (token, outcome) -> {
-      listener.onComplete(token, outcome);
-      releaseSlots(slotCount);
+    return new PublishListener() {
+      @Override
+      public void onComplete(int token, PublishOutcome outcome) {
+        listener.onComplete(token, outcome);
+        releaseSlots(slotCount);
+      }
+
+      @Override
+      public boolean acceptMove(int packetId, ShardId shard) {
+        return listener.acceptMove(packetId, shard);
+      }
     };
   }
 

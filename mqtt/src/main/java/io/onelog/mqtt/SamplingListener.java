@@ -1,5 +1,6 @@
 package io.onelog.mqtt;
 
+import io.onelog.core.ShardId;
 import io.onelog.stream.client.PublishListener;
 import io.onelog.stream.client.PublishOutcome;
 import java.util.concurrent.TimeUnit;
@@ -28,5 +29,10 @@ record SamplingListener(
       context.congestion.recordLatency(nowNanos, nowNanos - startNanos);
     }
     delegate.onComplete(token, outcome);
+  }
+
+  @Override
+  public boolean acceptMove(int packetId, ShardId shard) {
+    return delegate.acceptMove(packetId, shard);
   }
 }

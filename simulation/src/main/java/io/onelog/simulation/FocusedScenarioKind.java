@@ -29,7 +29,8 @@ record FocusedScenarioKind(
           new FocusedScenarioKind(
               _ -> ClusterShape.createFixedShape().withObjectStore(), TieringScenario::new),
           new FocusedScenarioKind(ClusterShape::drawShape, LostTimelineScenario::new),
-          new FocusedScenarioKind(ClusterShape::drawShape, SparkplugOrderScenario::new));
+          new FocusedScenarioKind(ClusterShape::drawShape, SparkplugOrderScenario::new),
+          new FocusedScenarioKind(ClusterShape::drawShape, GrowthScenario::new));
 
   private static FocusedScenarioKind createSeparated(
       int storageCount, Function<Simulation, FocusedScenario> factory) {

@@ -16,6 +16,7 @@ import io.onelog.server.api.RecordView;
 import io.onelog.stream.mapping.TopicFilter;
 import java.time.Duration;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -91,8 +92,14 @@ public final class TailCommand extends ApiCommand {
           output.printResult(record, formatRecord(record));
         }
       }
+      Map<Integer, ReadPosition> nextOffsets = new TreeMap<>(page.nextOffsets());
+      for (int index = 0; shardIndex == null && index < page.shardCount(); index++) {
+        // The stream has grown, and the added shard has only later records.
+        nextOffsets.putIfAbsent(index, ReadPosition.ofOffset(0));
+      }
+      boolean isAtEnd = page.isAtEnd() && nextOffsets.size() == page.nextOffsets().size();
       if (remainingCount <= 0
-          || ((exitsAtEnd || untilMillis != null) && page.isAtEnd())
+          || ((exitsAtEnd || untilMillis != null) && isAtEnd)
           || output.isClosed()) {
         return ExitCodes.OK;
       }
@@ -101,10 +108,10 @@ public final class TailCommand extends ApiCommand {
         output.printDiagnostic("onelog: waiting for shards " + page.unavailableShards());
       }
       wasUnavailable = isUnavailable;
-      if (page.isAtEnd() || page.nextOffsets().equals(offsets)) {
+      if (isAtEnd || nextOffsets.equals(offsets)) {
         Thread.sleep(POLL_INTERVAL);
       }
-      offsets = page.nextOffsets();
+      offsets = nextOffsets;
       page = readPage(client, offsets, startOffset);
       if (page.streamId() != streamId) {
         throw new CommandException(ExitCodes.NOT_FOUND, "stream '" + stream + "' was deleted");

@@ -2,6 +2,7 @@ package io.onelog.kafka.admin;
 
 import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.metadata.Command;
+import io.onelog.metadata.CommandResult;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -11,13 +12,19 @@ final class AdminCommands {
 
   /** An isolated node refuses at once, with the code that makes a client look for another node. */
   static void submitCommand(ClusterView cluster, Command command, Consumer<AdminResult> callback) {
+    runOperation(cluster, onResult -> cluster.getClient().submit(command, onResult), callback);
+  }
+
+  /** As {@link #submitCommand}, for an {@code operation} that needs the controller. */
+  static void runOperation(
+      ClusterView cluster,
+      Consumer<Consumer<CommandResult>> operation,
+      Consumer<AdminResult> callback) {
     if (cluster.isIsolated()) {
       callback.accept(
           new AdminResult(Errors.NOT_CONTROLLER, "this node cannot reach the controller"));
     } else {
-      cluster
-          .getClient()
-          .submit(command, result -> callback.accept(AdminResult.fromCommand(result)));
+      operation.accept(result -> callback.accept(AdminResult.fromCommand(result)));
     }
   }
 }

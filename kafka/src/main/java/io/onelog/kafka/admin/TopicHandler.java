@@ -8,9 +8,11 @@ import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.metadata.ClusterSettings;
 import io.onelog.metadata.Command;
+import io.onelog.metadata.GrowthClient;
 import io.onelog.metadata.ReplicationFactor;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -37,6 +39,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves CreateTopics, DeleteTopics and CreatePartitions. */
 public final class TopicHandler {
+  /** Some clients send a timeout of 0, and still expect the decision. */
+  private static final int MIN_GROWTH_WAIT_MS = 5_000;
+
+  private static final int MAX_GROWTH_WAIT_MS = 60_000;
+
   /** The topic setting that holds the MQTT topic template. */
   public static final String TEMPLATE_KEY = "mqtt.topic.template";
 
@@ -242,9 +249,15 @@ public final class TopicHandler {
           topic.assignments() == null
               ? List.of()
               : topic.assignments().stream().map(CreatePartitionsAssignment::brokerIds).toList();
-      AdminCommands.submitCommand(
+      Command.AddShards command =
+          new Command.AddShards(topic.name(), topic.count(), body.validateOnly(), replicas);
+      Duration timeout =
+          Duration.ofMillis(Math.clamp(body.timeoutMs(), MIN_GROWTH_WAIT_MS, MAX_GROWTH_WAIT_MS));
+      AdminCommands.runOperation(
           cluster,
-          new Command.AddShards(topic.name(), topic.count(), body.validateOnly(), replicas),
+          onResult ->
+              GrowthClient.addShards(
+                  cluster.getLoop(), cluster.getClient(), command, timeout, onResult),
           callback);
     }
     completion.seal();

@@ -1,8 +1,10 @@
 package io.onelog.kafka.cluster;
 
+import io.onelog.core.ShardId;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.metadata.Command;
+import io.onelog.metadata.GroupOrder;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.NodeInfo;
@@ -85,6 +87,10 @@ public final class ClusterView extends TopicDirectory {
         stream.uuid().getMostSignificantBits(), stream.uuid().getLeastSignificantBits());
   }
 
+  public EventLoop getLoop() {
+    return loop;
+  }
+
   public MetadataClient getClient() {
     return client;
   }
@@ -96,6 +102,15 @@ public final class ClusterView extends TopicDirectory {
   /** Returns whether this boot has registered. Until then it knows no group and no end of a log. */
   public boolean isRegistered() {
     return client.getIncarnation() > 0;
+  }
+
+  /** See {@link GroupOrder#mustWait}. Before this boot has registered, every group may have to. */
+  public boolean mustWaitForParent(ShardId shardId, long offset) {
+    StreamInfo stream = getMetadata().getStream(shardId.streamId());
+    return stream != null
+        && GroupOrder.isReservedOffset(stream, shardId.index(), offset)
+        && (!isRegistered()
+            || GroupOrder.mustWait(client.getGroups(), stream, shardId.index(), offset));
   }
 
   public void checkControllerContact() {

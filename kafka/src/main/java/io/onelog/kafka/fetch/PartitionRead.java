@@ -244,6 +244,11 @@ final class PartitionRead implements StreamedRecords {
                 ? granted.getRecords()
                 : VisibleRecords.ofIsolated(
                     granted.replica(), new ReadIsolation.Stable(aborted::addTransaction));
+        if (reader.shards().getCluster().mustWaitForParent(shardId, startOffset)) {
+          confirmation = checkConfirmation(reader.confirmations(), granted);
+          status = Status.WAITING;
+          return;
+        }
         skipToBaseOffset(reader, granted.replica());
         if (tryRedirect(reader.shards(), granted)) {
           return;

@@ -104,9 +104,7 @@ final class OffsetFetchHandler {
         CommittedOffset offset =
             shardId == null
                 ? NO_OFFSET
-                : offsets
-                    .getOrDefault(shardId, NO_OFFSET)
-                    .raiseToBase(cluster.getMetadata().getBaseOffset(shardId));
+                : raiseToBase(shardId, offsets.getOrDefault(shardId, NO_OFFSET));
         topicResult.partitions().add(describeOffset(index, offset));
       }
     }
@@ -123,6 +121,13 @@ final class OffsetFetchHandler {
       }
     }
     return result;
+  }
+
+  /** A waiting offset stays, because it identifies the group's fetches. */
+  private CommittedOffset raiseToBase(ShardId shardId, CommittedOffset offset) {
+    return cluster.mustWaitForParent(shardId, offset.offset())
+        ? offset
+        : offset.raiseToBase(cluster.getMetadata().getBaseOffset(shardId));
   }
 
   /** Returns the distinct partitions of {@code query}; if it names none, all that have offsets. */

@@ -207,12 +207,12 @@ class TopicAdministrationTest {
   }
 
   @Test
-  void shouldAddPartitionsOnlyToTopicWithoutMqttTopics() {
+  void shouldAddPartitionsExceptToCatchAllTopic() {
     CreatableTopic topic = describeNewTopic();
     topic.configs().add(new CreatableTopicConfig().setName("mqtt.topic.template").setValue("none"));
     createTopic(topic, false);
 
-    assertError(addPartitions(TOPIC, 100), Errors.POLICY_VIOLATION);
+    assertError(addPartitions("mqtt", 100), Errors.POLICY_VIOLATION);
     assertError(addPartitions(NAME, 2), Errors.INVALID_PARTITIONS);
     assertError(addPartitions(NAME, 5), Errors.NONE);
 

@@ -265,6 +265,7 @@ final class CommandChannel {
           case Command.CreateStream _,
               Command.DeleteStream _,
               Command.AddShards _,
+              Command.ReportShardUsage _,
               Command.UpdateStreamConfig _,
               Command.ChangeAccess _ ->
               SCANNING_COMMAND_COST_BYTES;

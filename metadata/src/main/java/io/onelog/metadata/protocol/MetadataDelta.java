@@ -61,7 +61,8 @@ public record MetadataDelta(
           || !previous.config().equals(stream.config())
           || stream.isSealed()
           || !previous.baseOffsets().equals(stream.baseOffsets())
-          || previous.getShardCount() != stream.getShardCount()) {
+          || !previous.getRouting().equals(stream.getRouting())
+          || !Objects.equals(previous.growthRequest(), stream.growthRequest())) {
         streams.add(stream);
         continue;
       }

@@ -235,7 +235,9 @@ public final class ControllerStateMachine {
         state.setMembership(state.getMembership().withTimeline(save.timeline()));
         yield CommandResult.OK;
       }
-      case Command.AddShards add -> StreamRules.addShards(state, add);
+      case Command.AddShards add -> GrowthRules.requestShards(state, add);
+      case Command.ReportShardUsage report -> GrowthRules.applyUsage(state, nodeId, report);
+      case Command.CompleteHandoff handoff -> GrowthRules.completeHandoff(state, nodeId, handoff);
       case Command.UpdateStreamConfig update -> StreamRules.updateConfig(state, update);
       case Command.AllocateProducerIds allocate -> allocateProducerIds(allocate.count());
       case Command.ChangeAccess access -> changeAccess(access.change());

@@ -15,7 +15,6 @@ import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TieringConfig;
 import io.onelog.metadata.TopicTemplate;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 
@@ -137,49 +136,8 @@ final class StreamRules {
     return validation;
   }
 
-  static CommandResult addShards(ControllerState state, Command.AddShards command) {
-    StreamInfo stream = state.getStreamByName(command.name());
-    if (stream == null) {
-      return CommandResult.createFailure(
-          Status.NOT_FOUND, "stream '" + command.name() + "' does not exist");
-    }
-    if (!stream.config().template().equals(TopicTemplate.NONE)) {
-      return CommandResult.createFailure(
-          Status.UNSAFE,
-          "only a stream with the MQTT template 'none' can get more shards: keys would move, and a retransmitted QoS 2 message could be stored twice");
-    }
-    CommandResult validation =
-        validateShardCount(state, stream.getShardCount(), command.shardCount());
-    int addedCount = command.shardCount() - stream.getShardCount();
-    if (validation.isOk()) {
-      validation = validateReplicas(state, addedCount, command.replicas());
-    }
-    if (validation.isOk()) {
-      validation = StateAdmission.admitAddedShards(state, stream, addedCount);
-    }
-    if (!validation.isOk()) {
-      return validation;
-    }
-    List<ShardInfo> addedShards = placeShards(state, addedCount, command.replicas());
-    validation = ReplicaCapacity.checkNewShards(state, addedShards);
-    if (validation.isOk() && !command.validateOnly()) {
-      List<ShardInfo> shards = new ArrayList<>(stream.shards());
-      ClusterMetadata metadata = state.getMetadataWithoutStreams();
-      addedShards.forEach(
-          shard ->
-              shards.add(
-                  DataLossRules.prepareAddedShard(
-                      metadata, stream.id(), shard, state.rulesVersion)));
-      state.putStream(
-          SealRules.extendBaseOffsets(state, stream, shards.size())
-              .withShards(shards)
-              .withConfig(pinIfAssigned(stream.config(), command.replicas())));
-    }
-    return validation;
-  }
-
   /** Balancing would otherwise undo the assignment. */
-  private static StreamConfig pinIfAssigned(StreamConfig config, List<List<Integer>> replicas) {
+  static StreamConfig pinIfAssigned(StreamConfig config, List<List<Integer>> replicas) {
     return replicas.isEmpty() ? config : config.withPinned(true);
   }
 
@@ -204,7 +162,7 @@ final class StreamRules {
             .toList();
   }
 
-  private static CommandResult validateReplicas(
+  static CommandResult validateReplicas(
       ControllerState state, int shardCount, List<List<Integer>> replicas) {
     if (!replicas.isEmpty() && replicas.size() != shardCount) {
       return CommandResult.createFailure(
@@ -220,8 +178,7 @@ final class StreamRules {
     return CommandResult.OK;
   }
 
-  private static CommandResult validateShardCount(
-      ControllerState state, int currentCount, int shardCount) {
+  static CommandResult validateShardCount(ControllerState state, int currentCount, int shardCount) {
     if (shardCount <= currentCount || shardCount > ClusterSettings.MAX_SHARDS_PER_STREAM) {
       return CommandResult.createFailure(
           Status.INVALID_SHARD_COUNT,
@@ -352,6 +309,8 @@ final class StreamRules {
             shards,
             state.retiredProducerIdLimit,
             state.deletedTopics.listEndOffsets(name, shards.size()),
+            null,
+            List.of(),
             null));
     GroupRules.addStream(state, requireNonNull(state.getStream(streamId)));
   }

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -116,19 +117,23 @@ public final class ClusterQueries {
    */
   <T extends QueryResult> T queryLeader(
       ShardId shardId, Query query, boolean isIdempotent, Class<T> answerType) {
-    return queryLeader(shardId, () -> query, isIdempotent, answerType);
+    return queryLeader(() -> shardId, _ -> query, isIdempotent, answerType);
   }
 
-  /** As above, with a new query for each attempt. */
+  /** As above, with a new shard and query for each attempt. */
   <T extends QueryResult> T queryLeader(
-      ShardId shardId, Supplier<Query> queryFactory, boolean isIdempotent, Class<T> answerType) {
+      Supplier<ShardId> shardSelector,
+      Function<ShardId, Query> queryFactory,
+      boolean isIdempotent,
+      Class<T> answerType) {
     long startNanos = System.nanoTime();
     while (true) {
+      ShardId shardId = shardSelector.get();
       int leaderId = mainLoop.getMetadata().getLeaderId(shardId);
       QueryResult answer =
           leaderId == ShardInfo.NO_NODE
               ? NO_LEADER
-              : queryNode(leaderId, queryFactory.get(), QUERY_TIMEOUT);
+              : queryNode(leaderId, queryFactory.apply(shardId), QUERY_TIMEOUT);
       if (answerType.isInstance(answer)) {
         return answerType.cast(answer);
       }

@@ -18,6 +18,7 @@ import io.onelog.server.http.ApiRequest;
 import io.onelog.server.http.Permission;
 import io.onelog.server.http.Routes;
 import io.onelog.stream.mapping.DisallowedCharacters;
+import io.onelog.stream.mapping.KeyRouter;
 import io.onelog.stream.mapping.MessageProperties;
 import io.onelog.stream.mapping.MqttMessage;
 import io.onelog.stream.mapping.Partitioner;
@@ -27,6 +28,7 @@ import io.onelog.stream.mapping.TopicResolver;
 import io.onelog.stream.record.BatchWriter;
 import io.onelog.stream.record.Slice;
 import java.nio.ByteBuffer;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** Appends one message, as a one-record batch that its shard's leader validates. */
@@ -91,15 +93,25 @@ public final class PublishRoutes {
     }
     String streamName = StreamNames.getName(metadata, shardId.streamId());
     long arrivalMillis = context.mainLoop().getClock().getMonotonicMillis();
+    Slice key = new Slice().wrap(body.toByteArray()).readFirstField();
+    AtomicReference<ShardId> target = new AtomicReference<>(shardId);
     QueryResult.Appended appended =
         context
             .queries()
             .queryLeader(
-                shardId,
-                () -> createQuery(request, streamName, shardId, body, arrivalMillis),
+                () -> target.updateAndGet(previous -> followKey(previous, key)),
+                current -> createQuery(request, streamName, current, body, arrivalMillis),
                 false,
                 QueryResult.Appended.class);
-    return new Receipt(streamName, shardId.index(), appended.offset());
+    return new Receipt(streamName, target.get().index(), appended.offset());
+  }
+
+  /** Returns the present shard of {@code key}, whose stream may have grown. */
+  private ShardId followKey(ShardId shardId, Slice key) {
+    StreamInfo stream = context.mainLoop().getMetadata().getStream(shardId.streamId());
+    return stream == null
+        ? shardId
+        : new ShardId(stream.id(), new KeyRouter(stream).selectShard(key));
   }
 
   /**

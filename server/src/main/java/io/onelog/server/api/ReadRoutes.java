@@ -1,7 +1,11 @@
 package io.onelog.server.api;
 
+import static java.util.Objects.requireNonNull;
+
 import io.onelog.core.codec.ClusterVersion;
+import io.onelog.metadata.GrowthStep;
 import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.ShardRouting;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.server.admin.Query;
 import io.onelog.server.admin.QueryResult;
@@ -79,12 +83,15 @@ public final class ReadRoutes {
    * One page of records: in log order within a shard, and otherwise by timestamp.
    *
    * @param streamId differs between pages if the stream was deleted and created again
+   * @param shardCount rises if the stream grows. A reader of all shards adds the new ones at offset
+   *     0.
    * @param nextOffsets the {@code offsets} of the next request
    * @param isAtEnd whether every shard was read to its end
    * @param unavailableShards shards that could not be read, whose offsets are unchanged
    */
   public record Page(
       int streamId,
+      int shardCount,
       List<RecordView> records,
       Map<Integer, ReadPosition> nextOffsets,
       boolean isAtEnd,
@@ -112,6 +119,7 @@ public final class ReadRoutes {
     }
     StreamInfo stream = StreamNames.requireStream(context.mainLoop().getMetadata(), name);
     Map<Integer, ReadPosition> offsets = resolveOffsets(stream, read);
+    Map<Integer, ReadPosition> startOffsets = Map.copyOf(offsets);
     Set<Integer> unavailableShards = new TreeSet<>(offsets.keySet());
     List<QueryResult.StoredRecord> records = new ArrayList<>();
     boolean isAtEnd = true;
@@ -133,12 +141,38 @@ public final class ReadRoutes {
         }
       }
     }
+    for (int index : listChildrenAheadOfParents(stream.getRouting(), offsets)) {
+      // The next page reads them again.
+      if (records.removeIf(record -> record.shardIndex() == index)) {
+        offsets.put(index, requireNonNull(startOffsets.get(index)));
+        isAtEnd = false;
+      }
+    }
     return new Page(
         stream.id(),
-        mergeByTimestamp(records),
+        stream.getShardCount(),
+        mergeByTimestamp(records, stream.getRouting()),
         offsets,
         isAtEnd && unavailableShards.isEmpty(),
         List.copyOf(unavailableShards));
+  }
+
+  /** Returns the shards whose keys may have older records that the read has yet to reach. */
+  private static List<Integer> listChildrenAheadOfParents(
+      ShardRouting routing, Map<Integer, ReadPosition> nextOffsets) {
+    return nextOffsets.keySet().stream()
+        .filter(
+            index ->
+                routing.listAncestors(index).stream()
+                    .anyMatch(parent -> isBeforeHandoff(parent, nextOffsets.get(parent.index()))))
+        .toList();
+  }
+
+  private static boolean isBeforeHandoff(
+      ShardRouting.Parent parent, @Nullable ReadPosition position) {
+    return position != null
+        && (parent.handoffOffset() == GrowthStep.PENDING
+            || position.offset() < parent.handoffOffset());
   }
 
   private static Map<Integer, ReadPosition> resolveOffsets(StreamInfo stream, ReadRequest read) {
@@ -193,12 +227,33 @@ public final class ReadRoutes {
         .orElse(ShardInfo.NO_NODE);
   }
 
-  /** Producers choose timestamps, so the sort key is the greatest one so far in the shard. */
-  private static List<RecordView> mergeByTimestamp(List<QueryResult.StoredRecord> records) {
+  /**
+   * Producers choose timestamps, so the sort key is the greatest one so far in the shard, and in
+   * its ancestors before their hand-offs.
+   */
+  private static List<RecordView> mergeByTimestamp(
+      List<QueryResult.StoredRecord> records, ShardRouting routing) {
     record SortedRecord(long sortKey, QueryResult.StoredRecord stored) {}
     Map<Integer, Long> maxTimestamps = new HashMap<>();
     List<SortedRecord> sorted = new ArrayList<>();
+    // An ancestor has a lower index.
+    records.sort(Comparator.comparingInt(QueryResult.StoredRecord::shardIndex));
     for (QueryResult.StoredRecord stored : records) {
+      if (!maxTimestamps.containsKey(stored.shardIndex())) {
+        List<ShardRouting.Parent> ancestors = routing.listAncestors(stored.shardIndex());
+        maxTimestamps.put(
+            stored.shardIndex(),
+            sorted.stream()
+                .filter(
+                    older ->
+                        ancestors.stream()
+                            .anyMatch(
+                                parent ->
+                                    parent.index() == older.stored().shardIndex()
+                                        && older.stored().offset() < parent.handoffOffset()))
+                .mapToLong(SortedRecord::sortKey)
+                .reduce(Long.MIN_VALUE, Math::max));
+      }
       long sortKey = maxTimestamps.merge(stored.shardIndex(), stored.timestampMs(), Math::max);
       sorted.add(new SortedRecord(sortKey, stored));
     }

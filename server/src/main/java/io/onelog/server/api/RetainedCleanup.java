@@ -2,8 +2,10 @@ package io.onelog.server.api;
 
 import io.onelog.core.ShardId;
 import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.Command;
 import io.onelog.metadata.MutableMetadataView;
 import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.ShardRouting;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.security.Authorizer;
@@ -32,9 +34,29 @@ final class RetainedCleanup {
 
   /** Throws if a shard is unavailable, once the other shards have removed their messages. */
   static void removeMessages(ApiContext context, String clientId) {
+    ClusterMetadata metadata = context.mainLoop().getMetadata();
+    List<ShardRouting> routings;
+    // A child shard may have inherited messages between its own removal and its parent's.
+    do {
+      routings = listGrownRoutings(metadata);
+      removeFromShards(context, metadata, clientId);
+      context.mainLoop().submitCommand(new Command.Barrier());
+      metadata = context.mainLoop().getMetadata();
+    } while (!routings.equals(listGrownRoutings(metadata)));
+  }
+
+  private static List<ShardRouting> listGrownRoutings(ClusterMetadata metadata) {
+    return metadata.getStreams().stream()
+        .map(StreamInfo::getRouting)
+        .filter(routing -> !routing.steps().isEmpty())
+        .toList();
+  }
+
+  private static void removeFromShards(
+      ApiContext context, ClusterMetadata metadata, String clientId) {
     long clientKey = ClientKeys.computeClientKey(clientId);
     Map<Integer, List<Query.RetainedTarget>> targetsByLeader =
-        groupTargetsByLeader(context.mainLoop().getMetadata(), clientId);
+        groupTargetsByLeader(metadata, clientId);
     Map<Integer, Query> queries = new TreeMap<>();
     targetsByLeader.forEach(
         (leaderId, targets) -> queries.put(leaderId, new Query.RemoveRetained(clientKey, targets)));

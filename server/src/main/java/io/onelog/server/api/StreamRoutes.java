@@ -86,13 +86,13 @@ final class StreamRoutes {
     boolean addsShards = shardCount != stream.getShardCount();
     if (addsShards) {
       // Validated first, so that a refused request changes nothing.
-      mainLoop.submitCommand(new Command.AddShards(stream.name(), shardCount, true, List.of()));
+      mainLoop.addShards(new Command.AddShards(stream.name(), shardCount, true, List.of()));
     }
     mainLoop.submitCommand(
         new Command.UpdateStreamConfig(
             stream.id(), stream.config(), settings.applyTo(stream.config())));
     if (addsShards) {
-      mainLoop.submitCommand(new Command.AddShards(stream.name(), shardCount, false, List.of()));
+      mainLoop.addShards(new Command.AddShards(stream.name(), shardCount, false, List.of()));
     }
     return createReference(stream.name(), stream.id());
   }

@@ -5,6 +5,7 @@ import io.onelog.core.time.ClusterClock;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
+import io.onelog.metadata.GrowthClient;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.server.http.ApiException.Code;
 import java.time.Duration;
@@ -82,5 +83,12 @@ public final class MainLoop {
   public CommandResult submitCommand(Command command) {
     return ApiException.requireSuccess(
         this.<CommandResult>awaitResult(callback -> metadata.submit(command, callback)));
+  }
+
+  /** Adds shards as {@link GrowthClient} does, and throws unless that succeeded. */
+  public void addShards(Command.AddShards command) {
+    ApiException.requireSuccess(
+        this.<CommandResult>awaitResult(
+            callback -> GrowthClient.addShards(loop, metadata, command, timeout, callback)));
   }
 }

@@ -6,6 +6,7 @@ import io.onelog.core.ShardId;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.MetadataView;
+import io.onelog.metadata.StreamInfo;
 import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.mapping.RecordEncoder;
 import io.onelog.stream.mapping.TopicResolver;
@@ -46,13 +47,14 @@ final class BufferedPublishClient implements PublishClient {
 
   @Override
   public @Nullable ShardId resolve(Publication publication) {
+    writer.rerouter.applyMetadata(view.getMetadata());
     return resolver.resolve(publication);
   }
 
   @Override
   public boolean hasCapacity(ShardId shard) {
     Channel channel = writer.findChannel(shard.streamId(), shard.index());
-    return channel == null || channel.hasCapacity();
+    return channel == null ? !writer.rerouter.isBlocked(shard) : channel.hasCapacity();
   }
 
   @Override
@@ -151,7 +153,14 @@ final class BufferedPublishClient implements PublishClient {
 
   @Override
   public boolean mayShareTopic(ShardId shard, ShardId otherShard) {
-    return resolver.mayShareTopic(shard.streamId(), otherShard.streamId());
+    return shard.streamId() == otherShard.streamId()
+        ? mayShareKeys(shard, otherShard.index())
+        : resolver.mayShareTopic(shard.streamId(), otherShard.streamId());
+  }
+
+  private boolean mayShareKeys(ShardId shard, int otherIndex) {
+    StreamInfo stream = view.getMetadata().getStoredStream(shard.streamId());
+    return stream != null && stream.getRouting().mayShareKeys(shard.index(), otherIndex);
   }
 
   @Override

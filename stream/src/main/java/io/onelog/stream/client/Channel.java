@@ -9,10 +9,12 @@ import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.stream.protocol.ChannelHeader;
+import io.onelog.stream.protocol.RejectionList;
 import io.onelog.stream.protocol.SequenceList;
 import io.onelog.stream.protocol.ShardBatch;
 import io.onelog.stream.protocol.ShardBatchResult;
 import io.onelog.stream.protocol.WriteFrameBatcher;
+import io.onelog.stream.protocol.WriteOperation;
 import io.onelog.transport.Endpoint;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -45,6 +47,11 @@ final class Channel extends OperationQueue {
 
   /** Null while the shard has no leader. */
   private WriteFrameBatcher.@Nullable Frame leaderFrame;
+
+  /** The committed result whose first operation has moved to a shard that is not known yet. */
+  private @Nullable RejectionList deferredRejections;
+
+  private long deferredEndSequence;
 
   private boolean isMetadataStale = true;
   private int streamShardCount;
@@ -104,9 +111,14 @@ final class Channel extends OperationQueue {
     return getFirstSequence() < olderAccessEndSequence;
   }
 
-  /** An empty channel has capacity, so a waiter is always followed by a completion. */
+  ShardId getShard() {
+    return new ShardId(streamId, shardIndex);
+  }
+
+  /** An empty channel has capacity unless it awaits another's drain, so each waiter is resumed. */
   boolean hasCapacity() {
-    return isEmpty() || writer.allowsGrowth(getSizeBytes());
+    return (isEmpty() || writer.allowsGrowth(getSizeBytes()))
+        && (!writer.rerouter.hasDrains() || !writer.rerouter.isBlocked(getShard()));
   }
 
   void addCapacityWaiter(Runnable waiter) {
@@ -129,7 +141,17 @@ final class Channel extends OperationQueue {
     if (isMetadataStale && !isClosed) {
       applyMetadata(metadata);
     }
-    if (isClosed || leaderFrame == null || backoffTimer != null || isEmpty() || isBatchTooSmall()) {
+    if (deferredRejections != null && !isClosed) {
+      completeOperations(deferredEndSequence, deferredRejections);
+      resumeWaiters();
+    }
+    if (isClosed
+        || leaderFrame == null
+        || backoffTimer != null
+        || isEmpty()
+        || isBatchTooSmall()
+        || deferredRejections != null
+        || !writer.rerouter.maySend(this)) {
       return;
     }
     if (getSendSequence() < publishEndSequence && dispatcher.getLoop().getClock().isAmbiguous()) {
@@ -193,7 +215,7 @@ final class Channel extends OperationQueue {
 
   private void applyMetadata(ClusterMetadata metadata) {
     isMetadataStale = false;
-    ShardId shard = new ShardId(streamId, shardIndex);
+    ShardId shard = getShard();
     StreamInfo stream = metadata.getStoredStream(streamId);
     streamShardCount = stream == null ? 1 : stream.getShardCount();
     ShardInfo info = metadata.getShard(shard);
@@ -233,7 +255,7 @@ final class Channel extends OperationQueue {
         endSequence,
         getEndSequence(),
         this);
-    if (endSequence <= getFirstSequence()) {
+    if (endSequence <= Math.max(getFirstSequence(), deferredEndSequence)) {
       return;
     }
     lastProgressNanos = nowNanos;
@@ -247,27 +269,50 @@ final class Channel extends OperationQueue {
       dispatcher.inFlightLimit.recordRoundTrip(leaderId, nowNanos - timedSinceNanos);
     }
     int previousSentBytes = getSentBytes();
-    completeOperations(result);
+    completeOperations(endSequence, result.getRejections());
     dispatcher.inFlightLimit.recordCommit(leaderId, previousSentBytes - getSentBytes(), nowNanos);
-    writer.resumeCapacityWaiters();
-    while (capacityWaiters != null && !capacityWaiters.isEmpty() && hasCapacity()) {
-      capacityWaiters.remove().run();
-    }
+    resume();
+  }
+
+  /** Resumes the waiters for capacity, and the sending. */
+  void resume() {
+    resumeWaiters();
     if (hasUnsentOperation()) {
       requestSend();
     }
   }
 
-  private void completeOperations(ShardBatchResult result) {
-    while (!isClosed && getFirstSequence() < result.getEndSequence()) {
-      PublishOutcome outcome =
-          PublishOutcome.fromStatus(result.getRejections().getStatus(getFirstSequence()));
+  private void resumeWaiters() {
+    writer.resumeCapacityWaiters();
+    while (capacityWaiters != null && !capacityWaiters.isEmpty() && hasCapacity()) {
+      capacityWaiters.remove().run();
+    }
+  }
+
+  private void completeOperations(long endSequence, RejectionList rejections) {
+    deferredRejections = null;
+    while (!isClosed && getFirstSequence() < endSequence) {
+      PublishOutcome outcome = PublishOutcome.fromStatus(rejections.getStatus(getFirstSequence()));
+      if (outcome == PublishOutcome.KEY_MOVED) {
+        WriteOperation publish = readFirstOperation();
+        Channel target = writer.rerouter.findTarget(this, publish.readRecordKey());
+        if (target == null) {
+          deferredRejections = rejections;
+          deferredEndSequence = endSequence;
+          break;
+        }
+        if (tryMoveFirst(publish, target)) {
+          continue;
+        }
+      }
       if (outcome == PublishOutcome.OWNERSHIP_EXPIRED
+          || (outcome == PublishOutcome.KEY_MOVED && !writer.isSessionShard())
           || (outcome == PublishOutcome.FENCED && getFirstType().isPublish())) {
         if (refusedConnections == null) {
           refusedConnections = new RefusedConnections();
         }
-        refusedConnections.addConnection(readFirstConnectionEpoch(), getEndSequence());
+        refusedConnections.addConnection(
+            readFirstOperation().getConnectionEpoch(), getEndSequence());
       }
       completeFirst(outcome);
     }
@@ -275,6 +320,26 @@ final class Channel extends OperationQueue {
       refusedConnections.removeCompleted(getFirstSequence());
       refusedConnections = refusedConnections.isEmpty() ? null : refusedConnections;
     }
+    writer.rerouter.finishDrains();
+  }
+
+  /** Moves the oldest operation, unless that would leave a hole in its connection's publishes. */
+  private boolean tryMoveFirst(WriteOperation publish, Channel target) {
+    if ((refusedConnections != null
+            && refusedConnections.containsConnection(publish.getConnectionEpoch()))
+        || (publish.getPacketId() != 0
+            && !getFirstListener().acceptMove(publish.getPacketId(), target.getShard()))) {
+      return false;
+    }
+    boolean hasOlderAccess = hasPublishesUnderOlderAccess();
+    moveFirstTo(target);
+    target.publishEndSequence = target.getEndSequence();
+    if (hasOlderAccess) {
+      target.onAccessChanged();
+    }
+    target.requestSend();
+    dispatcher.countResend(ResendReason.KEY_MOVED);
+    return true;
   }
 
   void onRefused(ShardBatchResult refusal) {
@@ -311,7 +376,7 @@ final class Channel extends OperationQueue {
 
   @Override
   public String toString() {
-    return "shard=" + new ShardId(streamId, shardIndex) + ", writerId=" + writer.getId();
+    return "shard=" + getShard() + ", writerId=" + writer.getId();
   }
 
   private void failAll() {
@@ -319,6 +384,7 @@ final class Channel extends OperationQueue {
       dispatcher.countDeletedStreamOperation();
       completeFirst(PublishOutcome.STREAM_DELETED);
     }
+    writer.rerouter.finishDrains();
     writer.resumeCapacityWaiters();
     while (capacityWaiters != null && !capacityWaiters.isEmpty()) {
       capacityWaiters.remove().run();

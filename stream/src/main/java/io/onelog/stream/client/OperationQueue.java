@@ -3,6 +3,7 @@ package io.onelog.stream.client;
 import static io.onelog.stream.client.OperationStore.NO_SLOT;
 
 import io.onelog.core.codec.WireWriter;
+import io.onelog.stream.protocol.WriteOperation;
 import io.onelog.stream.protocol.WriteOperationType;
 import java.util.List;
 
@@ -35,7 +36,17 @@ class OperationQueue {
   }
 
   final void addOperation(PublishListener listener, int token) {
-    lastSlot = store.finishOperation(isEmpty() ? NO_SLOT : lastSlot, listener, token);
+    addSlot(store.finishOperation(listener, token));
+  }
+
+  /** Makes the oldest operation the newest one of {@code target}, which has the same store. */
+  final void moveFirstTo(OperationQueue target) {
+    target.addSlot(removeFirstSlot());
+  }
+
+  private void addSlot(int slot) {
+    store.linkSlot(isEmpty() ? NO_SLOT : lastSlot, slot);
+    lastSlot = slot;
     if (isEmpty()) {
       firstSlot = lastSlot;
     }
@@ -50,6 +61,10 @@ class OperationQueue {
    * Removes the oldest operation, sent or not, then calls its listener, which may add operations.
    */
   final void completeFirst(PublishOutcome outcome) {
+    store.completeOperation(removeFirstSlot(), outcome);
+  }
+
+  private int removeFirstSlot() {
     int slot = firstSlot;
     firstSlot = store.getNextSlot(slot);
     firstSequence++;
@@ -61,7 +76,7 @@ class OperationQueue {
       sentCount--;
       sentBytes -= store.getLength(slot);
     }
-    store.completeOperation(slot, outcome);
+    return slot;
   }
 
   /** Returns the size of the most unsent operations within {@code maxBytes}; at least one. */
@@ -132,8 +147,12 @@ class OperationQueue {
     return WriteOperationType.fromCode(store.getFirstByte(firstSlot));
   }
 
-  final long readFirstConnectionEpoch() {
-    return store.readConnectionEpoch(firstSlot);
+  final WriteOperation readFirstOperation() {
+    return store.readOperation(firstSlot);
+  }
+
+  final PublishListener getFirstListener() {
+    return store.getListener(firstSlot);
   }
 
   final long getFirstSequence() {

@@ -66,10 +66,8 @@ final class OperationStore {
     return bytes;
   }
 
-  /**
-   * Returns the slot of the new operation, which follows {@code previousSlot} or {@link #NO_SLOT}.
-   */
-  int finishOperation(int previousSlot, PublishListener listener, int token) {
+  /** Returns the slot of the new operation. */
+  int finishOperation(PublishListener listener, int token) {
     int slot = freeSlots.isEmpty() ? slotCount++ : freeSlots.popInt();
     if (slot == listeners.length) {
       resizeSlots(2 * slot);
@@ -79,12 +77,16 @@ final class OperationStore {
     fields[slot * FIELD_COUNT + START] = operationStart;
     fields[slot * FIELD_COUNT + LENGTH] = length;
     fields[slot * FIELD_COUNT + TOKEN] = token;
-    fields[slot * FIELD_COUNT + NEXT_SLOT] = NO_SLOT;
     listeners[slot] = listener;
+    return slot;
+  }
+
+  /** Makes {@code slot} the last of a list, behind {@code previousSlot} or {@link #NO_SLOT}. */
+  void linkSlot(int previousSlot, int slot) {
+    fields[slot * FIELD_COUNT + NEXT_SLOT] = NO_SLOT;
     if (previousSlot != NO_SLOT) {
       fields[previousSlot * FIELD_COUNT + NEXT_SLOT] = slot;
     }
-    return slot;
   }
 
   int getLength(int slot) {
@@ -103,10 +105,11 @@ final class OperationStore {
     return bytes.reserve(0).get(getStart(slot));
   }
 
-  long readConnectionEpoch(int slot) {
+  /** Returns a view that is valid until the next operation starts. */
+  WriteOperation readOperation(int slot) {
     WriteOperation operation = new WriteOperation();
     operation.read(new WireReader(bytes.reserve(0).slice(getStart(slot), getLength(slot))));
-    return operation.getConnectionEpoch();
+    return operation;
   }
 
   void copyOperation(int slot, WireWriter output) {

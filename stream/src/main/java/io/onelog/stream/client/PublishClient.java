@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Appends MQTT messages to their shards. Publishes and releases reach a shard once each and in
  * submission order, across any number of leader changes. They are retried without a time limit.
+ * When a stream grows, a publish follows its key to the new shard, ahead of later ones.
  *
  * <p>A write names its connection by {@code sessionId} and {@code connectionEpoch}. If the session
  * is open in the shard (see {@link FenceClient}), an older epoch is fenced and a newer epoch raises

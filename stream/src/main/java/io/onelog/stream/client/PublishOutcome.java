@@ -19,6 +19,12 @@ public enum PublishOutcome {
   RETAINED_QUOTA_EXCEEDED,
   /** A probe found its packet id held by a committed message. */
   PACKET_ID_HELD,
+  /**
+   * Nothing was written, because the key has moved to another shard and the publish could not
+   * follow. See {@link PublishListener#acceptMove}.
+   */
+  KEY_MOVED,
+
   /** The stream no longer exists. */
   STREAM_DELETED;
 
@@ -35,6 +41,7 @@ public enum PublishOutcome {
           OWNERSHIP_EXPIRED;
       case RETAINED_QUOTA_EXCEEDED -> RETAINED_QUOTA_EXCEEDED;
       case PACKET_ID_HELD -> PACKET_ID_HELD;
+      case KEY_MOVED -> KEY_MOVED;
       case STREAM_DELETED -> STREAM_DELETED;
     };
   }

@@ -21,6 +21,10 @@ final class RefusedConnections {
     endSequencesByEpoch.values().removeIf(endSequence -> endSequence <= completedSequence);
   }
 
+  boolean containsConnection(long connectionEpoch) {
+    return endSequencesByEpoch.containsKey(connectionEpoch);
+  }
+
   boolean isEmpty() {
     return endSequencesByEpoch.isEmpty();
   }

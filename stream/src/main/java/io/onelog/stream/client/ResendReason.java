@@ -5,5 +5,7 @@ enum ResendReason {
   LEADER_CHANGE,
   REFUSAL,
   DISCONNECT,
-  TIMEOUT
+  TIMEOUT,
+  /** One publish has followed its key to another channel. */
+  KEY_MOVED
 }

@@ -225,6 +225,7 @@ public final class WriteDispatcher {
       publishWriter.copyChannels().forEach(Channel::onAccessChanged);
     }
     publishWriter.initializeEpoch(metadata.getIncarnation(nodeId));
+    writers.values().forEach(writer -> writer.rerouter.applyMetadata(metadata));
     copyChannels().forEach(channel -> channel.onMetadataChanged(metadata));
   }
 

@@ -2,6 +2,7 @@ package io.onelog.stream.client;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.ShardMap;
+import io.onelog.stream.protocol.ChannelHeader;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 final class Writer {
   /** The epoch of an endpoint's writer until its node has registered. */
   static final long UNKNOWN_EPOCH = 0;
+
+  final ChannelRerouter rerouter = new ChannelRerouter(this);
 
   private final WriteDispatcher dispatcher;
   private final long id;
@@ -30,6 +33,10 @@ final class Writer {
 
   long getId() {
     return id;
+  }
+
+  boolean isSessionShard() {
+    return ChannelHeader.isSessionShardWriter(id);
   }
 
   long getEpoch() {

@@ -13,27 +13,31 @@ public final class Partitioner {
   private Partitioner() {}
 
   public static int selectShard(Slice key, int shardCount) {
-    return (computeMurmur2(key, 0, key.getLength()) & Integer.MAX_VALUE) % shardCount;
+    return selectShard(key, shardCount, false);
+  }
+
+  public static int selectShard(Slice key, int shardCount, boolean partitionsByEdgeNode) {
+    return hashKey(key, partitionsByEdgeNode) % shardCount;
   }
 
   /**
-   * With {@code partitionsByEdgeNode}, only GROUP and NODE choose the shard of a key {@code
-   * spBv1.0/GROUP/TYPE/NODE/#}, because Sparkplug needs one order across the topics of an edge
-   * node.
+   * Returns a hash that is not negative. With {@code partitionsByEdgeNode}, only GROUP and NODE
+   * choose the shard of a key {@code spBv1.0/GROUP/TYPE/NODE/#}, because Sparkplug needs one order
+   * across the topics of an edge node.
    */
-  public static int selectShard(Slice key, int shardCount, boolean partitionsByEdgeNode) {
+  public static int hashKey(Slice key, boolean partitionsByEdgeNode) {
     if (!partitionsByEdgeNode || !key.matchesAt(0, SPARKPLUG_PREFIX)) {
-      return selectShard(key, shardCount);
+      return computeMurmur2(key, 0, key.getLength()) & Integer.MAX_VALUE;
     }
     int groupEnd = key.findByte('/', SPARKPLUG_PREFIX.length);
     int typeEnd = groupEnd == key.getLength() ? groupEnd : key.findByte('/', groupEnd + 1);
     if (typeEnd == key.getLength()) {
-      return selectShard(key, shardCount);
+      return computeMurmur2(key, 0, key.getLength()) & Integer.MAX_VALUE;
     }
     int hash =
         computeMurmur2(key, SPARKPLUG_PREFIX.length, groupEnd)
             + computeMurmur2(key, typeEnd + 1, key.findByte('/', typeEnd + 1));
-    return (hash & Integer.MAX_VALUE) % shardCount;
+    return hash & Integer.MAX_VALUE;
   }
 
   private static int computeMurmur2(Slice key, int start, int end) {

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * instance serves all connections of a loop. Every value stays until it is set again.
  */
 public final class Publication {
+  public static final int NO_CHILD = -1;
+
   /** The client key of a message that is not ordered across connections. */
   public static final long NO_CLIENT = 0;
 
@@ -20,6 +22,7 @@ public final class Publication {
   private final Slice key = new Slice();
   private final Slice subtopic = new Slice();
   private @Nullable WireWriter subtopicBuffer;
+  private int pendingChildIndex = NO_CHILD;
   private int qos;
   private boolean retain;
   private boolean isResent;
@@ -170,5 +173,14 @@ public final class Publication {
       subtopicBuffer = new WireWriter();
     }
     return subtopicBuffer;
+  }
+
+  /** Returns the shard that a pending hand-off will move the key to, or {@link #NO_CHILD}. */
+  public int getPendingChildIndex() {
+    return pendingChildIndex;
+  }
+
+  void setPendingChildIndex(int index) {
+    pendingChildIndex = index;
   }
 }

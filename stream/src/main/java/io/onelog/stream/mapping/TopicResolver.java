@@ -9,6 +9,7 @@ import io.onelog.core.codec.Since;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataView;
+import io.onelog.metadata.ShardRouting;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.stream.record.Slice;
@@ -36,7 +37,10 @@ public final class TopicResolver {
     @Nullable Target target;
   }
 
-  /** {@code levels} is null unless the template has a {@code +}, which makes the lengths vary. */
+  /**
+   * {@code levels} is null unless the template has a {@code +}, which makes the lengths vary. In
+   * {@code shards}, a parent stands for its children until its hand-off.
+   */
   private record Target(
       ShardId[] shards,
       boolean hasWildcard,
@@ -45,8 +49,8 @@ public final class TopicResolver {
       @Nullable List<String> levels,
       int keyLevelIndex,
       boolean partitionsByEdgeNode) {
-    ShardId selectShard(Slice key) {
-      return shards[Partitioner.selectShard(key, shards.length, partitionsByEdgeNode)];
+    int selectIndex(Slice key) {
+      return Partitioner.selectShard(key, shards.length, partitionsByEdgeNode);
     }
   }
 
@@ -78,7 +82,10 @@ public final class TopicResolver {
     } else {
       return null;
     }
-    return target.selectShard(key);
+    int index = target.selectIndex(key);
+    ShardId shard = target.shards()[index];
+    publication.setPendingChildIndex(shard.index() == index ? Publication.NO_CHILD : index);
+    return shard;
   }
 
   @Since(ClusterVersion.V3)
@@ -113,7 +120,7 @@ public final class TopicResolver {
     }
     Slice key = new Slice().wrap(topic.getBytes(UTF_8));
     KeyEncoding.TOPIC.decodeInPlace(key);
-    return catchAll.selectShard(key);
+    return catchAll.shards()[catchAll.selectIndex(key)];
   }
 
   /**
@@ -150,11 +157,10 @@ public final class TopicResolver {
     return search(root, topic, 0);
   }
 
+  @SuppressWarnings("ReferenceEquality") // An image is immutable, and this runs for each publish.
   private void updateIndex() {
-    // Ids are never reused, and the templates and shard counts of MQTT topics never change.
     ClusterMetadata metadata = view.getMetadata();
-    if (metadata.getNextStreamId() != indexedImage.getNextStreamId()
-        || metadata.getStreams().size() != indexedImage.getStreams().size()) {
+    if (metadata != indexedImage) {
       updateIndex(metadata);
     }
   }
@@ -174,8 +180,10 @@ public final class TopicResolver {
   private void updateIndex(ClusterMetadata metadata) {
     ClusterMetadata previous = indexedImage;
     indexedImage = metadata;
-    for (StreamInfo stream : previous.getStreams()) {
-      if (stream.isInternal() || metadata.getStream(stream.id()) != null) {
+    List<Integer> changedIds = metadata.listChangedStreamIds(previous);
+    for (int streamId : changedIds) {
+      StreamInfo stream = previous.getStream(streamId);
+      if (stream == null || stream.isInternal() || metadata.getStream(streamId) != null) {
         continue;
       }
       if (stream.config().template().isCatchAll()) {
@@ -184,8 +192,13 @@ public final class TopicResolver {
         removeLevels(root, stream.config().template().getLevels());
       }
     }
-    for (StreamInfo stream : metadata.getStreams()) {
-      if (stream.isInternal() || previous.getStream(stream.id()) != null) {
+    for (int streamId : changedIds) {
+      StreamInfo stream = metadata.getStream(streamId);
+      StreamInfo known = previous.getStream(streamId);
+      // Ids are never reused, and templates never change.
+      if (stream == null
+          || stream.isInternal()
+          || (known != null && known.getRouting().equals(stream.getRouting()))) {
         continue;
       }
       if (stream.config().template().isCatchAll()) {
@@ -231,9 +244,10 @@ public final class TopicResolver {
   }
 
   private static Target createTarget(StreamInfo stream) {
+    ShardRouting routing = stream.getRouting();
     ShardId[] shards = new ShardId[stream.getShardCount()];
     for (int index = 0; index < shards.length; index++) {
-      shards[index] = new ShardId(stream.id(), index);
+      shards[index] = new ShardId(stream.id(), routing.selectShard(index));
     }
     TopicTemplate template = stream.config().template();
     return new Target(

@@ -80,6 +80,10 @@ public abstract sealed class ChannelHeader permits ShardBatch, ShardBatchResult 
 
   /** Returns whether the writer is a session shard, whose only publishes are wills. */
   public final boolean isFromSessionShard() {
+    return isSessionShardWriter(writerId);
+  }
+
+  public static boolean isSessionShardWriter(long writerId) {
     return (writerId & 1) == 1;
   }
 }

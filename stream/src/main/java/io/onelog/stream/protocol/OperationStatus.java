@@ -1,6 +1,8 @@
 package io.onelog.stream.protocol;
 
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.DecodeException;
+import io.onelog.core.codec.Since;
 
 /** A shard leader's final decision on one {@link WriteOperation}. The codes are stored. */
 public enum OperationStatus {
@@ -32,7 +34,10 @@ public enum OperationStatus {
   /** A probe has found what it asked for. */
   PACKET_ID_HELD(9),
   /** The shard is sealed, and appends no record. */
-  STREAM_DELETED(10);
+  STREAM_DELETED(10),
+  /** The stream has grown, and the key belongs to another of its shards. */
+  @Since(ClusterVersion.V3)
+  KEY_MOVED(11);
 
   private static final OperationStatus[] BY_CODE = values();
 
@@ -48,7 +53,10 @@ public enum OperationStatus {
 
   /** Returns whether the connection's later publishes must be rejected too, to keep their order. */
   public boolean endsConnection() {
-    return this != ACCEPTED && this != RETAINED_QUOTA_EXCEEDED && this != PACKET_ID_HELD;
+    return this != ACCEPTED
+        && this != RETAINED_QUOTA_EXCEEDED
+        && this != PACKET_ID_HELD
+        && this != KEY_MOVED;
   }
 
   public static OperationStatus fromCode(int code) {

@@ -138,4 +138,9 @@ public final class WriteOperation {
   public Slice getBody() {
     return body;
   }
+
+  /** Returns the key of the record, which the operation must have. */
+  public Slice readRecordKey() {
+    return body.readFirstField();
+  }
 }

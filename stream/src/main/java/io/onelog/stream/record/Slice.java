@@ -2,6 +2,7 @@ package io.onelog.stream.record;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
 import java.nio.ByteBuffer;
 
@@ -103,6 +104,13 @@ public final class Slice {
   /** Appends a field of a Kafka record: a signed varint length, -1 for null, and the bytes. */
   public void writeFieldTo(WireWriter target) {
     writeTo(target.writeVarint(isNull ? -1 : length));
+  }
+
+  /** Returns a view of the field with which the bytes start, as {@link #writeFieldTo} writes it. */
+  public Slice readFirstField() {
+    ByteBuffer bytes = buffer.slice(offset, length);
+    int fieldLength = (int) new WireReader(bytes).readVarint();
+    return fieldLength < 0 ? new Slice() : new Slice().wrap(bytes, bytes.position(), fieldLength);
   }
 
   public byte[] toByteArray() {

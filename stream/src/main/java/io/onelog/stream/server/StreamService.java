@@ -2,7 +2,7 @@ package io.onelog.stream.server;
 
 import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
-import io.onelog.metadata.MetadataView;
+import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.Replica;
 import io.onelog.replication.ReplicaManager;
@@ -33,7 +33,7 @@ public final class StreamService implements BatchProducer, ShardStateMachineFact
       Environment environment,
       StreamServiceConfig config,
       Messenger messenger,
-      MetadataView view,
+      MetadataClient view,
       ReplicaManager replicas,
       Decompressor decompressor,
       Compressor compressor) {

@@ -154,12 +154,15 @@ public final class SessionSnapshotV6 {
               sessionId, filters.get(filterIndex), source, scan.endOffset());
         }
         if (start == null || start.sendsRetained()) {
-          converted.add(new CursorImage.Scan(filterIndex, scan.afterTopic(), scan.endOffset()));
+          converted.add(new CursorImage.Scan(filterIndex, scan.afterTopic(), scan.endOffset(), 0));
         } else {
           starts.put(filterIndex, Math.max(scan.endOffset(), start.position().commitOffset()));
           converted.add(
               new CursorImage.Scan(
-                  filterIndex, DeferredStarts.EMPTY_SCAN_TOPIC, DeferredStarts.EMPTY_SCAN_OFFSET));
+                  filterIndex,
+                  DeferredStarts.EMPTY_SCAN_TOPIC,
+                  DeferredStarts.EMPTY_SCAN_OFFSET,
+                  0));
         }
       }
       return new CursorImage(source, offset, starts, converted);

@@ -1,5 +1,7 @@
 package io.onelog.session.server.protocol;
 
+import io.onelog.core.codec.ClusterVersion;
+import io.onelog.core.codec.Since;
 import io.onelog.core.codec.TypeId;
 import io.onelog.transport.Message;
 import java.util.List;
@@ -67,6 +69,8 @@ public record Poll(
    *     messages
    * @param deletedBuiltInStreamCount from the source's metadata. A receiver that knows of fewer has
    *     not registered the keys that those streams left to the catch-all stream.
+   * @param grownShardCount from the source's metadata, or 0 if the stream has never grown. A
+   *     receiver that knows of fewer shards must not pass a hand-off.
    */
   @TypeId(411)
   public record Reply(
@@ -77,6 +81,7 @@ public record Poll(
       long[] barrierOffsets,
       int[] retainedSlots,
       int deletedBuiltInStreamCount,
-      List<MessagePage> pages)
+      List<MessagePage> pages,
+      @Since(ClusterVersion.V3) int grownShardCount)
       implements Message {}
 }

@@ -1,5 +1,7 @@
 package io.onelog.session.server.protocol;
 
+import io.onelog.core.codec.ClusterVersion;
+import io.onelog.core.codec.Since;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,15 +27,20 @@ public record Selection(
    * The retained messages that match {@code topicFilter} and sort behind {@code afterTopic}.
    *
    * @param probedTopics if not empty, the read returns only {@link MessagePage#changedTopics}
+   * @param shardCount if not 0, the read omits the keys that belong to another of that many shards
    */
-  public record Retained(String topicFilter, String afterTopic, List<String> probedTopics) {}
+  public record Retained(
+      String topicFilter,
+      String afterTopic,
+      List<String> probedTopics,
+      @Since(ClusterVersion.V3) int shardCount) {}
 
   /**
    * Asks which {@code topics} have had a retained record below {@code endOffset}. A catch-all shard
    * answers with those that it can still serve.
    */
   public static Selection ofChangedTopics(List<String> topics, long endOffset) {
-    return ofRetained(new Retained("", "", topics), endOffset, 0);
+    return ofRetained(new Retained("", "", topics, 0), endOffset, 0);
   }
 
   /** Selects the next {@code maxMessages} retained messages below {@code endOffset}. */
@@ -54,7 +61,7 @@ public record Selection(
         offsets,
         KeyFilter.ALL_KEYS,
         offsets.length,
-        new Retained("", "", List.of()),
+        new Retained("", "", List.of(), 0),
         List.of());
   }
 

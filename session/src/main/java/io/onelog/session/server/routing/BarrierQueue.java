@@ -17,13 +17,14 @@ import java.util.stream.IntStream;
  * batch waits for it meanwhile.
  */
 final class BarrierQueue {
-  private final int shardCount;
+
   private final long timeoutTickCount;
   private final IntToLongFunction announcedOffsets;
   private final BitSet unavailableShards = new BitSet();
   private List<Consumer<long[]>> running = List.of();
   private List<Consumer<long[]>> waiting = new ArrayList<>();
   private long[] offsets = {};
+  private int shardCount;
 
   /** The age of the running batch. Ticks, unlike time, do not pass while this node is paused. */
   private int tickCount;
@@ -31,10 +32,19 @@ final class BarrierQueue {
   /**
    * Creates a queue that takes the offset of an unavailable shard from {@code announcedOffsets}.
    */
-  BarrierQueue(int shardCount, long timeoutTickCount, IntToLongFunction announcedOffsets) {
-    this.shardCount = shardCount;
+  BarrierQueue(long timeoutTickCount, IntToLongFunction announcedOffsets) {
+
     this.timeoutTickCount = timeoutTickCount;
     this.announcedOffsets = announcedOffsets;
+  }
+
+  /** The running batch also waits for added shards. */
+  void setShardCount(int count) {
+    if (count != shardCount) {
+      offsets = Arrays.copyOf(offsets, count);
+      Arrays.fill(offsets, Math.min(shardCount, count), count, Poll.NO_OFFSET);
+      shardCount = count;
+    }
   }
 
   void addRequest(Consumer<long[]> callback) {

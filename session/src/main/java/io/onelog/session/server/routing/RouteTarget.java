@@ -34,6 +34,6 @@ public interface RouteTarget {
   /** The answer to a poll of the stream has been routed. */
   void onPositionsAdvanced(int streamId);
 
-  /** A stream was created or deleted. */
+  /** A stream was created or deleted, or has started or finished growing. */
   void onStreamsChanged();
 }

@@ -172,7 +172,10 @@ public final class Router {
    */
   public void recordCommitOffsets(int streamId, long[] offsets) {
     StreamInfo stream = metadata.getStream(streamId);
-    for (int index = 0; stream != null && index < offsets.length; index++) {
+    // A restored controller may lack a growth.
+    for (int index = 0;
+        stream != null && index < Math.min(offsets.length, stream.getShardCount());
+        index++) {
       announcedOffsets.recordPosition(
           new ShardId(streamId, index),
           new CommitOffsets.Position(stream.shards().get(index).leaderEpoch(), offsets[index]));
@@ -205,13 +208,18 @@ public final class Router {
   }
 
   private void updateMetadata(ClusterMetadata updated) {
-    if (updated.listChangedStreamIds(metadata).stream().anyMatch(updated::isStreamDeleted)) {
+    List<Integer> changedStreamIds = updated.listChangedStreamIds(metadata);
+    if (changedStreamIds.stream().anyMatch(updated::isStreamDeleted)) {
       announcedOffsets.removeDeletedStreams(updated);
     }
     metadata = updated;
     List<StreamInterest> polledInterests =
         pollers.keySet().stream().map(interests::findInterest).filter(Objects::nonNull).toList();
     boolean streamsChanged = interests.updateStreams(updated);
+    for (int streamId : changedStreamIds) {
+      StreamInfo stream = updated.getStream(streamId);
+      streamsChanged |= stream != null && interests.updateRouting(stream);
+    }
     List<StreamPoller> closed = new ArrayList<>();
     for (int streamId : List.copyOf(pollers.keySet())) {
       StreamInfo stream = updated.getStream(streamId);

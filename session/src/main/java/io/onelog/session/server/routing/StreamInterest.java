@@ -2,6 +2,7 @@ package io.onelog.session.server.routing;
 
 import static java.util.Objects.requireNonNull;
 
+import io.onelog.metadata.ShardRouting;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.session.server.protocol.KeyHashes;
 import io.onelog.session.server.protocol.KeyRegistration;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class StreamInterest {
 
   private final int streamId;
-  private final int shardCount;
+
   private final StreamMatcher matcher;
   private final KeyRegistrar keys;
   private final int version;
@@ -32,24 +33,52 @@ public final class StreamInterest {
   /** The session shards that get each record whose home they are, whether or not it matches. */
   private final BitSet reportingShards = new BitSet();
 
+  private ShardRouting routing;
+
+  /** By shard index; empty until the stream has grown. */
+  private List<List<ShardRouting.Parent>> ancestors = List.of();
+
+  private int shardCount;
+
   /** Whether some subscriptions are not counted yet. Any shard and any key may then be needed. */
   private boolean counting;
 
   StreamInterest(
-      int streamId, int shardCount, StreamMatcher matcher, KeyRegistrar keys, int version) {
+      int streamId, ShardRouting routing, StreamMatcher matcher, KeyRegistrar keys, int version) {
     this.version = version;
     this.streamId = streamId;
-    this.shardCount = shardCount;
+
     this.matcher = matcher;
     this.keys = keys;
+    setRouting(routing);
   }
 
   public int getStreamId() {
     return streamId;
   }
 
+  /**
+   * Returns the shards that sessions read. They get the children of a split when it is complete.
+   */
   public int getShardCount() {
     return shardCount;
+  }
+
+  public ShardRouting getRouting() {
+    return routing;
+  }
+
+  /** See {@link ShardRouting#listAncestors}. */
+  public List<ShardRouting.Parent> listAncestors(int shardIndex) {
+    return shardIndex < ancestors.size() ? ancestors.get(shardIndex) : List.of();
+  }
+
+  void setRouting(ShardRouting updated) {
+    routing = updated;
+    shardCount = updated.getSettledShardCount();
+    if (!updated.steps().isEmpty() && ancestors.size() != shardCount) {
+      ancestors = IntStream.range(0, shardCount).mapToObj(updated::listAncestors).toList();
+    }
   }
 
   public boolean isCatchAll() {

@@ -26,6 +26,8 @@ public final class StreamInterests {
   private final KeyCounts.Quota keyQuota = new KeyCounts.Quota();
   private int nextStreamId;
   private int streamCount;
+  private int routingVersion;
+  private boolean hasGrownStream;
   private List<Integer> deletedBuiltInStreamIds = List.of();
 
   StreamInterests(EventLoop loop, SubscriptionIndex index, int keyBucketCount) {
@@ -62,6 +64,16 @@ public final class StreamInterests {
   /** Returns the id below which every stream is either known or deleted. */
   public int getNextStreamId() {
     return nextStreamId;
+  }
+
+  /** Returns a number that changes when a stream starts or finishes growing. */
+  public int getRoutingVersion() {
+    return routingVersion;
+  }
+
+  /** Returns false only if no stream has ever got more shards. */
+  public boolean hasGrownStream() {
+    return hasGrownStream;
   }
 
   /** See {@link ClusterMetadata#getDeletedBuiltInStreamIds}. */
@@ -122,16 +134,32 @@ public final class StreamInterests {
         added.add(
             new StreamInterest(
                 stream.id(),
-                stream.getShardCount(),
+                stream.getRouting(),
                 matcher,
                 new KeyRegistrar(sessionShardCount, keyBucketCount, keyQuota, random.nextLong()),
                 counter.getNextVersion()));
       }
     }
     added.forEach(interest -> interests.put(interest.getStreamId(), interest));
+    hasGrownStream |= added.stream().anyMatch(interest -> !interest.getRouting().steps().isEmpty());
     counter.countSubscriptions(added);
     reservationCounts.forEach((filter, count) -> countFilter(added, filter, count));
     return true;
+  }
+
+  /** Takes the routing of {@code stream}, and returns whether a growth has started or finished. */
+  boolean updateRouting(StreamInfo stream) {
+    StreamInterest interest = interests.get(stream.id());
+    if (interest == null) {
+      return false;
+    }
+    boolean hasChanged =
+        interest.getRouting().shardCount() != stream.getShardCount()
+            || interest.getShardCount() != stream.getRouting().getSettledShardCount();
+    interest.setRouting(stream.getRouting());
+    hasGrownStream |= hasChanged;
+    routingVersion += hasChanged ? 1 : 0;
+    return hasChanged;
   }
 
   private static void countFilter(Collection<StreamInterest> streams, String filter, int delta) {

@@ -67,7 +67,6 @@ final class StreamPoller {
     this.streamId = stream.id();
     barriers =
         new BarrierQueue(
-            stream.getShardCount(),
             context.timeouts().requestTimeout().dividedBy(context.timeouts().tickInterval()) / 2,
             this::skipUnavailableShard);
     routingJob = new BudgetedJob(context.loop(), this::routeNextReply);
@@ -98,6 +97,7 @@ final class StreamPoller {
 
   void updateLeaders(StreamInfo updated) {
     stream = updated;
+    barriers.setShardCount(updated.getRouting().getSettledShardCount());
     updateSources();
   }
 
@@ -153,7 +153,9 @@ final class StreamPoller {
       return;
     }
     StreamInterest interest = context.interests().findInterest(streamId);
-    if (interest != null && interest.getMatcher().isOutdatedBy(reply)) {
+    if (interest != null
+        && (interest.getMatcher().isOutdatedBy(reply)
+            || reply.grownShardCount() > stream.getShardCount())) {
       retryLater(source);
       return;
     }
@@ -185,7 +187,7 @@ final class StreamPoller {
 
   private void updateSources() {
     Map<Endpoint, IntArrayList> current = new TreeMap<>();
-    IntStream.range(0, stream.getShardCount())
+    IntStream.range(0, stream.getRouting().getSettledShardCount())
         .forEach(
             index ->
                 streamSourceEndpoints(index)

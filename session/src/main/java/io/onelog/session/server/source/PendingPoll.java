@@ -1,6 +1,7 @@
 package io.onelog.session.server.source;
 
 import io.onelog.core.ShardId;
+import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.Replica;
 import io.onelog.replication.VisibleRecords;
 import io.onelog.session.server.protocol.KeyFilter;
@@ -356,7 +357,13 @@ final class PendingPoll {
                 barrierOffsets,
                 retained,
                 context.metadataView().getMetadata().getDeletedBuiltInStreamIds().size(),
-                pages));
+                pages,
+                findGrownShardCount()));
+  }
+
+  private int findGrownShardCount() {
+    StreamInfo stream = context.metadataView().getMetadata().getStream(poll.streamId());
+    return stream == null || stream.growthSteps().isEmpty() ? 0 : stream.getShardCount();
   }
 
   private void addPage(int slot, List<SourceMessage> messages, List<MessagePage> pages) {

@@ -11,6 +11,7 @@ import io.onelog.session.server.protocol.ScanPosition;
 import io.onelog.session.server.protocol.Selection;
 import io.onelog.session.server.protocol.SourceMessage;
 import io.onelog.storage.Entry;
+import io.onelog.stream.mapping.KeyRouter;
 import io.onelog.stream.mapping.MqttMessage;
 import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.mapping.RecordDecoder;
@@ -91,7 +92,7 @@ final class RetainedReader {
       callback.accept(null);
       return;
     }
-    Read read = new Read(replica, selection, stream.config().template(), budget, callback);
+    Read read = new Read(replica, selection, stream, budget, callback);
     Selection.Retained scan = selection.retained();
     if (scan == null) {
       read.readPayloads();
@@ -107,6 +108,7 @@ final class RetainedReader {
   private final class Read {
     private final Replica replica;
     private final Selection selection;
+    private final StreamInfo stream;
     private final TopicTemplate template;
     private final LogScanner.Budget budget;
     private final Consumer<@Nullable MessagePage> callback;
@@ -119,12 +121,13 @@ final class RetainedReader {
     Read(
         Replica replica,
         Selection selection,
-        TopicTemplate template,
+        StreamInfo stream,
         LogScanner.Budget budget,
         Consumer<@Nullable MessagePage> callback) {
       this.replica = replica;
       this.selection = selection;
-      this.template = template;
+      this.stream = stream;
+      template = stream.config().template();
       this.budget = budget;
       this.callback = callback;
       shardIndex = replica.getShardId().index();
@@ -295,6 +298,7 @@ final class RetainedReader {
 
     private void scanTable(String filter, ScanPosition position) {
       RetainedTable table = getTable(replica);
+      Predicate<String> isMoved = createMovedTopicTest();
       String afterTopic =
           table.scanMessages(
               filter,
@@ -303,8 +307,18 @@ final class RetainedReader {
               MAX_TOPICS_PER_SCAN,
               retained ->
                   (retained.isReference() && retained.offset() < replica.getLogStartOffset())
+                      || isMoved.test(retained.message().topic())
                       || addMessage(retained, table.getClientKey(retained.message().topic())));
       finishScanPage(position.offset(), afterTopic);
+    }
+
+    /** Finds the topics that a child of this shard had when the subscription started. */
+    private Predicate<String> createMovedTopicTest() {
+      int shardCount = Objects.requireNonNull(selection.retained()).shardCount();
+      KeyRouter router = new KeyRouter(stream);
+      return shardCount == 0 || !router.getRouting().mayHaveLostKeys(shardIndex)
+          ? _ -> false
+          : topic -> router.hashTopic(topic) % shardCount != shardIndex;
     }
 
     private void finishScanPage(long scanOffset, @Nullable String afterTopic) {

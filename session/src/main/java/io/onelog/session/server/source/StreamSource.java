@@ -82,7 +82,8 @@ final class StreamSource {
                   new long[0],
                   new int[0],
                   0,
-                  List.of()));
+                  List.of(),
+                  0));
       return;
     }
     PendingPoll pending =

@@ -86,7 +86,8 @@ public record BacklogCursor(
     RetainedScan first = retainedScans.pollFirstEntry().getValue();
     if (afterTopic != null) {
       retainedScans.putFirst(
-          first.filter(), new RetainedScan(first.filter(), afterTopic, first.endOffset()));
+          first.filter(),
+          new RetainedScan(first.filter(), afterTopic, first.endOffset(), first.shardCount()));
     }
     return this;
   }

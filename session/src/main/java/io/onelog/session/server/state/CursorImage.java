@@ -3,6 +3,8 @@ package io.onelog.session.server.state;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.ClusterVersion;
+import io.onelog.core.codec.Since;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -18,7 +20,11 @@ public record CursorImage(
     ShardId source, long offset, Map<Integer, Long> startOffsets, List<Scan> scans) {
 
   /** A {@link RetainedScan}. */
-  public record Scan(int filterIndex, String afterTopic, long endOffset) {}
+  public record Scan(
+      int filterIndex,
+      String afterTopic,
+      long endOffset,
+      @Since(ClusterVersion.V3) int shardCount) {}
 
   static List<CursorImage> listImages(
       Collection<BacklogCursor> cursors, List<ActiveSubscription> subscriptions) {
@@ -38,7 +44,8 @@ public record CursorImage(
     List<Scan> indexedScans = new ArrayList<>();
     for (RetainedScan scan : cursor.retainedScans().values()) {
       int filterIndex = requireNonNull(indexesByFilter.get(scan.filter()));
-      indexedScans.add(new Scan(filterIndex, scan.afterTopic(), scan.endOffset()));
+      indexedScans.add(
+          new Scan(filterIndex, scan.afterTopic(), scan.endOffset(), scan.shardCount()));
     }
     return new CursorImage(cursor.source(), cursor.offset(), indexedOffsets, indexedScans);
   }
@@ -51,7 +58,9 @@ public record CursorImage(
     }
     for (Scan scan : scans) {
       String filter = subscriptions.get(scan.filterIndex()).getFilter();
-      cursor = cursor.withScan(new RetainedScan(filter, scan.afterTopic(), scan.endOffset()));
+      cursor =
+          cursor.withScan(
+              new RetainedScan(filter, scan.afterTopic(), scan.endOffset(), scan.shardCount()));
     }
     return cursor;
   }

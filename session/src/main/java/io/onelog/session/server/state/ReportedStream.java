@@ -47,7 +47,7 @@ public final class ReportedStream {
 
   /** Returns the first offset of {@code source} that has outcomes. */
   public long getStartOffset(ShardId source) {
-    return start.startOffsets()[source.index()];
+    return source.index() < start.startOffsets().length ? start.startOffsets()[source.index()] : 0;
   }
 
   public int getShardCount() {
@@ -61,11 +61,14 @@ public final class ReportedStream {
 
   /** Returns the lowest offset of {@code source} for which {@link #hasMatched} has an answer. */
   public long getKnownOffset(ShardId source) {
-    return matchedRanges.get(source.index()).getLong(1);
+    return source.index() < matchedRanges.size() ? matchedRanges.get(source.index()).getLong(1) : 0;
   }
 
   /** Returns whether a {@link EventChange.MarkMatched} has named the record. */
   public boolean hasMatched(ShardId source, long offset) {
+    if (source.index() >= matchedRanges.size()) {
+      return false;
+    }
     LongArrayList bounds = matchedRanges.get(source.index());
     int index = findRangeIndex(bounds, offset);
     return index > 0 && offset < bounds.getLong(index + 1);
@@ -79,6 +82,10 @@ public final class ReportedStream {
   }
 
   void markMatched(ShardId source, long offset) {
+    while (matchedRanges.size() <= source.index()) {
+      // The stream has grown.
+      matchedRanges.add(new LongArrayList(new long[] {0, 0}, 2, LongArrayList.DEFAULT_NULL_VALUE));
+    }
     LongArrayList bounds = matchedRanges.get(source.index());
     long endOffset = bounds.getLong(bounds.size() - 1);
     if (offset == endOffset && bounds.size() > 2) {

@@ -3,6 +3,7 @@ package io.onelog.session.server.state;
 import static io.onelog.core.codec.ClusterVersion.V3;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.Since;
 import io.onelog.core.codec.TypeId;
 import io.onelog.security.Principal;
@@ -172,10 +173,21 @@ public sealed interface SessionOperation {
    *
    * @param callNumber identifies the SUBSCRIBE within its connection, so that a replay queues
    *     nothing
+   * @param excludesMovedKeys whether each scan gets a {@link RetainedScan#shardCount}
    */
   @TypeId(16)
-  record StartRetainedScan(long sessionId, long callNumber, String filter, List<ShardId> sources)
-      implements SessionOperation {}
+  record StartRetainedScan(
+      long sessionId,
+      long callNumber,
+      String filter,
+      List<ShardId> sources,
+      @Since(ClusterVersion.V3) boolean excludesMovedKeys)
+      implements SessionOperation {
+    public StartRetainedScan(
+        long sessionId, long callNumber, String filter, List<ShardId> sources) {
+      this(sessionId, callNumber, filter, sources, false);
+    }
+  }
 
   /**
    * Adds {@code entries} from the first retained scan in {@code source}. A null {@code afterTopic}

@@ -424,11 +424,14 @@ public final class SessionShardState {
     ActiveSubscription subscription = getSubscription(session, start.filter());
     for (ShardId source : start.sources()) {
       long offset = getCursor(source);
+      int shardCount = start.excludesMovedKeys() ? getStreamCursors(source).length : 0;
       BacklogCursor cursor =
           Objects.requireNonNullElse(
               session.findBacklogCursor(source), BacklogCursor.of(source, offset));
       session.updateBacklogCursor(
-          cursor, base -> base.withScan(new RetainedScan(subscription.getFilter(), "", offset)));
+          cursor,
+          base ->
+              base.withScan(new RetainedScan(subscription.getFilter(), "", offset, shardCount)));
     }
     trackUnreadMessages(session, session.getInbox().getReferenceCount());
   }

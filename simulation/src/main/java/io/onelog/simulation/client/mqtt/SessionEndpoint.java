@@ -13,7 +13,8 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An MQTT 3.1.1 client that reconnects to a random gateway, and sends and receives text at QoS 2.
+ * An MQTT 3.1.1 client that reconnects to a random gateway, sends text at QoS 2, and receives it at
+ * QoS 1 or 2.
  */
 abstract class SessionEndpoint implements Client {
   private static final Duration MAX_RECONNECT_DELAY = Duration.ofMillis(400);
@@ -48,6 +49,10 @@ abstract class SessionEndpoint implements Client {
   /** Returns the will of the connection that is being opened. */
   @Nullable Text createWill() {
     return null;
+  }
+
+  Duration getMaxReconnectDelay() {
+    return MAX_RECONNECT_DELAY;
   }
 
   /** CONNACK has arrived, and SUBSCRIBE is about to be sent. */
@@ -108,6 +113,11 @@ abstract class SessionEndpoint implements Client {
       case Packets.PUBLISH -> {
         String topic = Packets.readString(body);
         int packetId = Packets.readUnsignedShort(body);
+        if ((flags & 0b100) == 0) {
+          onMessage(new Text(topic, UTF_8.decode(body).toString(), (flags & 1) != 0));
+          source.sendPacket(Packets.encodeAcknowledgment(Packets.PUBACK, packetId));
+          return;
+        }
         if (unreleasedIds.add(packetId)) {
           onMessage(new Text(topic, UTF_8.decode(body).toString(), (flags & 1) != 0));
         }
@@ -177,7 +187,7 @@ abstract class SessionEndpoint implements Client {
       isSubscribed = false;
       unreleasedIds.clear();
     }
-    context.scheduleWithin(MAX_RECONNECT_DELAY, this::connect);
+    context.scheduleWithin(getMaxReconnectDelay(), this::connect);
   }
 
   private void connect() {

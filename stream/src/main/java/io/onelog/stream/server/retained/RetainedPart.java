@@ -1,5 +1,9 @@
 package io.onelog.stream.server.retained;
 
+import static io.onelog.core.codec.ClusterVersion.V3;
+
+import io.onelog.core.codec.Since;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.core.time.AppendTime;
@@ -32,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * 71 REPLACEMENT_SPAN    logStartOffset, startOffset, endOffset (see ReplacementSpans)
  * 72 WILL_RESERVED       reservationId, string topic, sizeBytes
  * 73 WILL_RELEASED       reservationId
- * 74 COMMITTED_CHANGE    0, then a RetainedChange (only in snapshots)
+ * 74 COMMITTED_CHANGE    0, then a RetainedChange (only in snapshots and hand-offs)
  * 75 CHANGE              0, then a RetainedChange
  * </pre>
  */
@@ -249,6 +253,14 @@ public final class RetainedPart implements StatePart {
   @Override
   public long getSizeBytes() {
     return table.getSizeBytes() + table.getExtraBytes();
+  }
+
+  /** Writes a change for a child shard, which takes effect as soon as it is applied. */
+  @Since(V3)
+  public static WireWriter writeInheritedChange(
+      VersionGate versionGate, RetainedChange change, WireWriter log) {
+    versionGate.requireActive(V3, "a hand-off");
+    return StateChanges.writeRecord(COMMITTED_CHANGE, 0, RetainedChange.CODEC, change, log);
   }
 
   private static WireWriter writeDeletionOffset(int streamId, long offset, WireWriter log) {

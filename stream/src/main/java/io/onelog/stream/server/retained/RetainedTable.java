@@ -527,6 +527,12 @@ public final class RetainedTable {
     }
   }
 
+  /** Leaves no tombstones. */
+  public void removeAllMessages() {
+    resetExpiredUsage();
+    List.copyOf(messagesByTopic.keySet()).forEach(this::removeMessage);
+  }
+
   void putMessage(Stored stored, long clientKey) {
     messagesByTopic.put(stored.topic(), stored);
     messagesByOffset.put(stored.offset(), stored);

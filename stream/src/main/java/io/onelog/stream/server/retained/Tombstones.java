@@ -44,6 +44,10 @@ public final class Tombstones {
 
   Tombstones() {}
 
+  public boolean isEmpty() {
+    return pendingByHash.isEmpty() && permanentHashes.isEmpty();
+  }
+
   public boolean isCollectionDue() {
     return pendingBytes > UNCOLLECTED_BYTES;
   }

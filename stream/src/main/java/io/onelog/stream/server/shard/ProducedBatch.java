@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxTimestamp the greatest record timestamp as sent
  * @param fingerprint as in {@link ProducerTable.Batch}
  * @param isOnlyBatch whether its request has no other batch
+ * @param isPublish whether it comes from the HTTP API, which has chosen the shard by its key
  * @param error why the batch may not be appended
  * @param duplicateError why the batch is refused even as a duplicate, which is not judged by
  *     settings that may have changed since the original was accepted
@@ -40,6 +41,7 @@ public record ProducedBatch(
     long fingerprint,
     boolean hasRetainedRecord,
     boolean isOnlyBatch,
+    boolean isPublish,
     @Nullable InvalidBatchException error,
     @Nullable InvalidBatchException duplicateError,
     long workUnits,
@@ -47,22 +49,25 @@ public record ProducedBatch(
 
   /** Returns this batch as the only one of its request. */
   public ProducedBatch asOnlyBatch() {
-    return copyBatch(expiryStart, true, transaction);
+    return copyBatch(expiryStart, true, false, transaction);
   }
 
   /** Returns this batch as a publish, whose timestamp shows when a node received it. */
   public ProducedBatch asPublish() {
-    return copyBatch(ExpiryStart.TIMESTAMP, true, transaction);
+    return copyBatch(ExpiryStart.TIMESTAMP, true, true, transaction);
   }
 
   /** Returns this batch as part of a request that names {@code newTransaction}. */
   public ProducedBatch withTransaction(@Nullable TransactionalWrite newTransaction) {
-    return newTransaction == null ? this : copyBatch(expiryStart, isOnlyBatch, newTransaction);
+    return newTransaction == null
+        ? this
+        : copyBatch(expiryStart, isOnlyBatch, isPublish, newTransaction);
   }
 
   private ProducedBatch copyBatch(
       ExpiryStart newExpiryStart,
       boolean newIsOnlyBatch,
+      boolean newIsPublish,
       @Nullable TransactionalWrite newTransaction) {
 
     return new ProducedBatch(
@@ -76,6 +81,7 @@ public record ProducedBatch(
         fingerprint,
         hasRetainedRecord,
         newIsOnlyBatch,
+        newIsPublish,
         error,
         duplicateError,
         workUnits,

@@ -87,6 +87,7 @@ public final class ProducedBatchValidator {
         recordCheck.hasRetainedRecord(),
 
         /* isOnlyBatch= */ false,
+        /* isPublish= */ false,
         error,
         duplicateError,
         validator.takeWorkUnits(sent.remaining()),

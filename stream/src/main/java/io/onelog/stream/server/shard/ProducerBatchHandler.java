@@ -279,6 +279,15 @@ final class ProducerBatchHandler {
     state.getTransactionPart().addBatch(open, entry.changes());
   }
 
+  @Since(V3)
+  private void markProducerSeen(ProducedBatch produced, EntryBuffer entry) {
+    if (!state.getGrowth().hasProducerBatches()
+        && !produced.isPublish()
+        && replica.getVersionGate().isActive(V3)) {
+      state.getGrowth().markProducerSeen(replica.getVersionGate(), entry.changes());
+    }
+  }
+
   private ProduceCallback delayCallback(ProduceCallback callback, Duration delay) {
     return delay.isZero()
         ? callback
@@ -328,6 +337,7 @@ final class ProducerBatchHandler {
       appender.markRetainedRecord();
     }
     entry.batches().appendBatch(source, maxTimestamp);
+    markProducerSeen(produced, entry);
     context.metrics().expiredArrivals.increment(produced.expiredRecordCount());
     if (batch.isTransactional()) {
       logTransaction(produced, baseOffset, nowMillis, entry);

@@ -40,6 +40,7 @@ final class ShardBatchHandler {
   private final StateBudget.Account packetIds;
   private final ConnectionOrderGuard orderGuard;
   private final RetainedTransfers transfers;
+  private final ShardGrowth growth;
   private final PendingResults pendingResults = new PendingResults();
 
   /** Whether the stream was deleted when the current shard batch arrived. */
@@ -56,7 +57,9 @@ final class ShardBatchHandler {
       EntryAppender appender,
       RetainedQuota retainedQuota,
       ShardBudgets.Accounts accounts,
-      RetainedTransfers transfers) {
+      RetainedTransfers transfers,
+      ShardGrowth growth) {
+    this.growth = growth;
     this.transfers = transfers;
     this.packetIds = accounts.packetIds();
     this.retainedQuota = retainedQuota;
@@ -99,6 +102,11 @@ final class ShardBatchHandler {
       RejectionList rejections = isNewEpoch ? RejectionList.EMPTY : writers.getRejections(row);
       executeShardBatch(response, batch, maxDelayNanos, endSequence, rejections);
     }
+  }
+
+  /** Returns whether shard batches must wait for a step of the stream's growth. */
+  boolean isPaused() {
+    return growth.isPaused();
   }
 
   void onCommit(long commitIndex) {
@@ -194,6 +202,11 @@ final class ShardBatchHandler {
   private OperationStatus executeOperation(
       WriteOperation operation, EntryBuffer entry, ShardBatch channel) {
     long sessionId = operation.getSessionId();
+    if (operation.getType().isPublish()
+        && growth.hasLostKey(channel)
+        && !isResend(operation, channel)) {
+      return OperationStatus.KEY_MOVED;
+    }
     switch (operation.getType()) {
       case PUBLISH -> appendUnlessHeld(operation, entry, channel);
       case PUBLISH_RETAINED -> {

@@ -6,6 +6,7 @@ import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
 import io.onelog.core.ShardMap;
 import io.onelog.core.codec.VersionGate;
+import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
@@ -58,13 +59,14 @@ public final class ShardServer {
   private final ReplicaManager replicas;
   private final HeldShardBatches heldShardBatches = new HeldShardBatches();
   private final ShardMap<ShardBatchHandler> handlersOfLedShards = new ShardMap<>();
+  private final GrowthDriver growthDriver;
   private final ShardBatch requestCursor = new ShardBatch();
 
   public ShardServer(
       Environment environment,
       ShardConfig config,
       Messenger messenger,
-      MetadataView view,
+      MetadataClient view,
       ReplicaManager replicas,
       Decompressor decompressor,
       Compressor compressor,
@@ -102,6 +104,15 @@ public final class ShardServer {
     this.nodeId = messenger.getLocalEndpoint().nodeId();
 
     this.replicas = replicas;
+    growthDriver =
+        new GrowthDriver(
+            environment,
+            view,
+            messenger,
+            shard -> {
+              releaseShardBatches(shard);
+              responses.sendAll();
+            });
     view.addListener(_ -> releaseObsoleteShardBatches());
     view.addListener(_ -> updateRetainedTransfers());
     messenger.register(WriteRequest.class, this::onRequest);
@@ -125,8 +136,10 @@ public final class ShardServer {
   private void onLeadershipChanged(ShardId shard, @Nullable Leadership leadership) {
     if (leadership == null) {
       handlersOfLedShards.remove(shard);
+      growthDriver.removeShard(shard);
     } else {
       handlersOfLedShards.put(shard, leadership.shardBatches());
+      growthDriver.addShard(shard, leadership.growth());
       releaseShardBatches(shard);
     }
   }
@@ -162,6 +175,13 @@ public final class ShardServer {
     if (batch.transaction() != null && !versionGate.isActive(V3)) {
       context.refuseBatch(
           callback, ProduceError.NOT_ENOUGH_REPLICAS, "transactions need cluster version 3");
+      return;
+    }
+    if (!leadership.growth().admitBatch(batch)) {
+      context.refuseBatch(
+          callback,
+          ProduceError.NOT_ENOUGH_REPLICAS,
+          "the keys of shard " + batch.shardId() + " are moving to added shards");
       return;
     }
     leadership.retainedTransfers().logStreamChanges(view.getMetadata());
@@ -217,11 +237,12 @@ public final class ShardServer {
     while (cursor.readNext()) {
       ShardBatchHandler handler =
           handlersOfLedShards.get(cursor.getStreamId(), cursor.getShardIndex());
-      if (handler != null) {
+      if (handler != null && !handler.isPaused()) {
         handler.handleShardBatch(response, cursor, maxDelayNanos);
         continue;
       }
       ShardId shard = new ShardId(cursor.getStreamId(), cursor.getShardIndex());
+      growthDriver.recordDelayedWrite(shard);
       if (!mayBecomeLeader(shard) || !heldShardBatches.tryHoldShardBatch(shard, sender, cursor)) {
         context.refuseShardBatch(response, cursor, ShardBatchRefusal.NOT_LEADER);
       }

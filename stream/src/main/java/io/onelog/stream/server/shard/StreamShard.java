@@ -61,7 +61,8 @@ final class StreamShard
       RetainedTransfers retainedTransfers,
       TombstoneCollector tombstoneCollector,
       RetainedExpirer retainedExpirer,
-      SupersededMessageRemover supersededMessages) {}
+      SupersededMessageRemover supersededMessages,
+      ShardGrowth growth) {}
 
   /** {@code leadershipListener} gets each leadership when it is ready, and null when it ends. */
   StreamShard(
@@ -183,7 +184,10 @@ final class StreamShard
     if (leadership != null) {
       leadership.appender().flushRetainedRecords();
     }
-    if (leadership != null && state.getRetainedTable().isUnused()) {
+    if (leadership != null && leadership.growth().isHandingOff()) {
+      // The children would inherit the messages nonetheless.
+      callback.accept(false);
+    } else if (leadership != null && state.getRetainedTable().isUnused()) {
       replica.confirmLeadership(callback::accept);
     } else if (leadership == null || !replica.isWritable()) {
       callback.accept(false);
@@ -226,10 +230,12 @@ final class StreamShard
         new MarkerAppender(context, replica, state, appender, this::getConfig, clock);
     TransactionGate gate =
         new TransactionGate(context, replica.getShardId(), state.getTransactions(), markers);
+    ShardGrowth growth = new ShardGrowth(context, replica, state, appender);
     leadership =
         new Leadership(
             appender,
-            new ShardBatchHandler(context, replica, state, appender, quota, accounts, transfers),
+            new ShardBatchHandler(
+                context, replica, state, appender, quota, accounts, transfers, growth),
             new ProducerBatchHandler(
                 context,
                 replica,
@@ -249,7 +255,8 @@ final class StreamShard
             transfers,
             new TombstoneCollector(context, replica, state, appender),
             new RetainedExpirer(context.loop(), replica, state, appender),
-            new SupersededMessageRemover(context, replica, state, appender));
+            new SupersededMessageRemover(context, replica, state, appender),
+            growth);
 
     leadership.tombstoneCollector().startCollectionIfDue();
     leadership.retainedExpirer().scheduleCheckIfNeeded();
@@ -284,6 +291,7 @@ final class StreamShard
       leadership.shardBatches().onCommit(answerableIndex);
       leadership.appender().onCommit(answerableIndex);
       leadership.orphanDetector().scheduleCheckIfNeeded();
+      leadership.growth().onCommit();
     }
     if (leadership != null && state.getRetainedPart().isUsed()) {
       leadership.tombstoneCollector().startCollectionIfDue();

@@ -10,6 +10,7 @@ import io.onelog.stream.server.compaction.CompactionPart;
 import io.onelog.stream.server.compaction.CompactionState;
 import io.onelog.stream.server.fence.ClientFences;
 import io.onelog.stream.server.fence.SessionFenceTable;
+import io.onelog.stream.server.growth.GrowthPart;
 import io.onelog.stream.server.migration.LegacyAppendRanges;
 import io.onelog.stream.server.migration.LegacyChanges;
 import io.onelog.stream.server.migration.LegacyProducerChanges;
@@ -42,11 +43,13 @@ final class StreamShardState {
   private final LegacyAppendRanges legacyRanges = new LegacyAppendRanges();
   private final CompactionPart compaction = new CompactionPart(changes);
   private final RetainedPart retained;
+  private final GrowthPart growth;
   private final List<StatePart> parts;
   private final SealChange seal = new SealChange();
 
   StreamShardState(TopicTemplate template) {
     retained = new RetainedPart(changes, template);
+    growth = new GrowthPart(changes, retained.getTable());
     parts =
         List.of(
             writers,
@@ -57,6 +60,7 @@ final class StreamShardState {
             legacyRanges,
             compaction,
             compaction.getPassStartPart(),
+            growth,
             retained);
     parts.forEach(changes::addHandler);
     changes.addHandler(seal);
@@ -103,6 +107,10 @@ final class StreamShardState {
 
   CompactionState getCompaction() {
     return compaction.getState();
+  }
+
+  GrowthPart getGrowth() {
+    return growth;
   }
 
   RetainedPart getRetainedPart() {

@@ -26,6 +26,7 @@ import java.nio.ByteBuffer;
  * 80-89         writers and fences
  * 90            the seal
  * 100-109       transactions
+ * 110-119       growth
  * </pre>
  */
 public final class StateChanges {

@@ -44,6 +44,10 @@ public final class WriterTable implements StatePart {
     return rows.findRow(writerId);
   }
 
+  public boolean isEmpty() {
+    return rows.copyKeys().length == 0;
+  }
+
   public long getEpoch(int row) {
     return rows.getValue(row, EPOCH);
   }

@@ -14,6 +14,7 @@ import io.onelog.systemtests.fault.history.Event.FaultStarted;
 import io.onelog.systemtests.fault.history.Event.OutageEnded;
 import io.onelog.systemtests.fault.history.Event.OutageStarted;
 import io.onelog.systemtests.fault.history.History;
+import io.onelog.systemtests.fault.load.GrowthTraffic;
 import io.onelog.systemtests.fault.load.Load;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -24,6 +25,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
 /**
@@ -56,7 +58,7 @@ public final class FaultInjector {
   /** The size of a sandbox's disk. A pass that reads more is repeating itself. */
   private static final long MAX_SCRUB_PASS_BYTES = 4L << 30;
 
-  /** The moves of a drain take little longer than this. */
+  /** The moves of a drain, and the hand-offs of a split, take little longer than this. */
   private static final int MAX_MOVE_DELAY_MILLIS = 500;
 
   private final LocalCluster cluster;
@@ -64,6 +66,7 @@ public final class FaultInjector {
   private final History history;
   private final Random random;
   private int scanCount;
+  private int grownStreamCount;
 
   public FaultInjector(LocalCluster cluster, Load load, History history, long seed) {
     this.cluster = cluster;
@@ -109,6 +112,7 @@ public final class FaultInjector {
           case CUT_CONTROLLER_LINK -> sortControllerFirst(storage).subList(0, 2);
           case FREEZE_BRIEFLY,
               KILL_IN_SUCCESSION,
+              KILL_DURING_GROWTH,
               KILL_TWO,
               RESTART_SURVIVOR,
               KILL_ALL,
@@ -143,6 +147,7 @@ public final class FaultInjector {
         node.restart();
       }
       case KILL_DURING_MOVES -> killDuringMoves(affected);
+      case KILL_DURING_GROWTH -> killDuringGrowth();
       case KILL_UNTIL_REPAIR ->
           new UnattendedFaults(load, random).killUntilRepair(node, storage.getLast());
       case SLOW_PROCESS ->
@@ -304,6 +309,24 @@ public final class FaultInjector {
       ClusterNode node = nodes.get(random.nextInt(nodes.size()));
       restartNode(node, random.nextBoolean() ? node::eraseData : this::sleepRandomly);
       runCommand("node wait");
+    }
+  }
+
+  private void killDuringGrowth() throws Exception {
+    try (GrowthTraffic traffic =
+        load.startGrowthTraffic("grown" + grownStreamCount++, 2, random.nextLong())) {
+      for (int shardCount : List.of(6, 12)) {
+        CompletableFuture<Void> growth =
+            CompletableFuture.runAsync(() -> traffic.addPartitions(shardCount));
+        for (int count = random.nextInt(1, 3); count > 0; count--) {
+          Thread.sleep(random.nextInt(MAX_MOVE_DELAY_MILLIS));
+          restartNode(
+              cluster.getNode(random.nextInt(cluster.getNodes().size())), this::sleepRandomly);
+          cluster.awaitRecovery();
+        }
+        growth.get();
+        traffic.awaitProgress();
+      }
     }
   }
 

@@ -29,6 +29,8 @@ public enum FaultKind {
   PLANNED_RESTART,
   /** A node is drained and undrained. During each set of moves, a node is killed or erased. */
   KILL_DURING_MOVES,
+  /** A stream with its own clients grows twice. During each split, one or two nodes are killed. */
+  KILL_DURING_GROWTH,
   /** A node stays dead beyond the repair delay, and it returns during or after the repair. */
   KILL_UNTIL_REPAIR,
   /** A node's clock is years wrong, then days wrong the other way while another node is down. */

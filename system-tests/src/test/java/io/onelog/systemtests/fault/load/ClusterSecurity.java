@@ -97,6 +97,39 @@ public final class ClusterSecurity {
     }
   }
 
+  /** Creates a stream that the Kafka user manages, and that each device uses under its own key. */
+  void createDeviceStream(String stream, int shardCount, String template)
+      throws IOException, InterruptedException {
+    submitChange(
+        "POST", "/v1/streams/" + stream, Map.of("shard_count", shardCount, "template", template));
+    List<Map<String, String>> rules = new ArrayList<>();
+    rules.add(
+        Map.of(
+            "subject",
+            "user:" + KAFKA_USER,
+            "operation",
+            "manage",
+            "resource",
+            "stream",
+            "name",
+            stream));
+    for (String operation : List.of("read", "write")) {
+      rules.add(
+          Map.of(
+              "subject",
+              "role:device",
+              "operation",
+              operation,
+              "resource",
+              "stream",
+              "name",
+              stream,
+              "key",
+              "{client_id}"));
+    }
+    submitChange("POST", "/v1/rules/add", Map.of("rules", rules));
+  }
+
   void createDevice(String id) throws IOException, InterruptedException {
     submitChange("PUT", "/v1/devices/" + id + "/password", Map.of("password", getPassword(id)));
   }

@@ -33,6 +33,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -80,6 +81,7 @@ public final class Load implements AutoCloseable {
   private final List<GroupMember> stableMembers = new ArrayList<>();
   private final List<TopicPartition> shards = new ArrayList<>();
   private final List<Thread> threads = new ArrayList<>();
+  private List<HostPort> gateways;
   private AbandoningProbe abandoningProbe;
   private int offsetQueryCount;
   private volatile boolean isWriting = true;
@@ -97,6 +99,7 @@ public final class Load implements AutoCloseable {
 
   /** Starts the clients and waits for their progress. A gateway's index is its node id. */
   public void start(List<HostPort> gateways, int deviceCount, long seed) throws Exception {
+    this.gateways = gateways;
     if (security != null) {
       security.createUserAndRules();
       CredentialProbe probe = new CredentialProbe(security, gateways, history, seed);
@@ -112,7 +115,8 @@ public final class Load implements AutoCloseable {
     startLoop(READING_INTERVAL, abandoningProbe::runCycle, () -> {});
     Random random = new Random(seed);
     for (int index = 0; index < deviceCount; index++) {
-      LoadDevice device = new LoadDevice(index, gateways, security, history, random.nextLong());
+      LoadDevice device =
+          new LoadDevice(READINGS, index, gateways, security, history, random.nextLong());
       if (security != null) {
         security.createDevice(device.getId());
       }
@@ -129,6 +133,26 @@ public final class Load implements AutoCloseable {
    */
   public void awaitProgress() {
     progress.awaitObservers(1);
+  }
+
+  /** Creates {@code stream} with {@code shardCount} shards, and starts other clients on it. */
+  public GrowthTraffic startGrowthTraffic(String stream, int shardCount, long seed)
+      throws Exception {
+    String template = "devices/{key}/" + stream + "/#";
+    if (security != null) {
+      security.createDeviceStream(stream, shardCount, template);
+    } else {
+      try (Admin admin = settings.createAdmin()) {
+        admin
+            .createTopics(
+                List.of(
+                    new NewTopic(stream, shardCount, (short) 3)
+                        .configs(Map.of("mqtt.topic.template", template))))
+            .all()
+            .get();
+      }
+    }
+    return new GrowthTraffic(settings, gateways, stream, seed);
   }
 
   /** Stops the writers and waits until every reader has received what they sent. */

@@ -20,6 +20,7 @@ final class LoadDevice implements AutoCloseable {
   /** Half of the devices lose their connection every few seconds, and the others rarely. */
   private static final double[] CUT_PROBABILITIES = {1.0 / 500, 1.0 / 10_000};
 
+  private final String stream;
   private final String id;
   private final int qos;
   private final double cutProbability;
@@ -31,12 +32,24 @@ final class LoadDevice implements AutoCloseable {
 
   /** Every 16 consecutive values of {@code index} cover each library, QoS and cut probability. */
   LoadDevice(
-      int index, List<HostPort> gateways, ClusterSecurity security, History history, long seed)
+      String stream,
+      int index,
+      List<HostPort> gateways,
+      ClusterSecurity security,
+      History history,
+      long seed)
       throws Exception {
     MqttLibrary library = MqttLibrary.values()[index / 4 % MqttLibrary.values().length];
     this.qos = 1 + index % 2;
     this.cutProbability = CUT_PROBABILITIES[index / 2 % 2];
-    this.id = "%s-qos%d-%d".formatted(library.name().toLowerCase(Locale.ROOT), qos, index);
+    this.stream = stream;
+    this.id =
+        "%s-qos%d-%d%s"
+            .formatted(
+                library.name().toLowerCase(Locale.ROOT),
+                qos,
+                index,
+                stream.equals(Load.READINGS) ? "" : "-" + stream);
     this.history = history;
     boolean isMqtt5 = library == MqttLibrary.PAHO_5 || library == MqttLibrary.HIVEMQ_5;
     recorder = new SessionRecorder(id, isMqtt5, history);
@@ -54,8 +67,8 @@ final class LoadDevice implements AutoCloseable {
         .atMost(LocalCluster.TIMEOUT)
         .ignoreExceptions()
         .untilAsserted(client::ensureConnected);
-    for (String stream : qos == 2 ? Load.STREAMS : List.of(Load.COMMANDS)) {
-      Series series = new Series(stream, id);
+    for (String subscribed : qos == 2 ? List.of(stream, Load.COMMANDS) : List.of(Load.COMMANDS)) {
+      Series series = new Series(subscribed, id);
       client.subscribe(series.getTopic(), qos);
       history.record(new Subscribed(id, series));
     }
@@ -70,7 +83,7 @@ final class LoadDevice implements AutoCloseable {
     try {
       client.ensureConnected();
       if (isPublishing && recorder.canPublish(WINDOW)) {
-        MessageId message = new MessageId(new Series(Load.READINGS, id), nextSequence++);
+        MessageId message = new MessageId(new Series(stream, id), nextSequence++);
         client.publish(message.series().getTopic(), qos, message.encode());
       }
     } catch (Exception _) {

@@ -71,7 +71,7 @@ public final class WillPublisher {
 
   /** Publishes the wills that an earlier leader left due. */
   public void publishDueWills() {
-    List.copyOf(dueWills.values()).forEach(this::startWill);
+    List.copyOf(dueWills.values()).forEach(will -> startWill(will, true));
   }
 
   /** Sets {@link DueWill#isUnconfirmed}, if connection {@code connectionEpoch} has a due will. */
@@ -98,7 +98,7 @@ public final class WillPublisher {
         List.of(
             new SessionOperation.TriggerWill(session.getSessionId()),
             new SessionOperation.SkipEpoch()));
-    startWill(Objects.requireNonNull(dueWills.get(session.getConnectionEpoch())));
+    startWill(Objects.requireNonNull(dueWills.get(session.getConnectionEpoch())), false);
   }
 
   /** Returns whether a will is due that this leader has not checked against the current rules. */
@@ -166,8 +166,9 @@ public final class WillPublisher {
     action.run();
   }
 
-  private void startWill(DueWill will) {
-    predecessors.addWill(will, new WillTask(will, state.getLastConnectionEpoch())::startTask);
+  private void startWill(DueWill will, boolean isInherited) {
+    predecessors.addWill(
+        will, new WillTask(will, state.getLastConnectionEpoch(), isInherited)::startTask);
   }
 
   private void clearWill(DueWill will, List<ShardId> openedShards) {
@@ -189,11 +190,16 @@ public final class WillPublisher {
     /** A committed epoch at which the will's connection had ended. */
     private final long endEpoch;
 
+    /** Whether an earlier leader may have published the will. */
+    private final boolean isInherited;
+
+    private final List<ShardId> formerShards = new ArrayList<>(0);
     private final List<ShardId> openedShards = new ArrayList<>();
     private final List<Runnable> callbacks = new ArrayList<>();
     private boolean isSent;
 
-    WillTask(DueWill will, long endEpoch) {
+    WillTask(DueWill will, long endEpoch, boolean isInherited) {
+      this.isInherited = isInherited;
       this.will = will;
       this.endEpoch = endEpoch;
     }
@@ -217,7 +223,7 @@ public final class WillPublisher {
         return;
       }
       PublishClient client = fences.getPublishClient();
-      ShardId shard = client.resolve(publication.setMessage(will.message()));
+      ShardId shard = selectShard(client.resolve(publication.setMessage(will.message())));
       long epoch = will.connectionEpoch();
       long willId = SessionIds.getWillId(epoch);
       if (!context.access().isUpToDate() && mayBelongToUnknownStream(shard)) {
@@ -247,6 +253,10 @@ public final class WillPublisher {
                 context
                     .loop()
                     .schedule(context.config().timeouts().heartbeatInterval(), this::publishWill);
+              } else if (outcome == PublishOutcome.KEY_MOVED) {
+                isSent = false;
+                formerShards.add(shard);
+                publishWill();
               } else {
                 handleOutcome(outcome == PublishOutcome.COMMITTED);
               }
@@ -256,6 +266,22 @@ public final class WillPublisher {
           handleOutcome(false);
         }
       }
+    }
+
+    /** Only the shard that had the key before a split recognizes an earlier leader's copy. */
+    private @Nullable ShardId selectShard(@Nullable ShardId owner) {
+      StreamInfo stream =
+          owner == null || !isInherited
+              ? null
+              : context.metadataView().getMetadata().getStream(owner.streamId());
+      if (owner == null || stream == null) {
+        return owner;
+      }
+      return stream.getRouting().listAncestors(owner.index()).reversed().stream()
+          .map(parent -> new ShardId(stream.id(), parent.index()))
+          .filter(ancestor -> !formerShards.contains(ancestor))
+          .findFirst()
+          .orElse(owner);
     }
 
     private void handleOutcome(boolean published) {

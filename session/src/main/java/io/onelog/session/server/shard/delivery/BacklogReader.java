@@ -287,7 +287,7 @@ public final class BacklogReader<T extends InboxOwner> {
   private void readRetained(T owner, ShardId source, RetainedScan scan, int maxMessages) {
     Selection selection =
         Selection.ofRetained(
-            new Selection.Retained(scan.filter(), scan.afterTopic(), List.of()),
+            new Selection.Retained(scan.filter(), scan.afterTopic(), List.of(), scan.shardCount()),
             scan.endOffset(),
             maxMessages);
     startRead(
@@ -351,6 +351,10 @@ public final class BacklogReader<T extends InboxOwner> {
 
   private long getPositionOrZero(ShardId source) {
     long[] positions = cursors.getPositions(source.streamId());
+    if (positions != null && source.index() >= positions.length) {
+      // It is a child in a split that is still in progress.
+      return context.metadataView().getMetadata().getBaseOffset(source);
+    }
     return positions == null ? 0 : Math.max(0, positions[source.index()]);
   }
 

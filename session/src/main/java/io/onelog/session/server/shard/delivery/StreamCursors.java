@@ -65,7 +65,12 @@ public final class StreamCursors {
     this.state = state;
     this.log = log;
     takeoverBoundary = new TakeoverBoundary(context, state, log, this);
-    takeoverOrder = new TakeoverOrder(context, policy.getPauser(), takeoverBoundary);
+    takeoverOrder =
+        new TakeoverOrder(
+            context,
+            policy.getPauser(),
+            takeoverBoundary,
+            new SplitOrder(interests, policy.getPauser(), this::getPositions));
     skippedSourceWaiter =
         new SkippedSourceWaiter(
             context,
@@ -173,6 +178,7 @@ public final class StreamCursors {
 
   /** Starts reading the streams that have subscribers, and stops reading the others. */
   public void reconcileStreams() {
+    addCursorsInAddedShards();
     takeoverBoundary.routeOlderRecords();
     for (StreamInterest interest : interests.getInterests()) {
       int streamId = interest.getStreamId();
@@ -232,6 +238,24 @@ public final class StreamCursors {
     completeBarriers();
   }
 
+  /** Every subscription is older than the added shards, because none starts during a split. */
+  private void addCursorsInAddedShards() {
+    if (!interests.hasGrownStream()) {
+      return;
+    }
+    for (int streamId : List.copyOf(positionsByStreamId.keySet())) {
+      StreamInterest interest = interests.findInterest(streamId);
+      long[] positions = Objects.requireNonNull(getPositions(streamId));
+      if (interest != null && positions.length < interest.getShardCount()) {
+        startStream(streamId, positions);
+        // Moves the positions in the parents past their hand-offs, without awaiting a progress
+        // report.
+        context.router().requestBarrier(streamId, _ -> {});
+      }
+    }
+    retryBarriers();
+  }
+
   private void requestBarrier(int streamId, Consumer<List<ShardId>> callback) {
     if (closed || interests.findInterest(streamId) == null) {
       callback.accept(List.of());
@@ -264,8 +288,14 @@ public final class StreamCursors {
   }
 
   private void addBarrier(int streamId, long[] offsets, Consumer<List<ShardId>> callback) {
-    if (closed || interests.findInterest(streamId) == null) {
+    StreamInterest interest = interests.findInterest(streamId);
+    if (closed || interest == null) {
       callback.accept(List.of());
+      return;
+    }
+    if (interest.getRouting().isSplitting()) {
+      // The offsets lack the children, which may have records already.
+      barrierRetries.add(() -> requestBarrier(streamId, callback));
       return;
     }
     if (getPositions(streamId) == null) {
@@ -290,7 +320,8 @@ public final class StreamCursors {
     return listSources(
         streamId,
         source ->
-            getPosition(source) < barrier.offsets()[source.index()]
+            (source.index() < barrier.offsets().length
+                    && getPosition(source) < barrier.offsets()[source.index()])
                 || barrier.unconfirmedSources().contains(source));
   }
 
@@ -348,8 +379,17 @@ public final class StreamCursors {
     }
   }
 
+  /** Starts at {@code offsets}, and at the first record of each shard beyond them. */
   private void startStream(int streamId, long[] offsets) {
-    positionsByStreamId.put(streamId, offsets);
+    StreamInterest interest = interests.findInterest(streamId);
+    long[] positions =
+        Arrays.copyOf(
+            offsets, Math.max(offsets.length, interest == null ? 0 : interest.getShardCount()));
+    for (int index = offsets.length; index < positions.length; index++) {
+      positions[index] =
+          context.metadataView().getMetadata().getBaseOffset(new ShardId(streamId, index));
+    }
+    positionsByStreamId.put(streamId, positions);
     checkpointStream(streamId);
     context.router().restartPolls(streamId);
   }
@@ -358,7 +398,7 @@ public final class StreamCursors {
     long[] positions = getPositions(streamId);
     return closed
         || positions == null
-        || IntStream.range(0, positions.length)
+        || IntStream.range(0, Math.min(positions.length, barrier.offsets().length))
             .allMatch(
                 index ->
                     positions[index] >= barrier.offsets()[index]

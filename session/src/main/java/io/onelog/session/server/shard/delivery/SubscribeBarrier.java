@@ -58,6 +58,7 @@ public final class SubscribeBarrier {
   private final SortedSet<Integer> streamIds = new TreeSet<>();
   private final Set<ShardId> skippedSources = new HashSet<>();
   private final int nextStreamId;
+  private final int routingVersion;
   private final List<Integer> deletedBuiltInStreamIds;
   private int remainingCount;
 
@@ -79,6 +80,7 @@ public final class SubscribeBarrier {
     this.isNeeded = isNeeded;
     this.onPassed = onPassed;
     nextStreamId = interests.getNextStreamId();
+    routingVersion = interests.getRoutingVersion();
     deletedBuiltInStreamIds = interests.getDeletedBuiltInStreamIds();
   }
 
@@ -117,8 +119,10 @@ public final class SubscribeBarrier {
   private void finishBarrier() {
     if (isNeeded.getAsBoolean()
         && (nextStreamId != interests.getNextStreamId()
+            || routingVersion != interests.getRoutingVersion()
             || !deletedBuiltInStreamIds.equals(interests.getDeletedBuiltInStreamIds()))) {
-      // Topics have moved to another stream meanwhile, and the filters need a barrier there too.
+      // Topics have moved to another stream or shard meanwhile, and the filters need a barrier
+      // there too.
       new SubscribeBarrier(interests, cursors, filters, isNewFilter, isNeeded, onPassed).start();
     } else if (isNeeded.getAsBoolean()) {
       skippedSources.removeIf(source -> interests.findInterest(source.streamId()) == null);

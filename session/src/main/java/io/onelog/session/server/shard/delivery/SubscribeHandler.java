@@ -250,7 +250,11 @@ public final class SubscribeHandler {
         if (!sources.isEmpty() || existing == null) {
           operations.add(
               new SessionOperation.StartRetainedScan(
-                  session.getSessionId(), callNumber, filter, sources));
+                  session.getSessionId(),
+                  callNumber,
+                  filter,
+                  sources,
+                  context.router().getInterests().hasGrownStream()));
         }
       }
     }

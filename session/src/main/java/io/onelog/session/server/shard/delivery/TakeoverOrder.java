@@ -15,7 +15,7 @@ import java.util.List;
 /**
  * Keeps a topic's order when a new stream takes it from the catch-all stream: a session gets no
  * record of that stream while routing, or its own cursors or queues, in the catch-all stream may
- * hold older ones.
+ * hold older ones. It adds the same rule of {@link SplitOrder}.
  */
 final class TakeoverOrder {
   private static final Duration PROBE_DELAY = Duration.ofSeconds(2);
@@ -24,9 +24,15 @@ final class TakeoverOrder {
   private final FilterPauser pauser;
 
   private final TakeoverBoundary boundary;
+  private final SplitOrder splitOrder;
   private boolean isBarrierPending;
 
-  TakeoverOrder(SessionShardContext context, FilterPauser pauser, TakeoverBoundary boundary) {
+  TakeoverOrder(
+      SessionShardContext context,
+      FilterPauser pauser,
+      TakeoverBoundary boundary,
+      SplitOrder splitOrder) {
+    this.splitOrder = splitOrder;
     this.boundary = boundary;
     this.pauser = pauser;
     this.context = context;
@@ -34,6 +40,10 @@ final class TakeoverOrder {
 
   /** Returns whether the live records and the backlog of {@code source} must wait. */
   boolean isBlocked(Session session, ShardId source) {
+    return isBehindCatchAll(session, source) || splitOrder.isBlocked(session, source);
+  }
+
+  private boolean isBehindCatchAll(Session session, ShardId source) {
     boolean hasQueuedRecords = FilterQueues.hasQueuedRecords(session);
     return (hasQueuedRecords
             || !session.getBacklog().isEmpty()
@@ -46,6 +56,10 @@ final class TakeoverOrder {
    * catch-all stream becomes a cursor, for which the next record may have to wait.
    */
   int limitDequeueCount(Session session, int maxCount) {
+    return splitOrder.limitDequeueCount(session, limitCountBehindCatchAll(session, maxCount));
+  }
+
+  private int limitCountBehindCatchAll(Session session, int maxCount) {
     StreamInterest catchAll = context.router().getInterests().findCatchAll();
     if (catchAll == null
         || context.router().getInterests().getNextStreamId() == catchAll.getStreamId() + 1) {
@@ -63,7 +77,7 @@ final class TakeoverOrder {
     if (hasOlderRecords(session, sources.getFirst(), false)) {
       return 0;
     }
-    return isBlocked(session, newest) ? 1 : maxCount;
+    return isBehindCatchAll(session, newest) ? 1 : maxCount;
   }
 
   private boolean hasOlderRecords(Session session, ShardId source, boolean includesQueues) {

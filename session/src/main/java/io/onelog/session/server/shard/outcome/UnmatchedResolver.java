@@ -116,6 +116,7 @@ public final class UnmatchedResolver {
       long[] positions = cursors.getPositions(source.streamId());
       if (stream == null
           || positions == null
+          || source.index() >= positions.length
           || positions[source.index()] <= query.offsets()[index]) {
         return;
       }

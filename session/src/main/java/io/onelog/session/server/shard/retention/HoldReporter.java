@@ -101,7 +101,12 @@ public final class HoldReporter {
   private UnreadOffsetsQuery.Reply createReply(UnreadOffsetsQuery query, Batch batch) {
     Map<ShardId, List<RetentionGuard.Reader>> readers = new TreeMap<>();
     Map<ShardId, Long> endOffsets = new TreeMap<>();
+    Map<ShardId, Long> unreadOffsets = new TreeMap<>(batch.scan().getUnreadOffsets());
     for (ShardId source : query.candidateOffsets().keySet()) {
+      if (state.getCursors().containsKey(source.streamId())) {
+        // The shard was added after the cursors of the scan, and will be read from its start.
+        unreadOffsets.putIfAbsent(source, 0L);
+      }
       endOffsets.put(
           source,
           Math.max(batch.scan().getEndOffset(source), context.router().getAnnouncedOffset(source)));
@@ -122,7 +127,7 @@ public final class HoldReporter {
         query.needsConfirmation(),
         batch.nextStreamId(),
         batch.pendingStreamIds(),
-        batch.scan().getUnreadOffsets(),
+        unreadOffsets,
         endOffsets,
         readers);
   }

@@ -1,0 +1,47 @@
+# A stream grows by a hand-off that only the controller logs
+
+**Problem.** `readings` could not gain shards, nor could a topic from `kafka-topics --create`, because it gets an MQTT template. With `murmur2 % n`,
+a new count moves keys, and a key's shard holds its order, QoS 2 packet ids, client fences and retained messages.
+
+**Rule.** A key has one owner at a time, the controller's log says which, and every reader finishes the former owner up to the hand-off offset first.
+
+## Where the seal is
+
+| Option | Outcome |
+|---|---|
+| The parent logs a seal, and refuses moved keys from then on | Rejected on paper. A seal cannot be undone, so a child that fails afterwards stops the keys until it returns. A restored controller that lacks the growth would meet a parent that refuses keys for ever. |
+| The leader pauses in memory, and the controller accepts the hand-off only in that leader epoch | Chosen. A failover or a stalled child abandons the attempt. `KEY_MOVED` is answered only for a move that the metadata has, so the gateway always learns the target. |
+
+The cost is that a parent which has sent `CompleteHandoff` stays paused, for all of its keys, until the controller answers.
+
+## Publishes in flight
+
+| Option | Outcome |
+|---|---|
+| Refuse them and close the connection, as the catch-all stream does | Rejected: it loses QoS 0 messages and disconnects every device with a publish in flight. |
+| Gateways hold moved keys, and the parent waits for a grace period | Rejected: a new time window, and every pause lasts for all of it. |
+| The refused operation moves to the child's channel | Chosen. All channels of a writer share one store, so the move relinks a slot. |
+
+A QoS 2 publish can follow only if its session is open in the child. Opening it after the refusal would let one unavailable session shard block a
+channel, so a gateway that knows of the split opens both shards first. One that did not know closes the connection with a retriable code.
+
+## Consumer groups
+
+A Fetch names no group, and OffsetFetch cannot wait: with an eager rebalance the Java consumer asks for parent and child in one request, so
+`UNSTABLE_OFFSET_COMMIT` for the child would keep it from ever reading the parent. Withholding the child from a classic assignment means editing
+the leader's opaque bytes and a second rebalance. Both were rejected on paper. A waiting offset per group works for both protocols and for
+consumers that assign themselves. It does not help a group that is created later and replays the history.
+
+Consumers look for new partitions every five minutes. A new leader epoch in each parent makes them ask at once.
+
+## Retained messages
+
+Copying them as records would show consumers duplicates. A table may already hold messages whose records retention has deleted, so the child
+starts at offset 1,000,000,000 and numbers its inherited messages below that. The parent must keep its copies: a subscription from before
+the split may scan it days later. An offset cannot tell such a scan from a later one if the parent is idle, so each scan logs the shard count that it started with.
+
+## Commands
+
+A producer with old metadata may retry a command in the parent after its next one has reached the child. No broker can know that the first exists,
+and a batch cannot change its partition. So a stream that producers write and devices read is refused. The decision uses the facts of its moment:
+a subscription or a producer that first appears within a metadata refresh after a split can still see that order.

@@ -1,0 +1,84 @@
+package io.onelog.metadata;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which shard of a stream has which key hashes. A shard owns the hashes that equal its index modulo
+ * its {@linkplain #getModulus modulus}.
+ *
+ * @param steps oldest first. Only the last one can have pending hand-offs.
+ */
+public record ShardRouting(int shardCount, List<GrowthStep> steps) {
+  /**
+   * The shard that had a child's keys before it.
+   *
+   * @param handoffOffset as in {@link GrowthStep#handoffOffsets}
+   */
+  public record Parent(int index, long handoffOffset) {}
+
+  /** {@code keyHash} is not negative. */
+  public int selectShard(int keyHash) {
+    int index = keyHash % shardCount;
+    return isHandoffPending(index) ? index % steps.getLast().previousCount() : index;
+  }
+
+  public int getModulus(int shardIndex) {
+    return isPendingParent(shardIndex) ? steps.getLast().previousCount() : shardCount;
+  }
+
+  /** Returns whether a writer with older metadata may send the shard a key that it does not own. */
+  public boolean mayHaveLostKeys(int shardIndex) {
+    return !steps.isEmpty() && shardIndex < steps.getLast().previousCount();
+  }
+
+  /** See {@link GrowthStep#isPending}. */
+  public boolean isHandoffPending(int shardIndex) {
+    return !steps.isEmpty() && steps.getLast().isPending(shardIndex);
+  }
+
+  public boolean isPendingParent(int shardIndex) {
+    return mayHaveLostKeys(shardIndex) && isHandoffPending(shardIndex);
+  }
+
+  /** Returns whether any hand-off is pending. */
+  public boolean isSplitting() {
+    return !steps.isEmpty() && steps.getLast().handoffOffsets().contains(GrowthStep.PENDING);
+  }
+
+  /** Returns the shard count before the split in progress, if there is one. */
+  public int getSettledShardCount() {
+    return isSplitting() ? steps.getLast().previousCount() : shardCount;
+  }
+
+  /** Returns null unless a split has added the shard. */
+  public @Nullable Parent findParent(int shardIndex) {
+    for (GrowthStep step : steps) {
+      if (step.isSplit() && shardIndex >= step.previousCount() && shardIndex < step.shardCount()) {
+        int parentIndex = shardIndex % step.previousCount();
+        return new Parent(parentIndex, step.handoffOffsets().get(parentIndex));
+      }
+    }
+    return null;
+  }
+
+  /** Returns the shard's parent, that shard's parent, and so on. */
+  public List<Parent> listAncestors(int shardIndex) {
+    return Stream.iterate(
+            findParent(shardIndex), Objects::nonNull, parent -> findParent(parent.index()))
+        .toList();
+  }
+
+  /** Returns whether an earlier or later routing may give a key of one shard to the other. */
+  public boolean mayShareKeys(int shardIndex, int otherIndex) {
+    return otherIndex >= shardCount
+        || (!steps.isEmpty()
+            && (isAncestor(shardIndex, otherIndex) || isAncestor(otherIndex, shardIndex)));
+  }
+
+  private boolean isAncestor(int candidateIndex, int shardIndex) {
+    return listAncestors(shardIndex).stream().anyMatch(parent -> parent.index() == candidateIndex);
+  }
+}

@@ -1,0 +1,140 @@
+package io.onelog.stream.client;
+
+import io.onelog.core.ShardId;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.stream.mapping.KeyRouter;
+import io.onelog.stream.record.Slice;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps each key's order in one writer when a stream grows. A channel whose shard has lost keys is
+ * <em>draining</em> until it has the outcomes of the publishes that were routed before. Those that
+ * the shard refuses move to the channel of the new owner, which takes nothing else meanwhile.
+ */
+final class ChannelRerouter {
+  private static final class Drain {
+    final Channel channel;
+
+    /** The modulus by which the publishes below {@link #endSequence} were routed. */
+    final int modulus;
+
+    long endSequence;
+
+    Drain(Channel channel, int modulus) {
+      this.channel = channel;
+      this.modulus = modulus;
+      endSequence = channel.getEndSequence();
+    }
+  }
+
+  private final Writer writer;
+  private final List<Drain> drains = new ArrayList<>(0);
+  private ClusterMetadata image = ClusterMetadata.EMPTY;
+
+  ChannelRerouter(Writer writer) {
+    this.writer = writer;
+  }
+
+  /** Must precede each use of {@code metadata} for routing. */
+  @SuppressWarnings("ReferenceEquality") // An image is immutable, and this runs for each publish.
+  void applyMetadata(ClusterMetadata metadata) {
+    if (metadata != image) {
+      ClusterMetadata previous = image;
+      image = metadata;
+      writer.copyChannels().stream()
+          .filter(channel -> !channel.isEmpty())
+          .forEach(channel -> startDrainIfNeeded(channel, previous));
+    }
+  }
+
+  boolean hasDrains() {
+    return !drains.isEmpty();
+  }
+
+  /**
+   * Returns whether a new publish to {@code shard} could overtake one that is yet to move there.
+   */
+  boolean isBlocked(ShardId shard) {
+    for (int index = 0; index < drains.size(); index++) {
+      Drain drain = drains.get(index);
+      ShardId source = drain.channel.getShard();
+      StreamInfo stream = image.getStream(shard.streamId());
+      if (stream != null
+          && source.streamId() == shard.streamId()
+          && source.index() != shard.index()
+          && (shard.index() - source.index()) % computeGcd(drain.modulus, stream.getShardCount())
+              == 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * A channel sends nothing while publishes move to it, so that its {@link RefusedConnections} see
+   * all of them. Two draining channels must not wait for each other.
+   */
+  boolean maySend(Channel channel) {
+    return drains.isEmpty()
+        || !isBlocked(channel.getShard())
+        || drains.stream().anyMatch(drain -> drain.channel.equals(channel));
+  }
+
+  /**
+   * Returns the next channel for a publish with {@code key} that {@code source} has refused, or
+   * null while the metadata lacks that move.
+   */
+  @Nullable Channel findTarget(Channel source, Slice key) {
+    ShardId shard = source.getShard();
+    StreamInfo stream = image.getStoredStream(shard.streamId());
+    if (stream == null) {
+      return null;
+    }
+    KeyRouter router = new KeyRouter(stream);
+    int keyHash = router.hashKey(key);
+    if (!router.hasLostKey(shard.index(), keyHash)) {
+      return null;
+    }
+    // After two growths, earlier publishes of the key may still be in an intermediate channel.
+    for (Drain drain : drains) {
+      ShardId other = drain.channel.getShard();
+      if (other.streamId() == shard.streamId()
+          && other.index() > shard.index()
+          && other.index() == keyHash % drain.modulus) {
+        drain.endSequence = drain.channel.getEndSequence() + 1;
+        return drain.channel;
+      }
+    }
+    return writer.getOrCreateChannel(
+        new ShardId(shard.streamId(), router.getRouting().selectShard(keyHash)));
+  }
+
+  /** Must follow the outcomes of a channel. */
+  void finishDrains() {
+    if (!drains.isEmpty()
+        && drains.removeIf(
+            drain ->
+                drain.channel.isEmpty() || drain.channel.getFirstSequence() >= drain.endSequence)) {
+      writer.copyChannels().forEach(Channel::resume);
+    }
+  }
+
+  private void startDrainIfNeeded(Channel channel, ClusterMetadata previous) {
+    ShardId shard = channel.getShard();
+    StreamInfo before = previous.getStream(shard.streamId());
+    StreamInfo after = image.getStoredStream(shard.streamId());
+    if (before != null && after != null && shard.index() < before.getShardCount()) {
+      int modulus = before.getRouting().getModulus(shard.index());
+      if (modulus != after.getRouting().getModulus(shard.index())) {
+        drains.add(new Drain(channel, modulus));
+      }
+    }
+  }
+
+  private static int computeGcd(int first, int second) {
+    return second == 0 ? first : computeGcd(second, first % second);
+  }
+}

@@ -1,0 +1,208 @@
+package io.onelog.stream.server.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.Command;
+import io.onelog.metadata.GrowthRequest;
+import io.onelog.metadata.MetadataClient;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.replication.Replica;
+import io.onelog.stream.mapping.KeyRouter;
+import io.onelog.stream.protocol.HandoffChunk;
+import io.onelog.stream.protocol.ShardBatch;
+import io.onelog.stream.record.RecordReader;
+import io.onelog.stream.server.growth.GrowthPart;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One leader's part in the growth of its stream: which keys it has lost, whether its publishes must
+ * wait, and what it inherits as a child.
+ */
+final class ShardGrowth {
+  /** After this long without progress, publishes resume and the hand-off starts again. */
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(1);
+
+  private final StreamShardContext context;
+  private final Replica replica;
+  private final StreamShardState state;
+  private final EntryAppender appender;
+  private final int shardIndex;
+  private final MovedMessageRemover movedMessages;
+
+  /** Null unless the stream has grown. */
+  private @Nullable KeyRouter router;
+
+  private @Nullable GrowthRequest openRequest;
+  private @Nullable ParentHandoff handoff;
+  private int attemptCount;
+  private boolean hasDelayedWrite;
+
+  private record ChunkWaiter(Runnable sendReply) implements CommitWaiter {
+    @Override
+    public void onCommitted() {
+      sendReply.run();
+    }
+
+    @Override
+    public void onAborted() {
+      // The parent repeats the chunk to the next leader.
+    }
+  }
+
+  ShardGrowth(
+      StreamShardContext context, Replica replica, StreamShardState state, EntryAppender appender) {
+    this.context = context;
+    this.replica = replica;
+    this.state = state;
+    this.appender = appender;
+    shardIndex = replica.getShardId().index();
+    movedMessages = new MovedMessageRemover(context.loop(), replica, state, appender);
+  }
+
+  void applyMetadata(ClusterMetadata metadata) {
+    StreamInfo stream = metadata.getStream(replica.getShardId().streamId());
+    openRequest = stream == null ? null : stream.findOpenGrowthRequest();
+    hasDelayedWrite &= openRequest != null;
+    if (stream == null || stream.growthSteps().isEmpty()) {
+      router = null;
+    } else if (router == null || !router.getRouting().equals(stream.getRouting())) {
+      router = new KeyRouter(stream);
+      movedMessages.setRouter(router);
+    }
+    if (handoff != null
+        && (router == null
+            || !router.getRouting().isPendingParent(shardIndex)
+            || router.getRouting().shardCount() != handoff.getShardCount())) {
+      handoff = null;
+    }
+  }
+
+  void close() {
+    movedMessages.close();
+  }
+
+  /** Returns whether {@link GrowthDriver} has work to do for this shard. */
+  boolean isActive() {
+    return openRequest != null
+        || (router != null && router.getRouting().isPendingParent(shardIndex));
+  }
+
+  /** Returns whether the operations of gateways and session shards must wait. */
+  boolean isPaused() {
+    return isHandingOff()
+        || (openRequest != null && !openRequest.hasDeviceState() && !hasDeviceState());
+  }
+
+  boolean isHandingOff() {
+    return handoff != null && handoff.isPaused();
+  }
+
+  /** Makes the next report say that the shard is in use, which ends the pause of a request. */
+  void recordDelayedWrite() {
+    hasDelayedWrite = openRequest != null;
+  }
+
+  /** Returns whether the current publish of {@code batch} belongs to another shard by now. */
+  boolean hasLostKey(ShardBatch batch) {
+    return router != null
+        && router.getRouting().mayHaveLostKeys(shardIndex)
+        && router.hasLostKey(shardIndex, router.hashKey(batch.readRecordKey()));
+  }
+
+  /** Returns whether the shard can take {@code batch} now. Only some depend on their shard. */
+  boolean admitBatch(ProducedBatch batch) {
+    if (!batch.isPublish() && !batch.hasRetainedRecord()) {
+      return true;
+    }
+    if (isPaused()
+        || (router != null
+            && router.getRouting().isHandoffPending(shardIndex)
+            && batch.hasRetainedRecord())) {
+      hasDelayedWrite |= openRequest != null && batch.hasRetainedRecord();
+      return false;
+    }
+    if (router == null || !batch.isPublish()) {
+      return true;
+    }
+    RecordReader record = context.recordReader().wrap(batch.sent());
+    return !record.next() || !router.hasLostKey(shardIndex, router.hashKey(record.getKey()));
+  }
+
+  @Nullable GrowthRequest getOpenRequest() {
+    return openRequest;
+  }
+
+  /** Returns what the open request still lacks from this shard, or null. */
+  Command.@Nullable ShardUsage findUnreportedUsage() {
+    if (openRequest == null
+        || !(openRequest.unreportedIndexes().contains(shardIndex)
+            || (hasDelayedWrite && !openRequest.hasDeviceState()))) {
+      return null;
+    }
+    return new Command.ShardUsage(
+        shardIndex,
+        replica.getLeaderEpoch(),
+        hasDelayedWrite || hasDeviceState(),
+        state.getGrowth().hasProducerBatches() || state.getProducers().getSizeBytes() > 0);
+  }
+
+  /** Starts an attempt if none is running, or if that has stalled. */
+  void startHandoffIfDue(MetadataClient controller) {
+    if (router != null
+        && router.getRouting().isPendingParent(shardIndex)
+        && (handoff == null || handoff.isStalled(STALL_TIMEOUT))) {
+      handoff = new ParentHandoff(context, controller, replica, state, router, ++attemptCount);
+    }
+  }
+
+  @Nullable ParentHandoff getHandoff() {
+    return handoff;
+  }
+
+  void pauseForHandoff() {
+    appender.flush();
+    requireNonNull(handoff).pausePublishes();
+  }
+
+  void onCommit() {
+    if (handoff != null) {
+      handoff.onCommit();
+    }
+  }
+
+  /**
+   * Stores {@code chunk} if it is the next one, and runs {@code sendReply} once it is committed.
+   */
+  void handleChunk(HandoffChunk chunk, Runnable sendReply) {
+    GrowthPart part = state.getGrowth();
+    if (router == null
+        || !router.getRouting().isHandoffPending(shardIndex)
+        || !replica.isWritable()) {
+      return;
+    }
+    appender.flush();
+    if (part.isNextChunk(chunk)) {
+      ByteBuffer changes = GrowthPart.encodeChunk(replica.getVersionGate(), chunk);
+      replica.appendState(changes.duplicate());
+      state.apply(changes);
+      context.loop().getWorkBudget().chargeBytes(chunk.changes().length);
+    } else if (!part.hasChunk(chunk)) {
+      return;
+    }
+    if (replica.getCommitIndex() == replica.getLastIndex()) {
+      sendReply.run();
+    } else {
+      appender.awaitCommit(new ChunkWaiter(sendReply));
+    }
+  }
+
+  private boolean hasDeviceState() {
+    return !state.getWriters().isEmpty()
+        || state.getRetainedPart().hasRetainedRecords()
+        || !state.getRetainedTable().isUnused()
+        || !state.getRetainedTable().getTombstones().isEmpty();
+  }
+}

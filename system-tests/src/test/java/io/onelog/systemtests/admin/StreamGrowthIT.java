@@ -1,0 +1,164 @@
+package io.onelog.systemtests.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.onelog.systemtests.client.Device;
+import io.onelog.systemtests.client.KafkaClients;
+import io.onelog.systemtests.client.MqttLibrary;
+import io.onelog.systemtests.client.Program;
+import io.onelog.systemtests.cluster.LocalCluster;
+import io.onelog.systemtests.fault.history.MessageId;
+import io.onelog.systemtests.fault.history.MessageId.Series;
+import io.onelog.systemtests.fault.load.GrowthTraffic;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InvalidPartitionsException;
+import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** More shards for streams that have MQTT topics, through stock clients and the CLI. */
+class StreamGrowthIT {
+  @RegisterExtension static final LocalCluster CLUSTER = new LocalCluster(0);
+
+  private static final int RETAINED_COUNT = 12;
+
+  private final KafkaClients kafka = new KafkaClients(CLUSTER);
+
+  @Test
+  void shouldMultiplyShardsOfReadingsUnderLoad() throws Exception {
+    for (int index = 0; index < RETAINED_COUNT; index++) {
+      Program.run(
+          "mosquitto_pub -p %d -q 1 -r -t devices/idle%d/readings/state -m state%d"
+              .formatted(CLUSTER.getNode(0).getMqttAddress().port(), index, index));
+    }
+    try (GrowthTraffic traffic = new GrowthTraffic(CLUSTER, "readings");
+        Device viewer = MqttLibrary.HIVEMQ_5.createDevice("viewer")) {
+      assertRefusal("readings", 7, InvalidPartitionsException.class, "multiple of 6");
+
+      traffic.addPartitions(12);
+      traffic.awaitProgress();
+      runCommand("stream alter readings --shards 24");
+      traffic.awaitProgress();
+
+      assertThat(countPartitions("readings")).isEqualTo(24);
+      viewer.connect(CLUSTER.getNode(1));
+      viewer.subscribe("devices/+/readings/state", 1);
+      assertThat(viewer.takePayloads(RETAINED_COUNT))
+          .containsExactlyInAnyOrderElementsOf(
+              IntStream.range(0, RETAINED_COUNT).mapToObj(index -> "state" + index).toList());
+      assertHistoryInOrder(traffic.listDeviceIds());
+      assertThat(viewer.drainPayloads()).isEmpty();
+    }
+  }
+
+  @Test
+  void shouldAddAnyCountUntilDevicePublishes() throws Exception {
+    try (Admin admin = kafka.createAdmin();
+        KafkaProducer<String, String> producer = kafka.createProducer("none");
+        Device device = MqttLibrary.PAHO_3.createDevice()) {
+      admin.createTopics(List.of(new NewTopic("orders", 2, (short) 3))).all().get();
+      producer.send(new ProducerRecord<>("orders", "key", "before")).get();
+      admin
+          .alterConsumerGroupOffsets(
+              "billing", Map.of(new TopicPartition("orders", 0), new OffsetAndMetadata(0)))
+          .all()
+          .get();
+
+      admin.createPartitions(Map.of("orders", NewPartitions.increaseTo(5))).all().get();
+
+      assertThat(countPartitions("orders")).isEqualTo(5);
+      assertThat(admin.listConsumerGroupOffsets("billing").partitionsToOffsetAndMetadata().get())
+          .containsEntry(new TopicPartition("orders", 4), new OffsetAndMetadata(0));
+      device.connect(CLUSTER.getNode(0));
+      device.publish("$streams/orders/shop", 2, "after");
+      assertThat(kafka.readRecords("orders", "shop"))
+          .map(ConsumerRecord::partition)
+          .containsExactly(Utils.toPositive(Utils.murmur2(Utils.utf8("shop"))) % 5);
+      assertRefusal("orders", 6, InvalidPartitionsException.class, "multiple of 5");
+    }
+  }
+
+  @Test
+  void shouldRefuseStreamThatProducersWriteAndDevicesRead() throws Exception {
+    try (KafkaProducer<String, String> producer = kafka.createProducer("none");
+        Device device = MqttLibrary.PAHO_5.createDevice()) {
+      device.connect(CLUSTER.getNode(0));
+      device.subscribe(device.getCommandsTopic(), 1);
+      producer.send(new ProducerRecord<>("commands", device.getId(), "open")).get();
+
+      assertRefusal("commands", 12, PolicyViolationException.class, "older command");
+    }
+  }
+
+  /** Each key's records are in up to three shards, which the CLI must read in order. */
+  private static void assertHistoryInOrder(List<String> deviceIds) throws Exception {
+    int maxShardCount = 0;
+    for (String id : deviceIds.stream().filter(id -> id.contains("-qos2-")).limit(4).toList()) {
+      List<String[]> lines =
+          runCommand("tail readings --from-start --until 0s --key " + id).stream()
+              .map(line -> line.split(" +", -1))
+              .toList();
+      assertThat(lines)
+          .isNotEmpty()
+          .map(
+              fields ->
+                  MessageId.decode(new Series("readings", id), Utils.utf8(fields[3])).sequence())
+          .isEqualTo(LongStream.range(0, lines.size()).boxed().toList());
+      long shardCount =
+          lines.stream().map(fields -> fields[1].split("@", -1)[0]).distinct().count();
+      maxShardCount = Math.max(maxShardCount, (int) shardCount);
+    }
+    assertThat(maxShardCount).isGreaterThan(1);
+  }
+
+  private void assertRefusal(String topic, int count, Class<?> errorType, String reason)
+      throws Exception {
+    int previousCount = countPartitions(topic);
+    try (Admin admin = kafka.createAdmin()) {
+      assertThatThrownBy(
+              () ->
+                  admin
+                      .createPartitions(Map.of(topic, NewPartitions.increaseTo(count)))
+                      .all()
+                      .get())
+          .cause()
+          .isInstanceOf(errorType)
+          .hasMessageContaining(reason);
+    }
+    assertThat(countPartitions(topic)).isEqualTo(previousCount);
+  }
+
+  private int countPartitions(String topic) throws Exception {
+    try (Admin admin = kafka.createAdmin()) {
+      return admin
+          .describeTopics(List.of(topic))
+          .allTopicNames()
+          .get()
+          .get(topic)
+          .partitions()
+          .size();
+    }
+  }
+
+  private static List<String> runCommand(String arguments) throws Exception {
+    return Program.run(
+        System.getProperty("onelog.launcher")
+            + " "
+            + arguments
+            + " "
+            + CLUSTER.getNode(0).formatCliOptions());
+  }
+}
