@@ -52,7 +52,7 @@ final class CoordinatorShard implements ShardStateMachine {
   @Override
   @Since(V3)
   public byte[] takeSnapshot() {
-    WireWriter output = new WireWriter();
+    WireWriter output = new WireWriter().setClusterVersion(V3);
     beginSnapshot(output).runSlice(Integer.MAX_VALUE);
     return output.toByteArray();
   }
@@ -60,7 +60,7 @@ final class CoordinatorShard implements ShardStateMachine {
   @Override
   @Since(V3)
   public SlicedTask beginSnapshot(WireWriter output) {
-    return table.beginSnapshot(output);
+    return table.beginSnapshot(output.setClusterVersion(V3));
   }
 
   @Override

@@ -123,15 +123,21 @@ final class IdTable {
 
   @Since(V3)
   SlicedTask beginSnapshot(WireWriter output) {
-    Iterator<TransactionalId> ids = List.copyOf(idsByName.values()).iterator();
     HEADER.write(output, V3);
-    return sliceBytes -> {
-      long endSize = (long) output.getSize() + sliceBytes;
+    return new SnapshotTask(List.copyOf(idsByName.values()).iterator(), output);
+  }
+
+  private record SnapshotTask(Iterator<TransactionalId> ids, WireWriter output)
+      implements SlicedTask {
+    @Override
+    @Since(V3)
+    public boolean runSlice(int sliceBytes) {
+      long endSize = (long) output.setClusterVersion(V3).getSize() + sliceBytes;
       while (ids.hasNext() && output.getSize() < endSize) {
         ROW_CODEC.write(output, new Row.Put(ids.next()));
       }
       return !ids.hasNext();
-    };
+    }
   }
 
   SlicedTask beginRestore(@Nullable ByteBuffer snapshot) {
