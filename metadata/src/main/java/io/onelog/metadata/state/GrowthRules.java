@@ -123,7 +123,8 @@ final class GrowthRules {
           "before the upgrade to cluster version 3 is finalized, only a stream with the MQTT template 'none' can get more shards");
     }
     if (stream.holdsEvents() || stream.config().template().isCatchAll()) {
-      return createRefusal("the built-in stream '%s' cannot get more shards", stream.name());
+      return createRefusal(
+          "the built-in stream '%s' cannot get more shards".formatted(stream.name()));
     }
     return stream.getRouting().isSplitting()
         ? CommandResult.createFailure(
@@ -142,13 +143,13 @@ final class GrowthRules {
     }
     if (hasSubscribers && request.hasProducerBatches()) {
       return createRefusal(
-          "Kafka producers write to stream '%s', and MQTT clients subscribe to it or get outcomes: a producer with old metadata could deliver an older command after a newer one",
-          stream.name());
+          "Kafka producers write to stream '%s', and MQTT clients subscribe to it or get outcomes: a producer with old metadata could deliver an older command after a newer one"
+              .formatted(stream.name()));
     }
     if (stream.config().cleanup().isCompacted()) {
       return createRefusal(
-          "stream '%s' is compacted and MQTT clients use it: a moved key's old record would never be replaced",
-          stream.name());
+          "stream '%s' is compacted and MQTT clients use it: a moved key's old record would never be replaced"
+              .formatted(stream.name()));
     }
     if (command.shardCount() % stream.getShardCount() != 0) {
       return CommandResult.createFailure(
@@ -273,7 +274,7 @@ final class GrowthRules {
     }
   }
 
-  private static CommandResult createRefusal(String format, Object... arguments) {
-    return CommandResult.createFailure(Status.UNSAFE, format.formatted(arguments));
+  private static CommandResult createRefusal(String reason) {
+    return CommandResult.createFailure(Status.UNSAFE, reason);
   }
 }

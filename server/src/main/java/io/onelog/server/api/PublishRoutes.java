@@ -103,7 +103,7 @@ public final class PublishRoutes {
                 current -> createQuery(request, streamName, current, body, arrivalMillis),
                 false,
                 QueryResult.Appended.class);
-    return new Receipt(streamName, target.get().index(), appended.offset());
+    return new Receipt(streamName, requireNonNull(target.get()).index(), appended.offset());
   }
 
   /** Returns the present shard of {@code key}, whose stream may have grown. */

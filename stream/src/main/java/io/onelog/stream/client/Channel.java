@@ -145,13 +145,7 @@ final class Channel extends OperationQueue {
       completeOperations(deferredEndSequence, deferredRejections);
       resumeWaiters();
     }
-    if (isClosed
-        || leaderFrame == null
-        || backoffTimer != null
-        || isEmpty()
-        || isBatchTooSmall()
-        || deferredRejections != null
-        || !writer.rerouter.maySend(this)) {
+    if (leaderFrame == null || !maySend()) {
       return;
     }
     if (getSendSequence() < publishEndSequence && dispatcher.getLoop().getClock().isAmbiguous()) {
@@ -188,6 +182,15 @@ final class Channel extends OperationQueue {
       }
       dispatcher.sendStage.finishStage(this, getSendSequence() - 1, dispatcher.roundTripStage);
     }
+  }
+
+  private boolean maySend() {
+    return !isClosed
+        && backoffTimer == null
+        && !isEmpty()
+        && !isBatchTooSmall()
+        && deferredRejections == null
+        && writer.rerouter.maySend(this);
   }
 
   /**
