@@ -284,7 +284,7 @@ public final class Node {
    * Passes each metadata image, the current one first, to {@code listener} on {@code loop}.
    * Thread-safe.
    */
-  void forwardMetadata(EventLoop loop, Consumer<ClusterMetadata> listener) {
+  public void forwardMetadata(EventLoop loop, Consumer<ClusterMetadata> listener) {
     Consumer<ClusterMetadata> forwarder = image -> loop.execute(() -> listener.accept(image));
     environment
         .loop()

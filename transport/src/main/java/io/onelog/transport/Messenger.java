@@ -27,11 +27,14 @@ public interface Messenger {
    * same on every node.
    */
   default int getShardLoopIndex(ShardId shardId) {
+    return computeLoopIndex(shardId, getShardLoopCount());
+  }
+
+  /** Divides the shards among {@code loopCount} loops. Doubling that count halves each part. */
+  static int computeLoopIndex(ShardId shardId, int loopCount) {
     // One of K nodes leads every Kth shard, so a plain remainder could give them all to one loop.
     // This permutation spreads them for every K up to 12. See journal/51-virtual-loops.md.
-    return Math.floorMod(13L * (shardId.streamId() + shardId.index()), 48)
-        * getShardLoopCount()
-        / 48;
+    return Math.floorMod(13L * (shardId.streamId() + shardId.index()), 48) * loopCount / 48;
   }
 
   /** Returns the endpoint that owns the replica of {@code shardId} on {@code nodeId}. */

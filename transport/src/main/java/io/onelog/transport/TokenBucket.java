@@ -13,6 +13,11 @@ public final class TokenBucket {
     this.intervalNanos = NANOS_PER_SECOND / tokensPerSecond;
   }
 
+  /** Returns whether at least half of the tokens are left. */
+  public boolean isHalfFull(long nowNanos) {
+    return Math.max(fullNanos, nowNanos) + intervalNanos - nowNanos <= NANOS_PER_SECOND / 2;
+  }
+
   /** Takes a token and returns true, or returns false if there is none. */
   public boolean tryAcquire(long nowNanos) {
     long nextFullNanos = Math.max(fullNanos, nowNanos) + intervalNanos;

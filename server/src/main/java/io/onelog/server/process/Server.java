@@ -54,7 +54,9 @@ import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -128,6 +130,7 @@ public final class Server implements AutoCloseable {
                             requireNonNull(dataDirectory).resolve("controller"),
                             config.modules().raft())));
     if (config.hasRole(NodeRole.GATEWAY)) {
+      node.forwardMetadata(mainLoop, networks::setMetadata);
       for (int instance = 1; instance <= config.gatewayThreadCount(); instance++) {
         NativeEventLoop loop =
             gatewayGroup.createLoop(
@@ -209,9 +212,18 @@ public final class Server implements AutoCloseable {
   }
 
   private void startGateway(int instance, NativeEventLoop loop, Environment environment) {
-    Network network = loop.call(() -> networks.createForGateway(loop));
+    AtomicReference<GatewayRole> role = new AtomicReference<>();
+    IntSupplier connectionCount = () -> requireNonNull(role.get()).getConnectionCount();
+    Network network =
+        loop.call(() -> networks.createForGateway(loop, instance - 1, connectionCount));
     gateways.add(
-        new Gateway(loop, loop.call(() -> new GatewayRole(node, instance, environment, network))));
+        new Gateway(
+            loop,
+            loop.call(
+                () -> {
+                  role.set(new GatewayRole(node, instance, environment, network));
+                  return requireNonNull(role.get());
+                })));
   }
 
   private int countConnections() {

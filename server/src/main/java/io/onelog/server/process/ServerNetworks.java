@@ -5,11 +5,13 @@ import io.onelog.core.Environment;
 import io.onelog.core.HostPort;
 import io.onelog.core.net.Network;
 import io.onelog.core.time.ClusterClock;
+import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.NodeRole;
 import io.onelog.server.config.ListenerLimits;
 import io.onelog.server.config.NodeConfig;
 import io.onelog.server.config.TlsConfig;
 import io.onelog.server.http.HttpsSetup;
+import io.onelog.transport.netty.ConnectionRouter;
 import io.onelog.transport.netty.NativeEventLoop;
 import io.onelog.transport.netty.NettyNetwork;
 import io.onelog.transport.tls.JdkEndpoint;
@@ -21,11 +23,17 @@ import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Gives each loop of a {@link Server} its sockets, with the configured limits and TLS. */
 final class ServerNetworks implements AutoCloseable {
+  /** Above this part of its connection limit, a gateway loop gets only what it accepts itself. */
+  private static final double MAX_ROUTED_FRACTION = 0.9;
+
   private final NodeConfig config;
+  private final GatewayLoopSelector loopSelector;
+  private final ConnectionRouter gatewayRouter;
   private final MeterRegistry metrics;
   private final Map<HostPort, TlsEndpoint> endpoints = new HashMap<>();
   private final @Nullable JdkEndpoint httpEndpoint;
@@ -37,6 +45,8 @@ final class ServerNetworks implements AutoCloseable {
   ServerNetworks(NodeConfig config, ClusterClock clock, MeterRegistry metrics) throws IOException {
     this.config = config;
     this.metrics = metrics;
+    loopSelector = new GatewayLoopSelector(config.gatewayThreadCount());
+    gatewayRouter = new ConnectionRouter(config.gatewayThreadCount(), loopSelector);
     TlsConfig tls = config.tls();
     if (tls.cluster() != null) {
       endpoints.put(
@@ -84,13 +94,27 @@ final class ServerNetworks implements AutoCloseable {
     return addTls(loop, network);
   }
 
-  /** Call it on {@code loop}. */
-  Network createForGateway(NativeEventLoop loop) {
+  /** Makes the choice of a device's gateway loop follow {@code metadata}. Thread-safe. */
+  void setMetadata(ClusterMetadata metadata) {
+    loopSelector.setMetadata(metadata);
+  }
+
+  /** Call it on {@code loop}, which also calls {@code connectionCount}. */
+  Network createForGateway(NativeEventLoop loop, int loopIndex, IntSupplier connectionCount) {
     int loopCount = config.gatewayThreadCount();
     NettyNetwork network = new NettyNetwork(loop, loopCount > 1);
     network.limitIdleBuffers(config.budget().getIdleBufferBytesPerLoop());
     network.setLimits(
         config.mqtt().bind(), "mqtt", config.limits().mqtt().divideAmong(loopCount), metrics);
+    // The client id of an encrypted connection is unknown until its loop has done the handshake.
+    if (loopCount > 1 && !endpoints.containsKey(config.mqtt().bind())) {
+      int maxCount = config.modules().mqtt().capacity().maxConnections();
+      network.joinRouter(
+          config.mqtt().bind(),
+          gatewayRouter,
+          loopIndex,
+          () -> connectionCount.getAsInt() < maxCount * MAX_ROUTED_FRACTION);
+    }
     return addTls(loop, network);
   }
 

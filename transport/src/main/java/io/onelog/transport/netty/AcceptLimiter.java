@@ -77,6 +77,17 @@ final class AcceptLimiter {
     return isAdmitted;
   }
 
+  /**
+   * Returns whether {@code descriptor} is allowed, and at least half of every other limit is free.
+   */
+  boolean hasHeadroom(int descriptor) {
+    int hostLimit = limits.maxUnauthenticatedPerAddress();
+    return descriptor < limits.maxDescriptor()
+        && 2L * (admissions.size() + 1) <= limits.maxUnauthenticated()
+        && (hostLimit == 0 || 2L * (countConnections(largestHost) + 1) <= hostLimit)
+        && rateBucket.isHalfFull(loop.getMonotonicNanos());
+  }
+
   /** Returns whether {@code connection} may proceed. It then counts until it is released. */
   boolean admitConnection(Connection connection) {
     String host = connection.getRemoteAddress().host();

@@ -30,6 +30,8 @@ final class InputProbe {
   private static final short POLLRDHUP = 0x2000;
   private static final int REQUESTED_EVENTS_OFFSET = 4;
   private static final int RETURNED_EVENTS_OFFSET = 6;
+  private static final int MSG_PEEK = 0x2;
+  private static final int MSG_DONTWAIT = 0x40;
   private static final int IPPROTO_TCP = 6;
   private static final int TCP_INFO = 11;
   private static final int UNACKED_OFFSET = 24;
@@ -57,7 +59,17 @@ final class InputProbe {
           List.of(JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS, ADDRESS),
           Linker.Option.critical(true));
 
+  private static final NativeFunction RECV =
+      new NativeFunction(
+          "recv", List.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT), Linker.Option.critical(true));
+
   private InputProbe() {}
+
+  /** Copies input without consuming it, and returns its length: 0 at its end, or -1 for none. */
+  static int peekInput(int descriptor, byte[] target) {
+    return RECV.call(
+        descriptor, MemorySegment.ofArray(target), (long) target.length, MSG_PEEK | MSG_DONTWAIT);
+  }
 
   private static @Nullable MemorySegment readTcpInfo(int descriptor) {
     MemorySegment info = MemorySegment.ofArray(new long[TCP_INFO_BYTES / Long.BYTES]);

@@ -21,6 +21,7 @@ import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,7 @@ public final class NettyNetwork implements Network {
   private final ByteBuffer readBuffer = ByteBuffer.allocateDirect(READ_BUFFER_BYTES);
   private final OutputStaging staging;
   private final Map<HostPort, AcceptLimiter> limiters = new HashMap<>();
+  private final Map<HostPort, RoutingAcceptor.Member> routerMembers = new HashMap<>();
 
   /**
    * With {@code sharesPorts}, several loops may listen on one address and the kernel spreads
@@ -83,6 +85,15 @@ public final class NettyNetwork implements Network {
     limiters.put(otherAddress, requireNonNull(limiters.get(address)));
   }
 
+  /**
+   * Makes the listener that will be bound to {@code address} loop {@code loopIndex} of {@code
+   * router}. It takes other loops' connections only while {@code hasCapacity} holds.
+   */
+  public void joinRouter(
+      HostPort address, ConnectionRouter router, int loopIndex, BooleanSupplier hasCapacity) {
+    routerMembers.put(address, new RoutingAcceptor.Member(router, loopIndex, hasCapacity));
+  }
+
   @Override
   public Listener listen(HostPort address, Function<Connection, ConnectionHandler> acceptor) {
     InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
@@ -95,13 +106,15 @@ public final class NettyNetwork implements Network {
       socket.setReusePort(sharesPorts);
       socket.bind(resolved);
       socket.listen(BACKLOG);
-      return new SocketListener(
-          loop,
-          socket,
+      Consumer<Socket> starter =
           accepted ->
               createConnection(
                       closesFirst ? HighDescriptors.moveSocket(accepted) : accepted, !closesFirst)
-                  .start(acceptor, limiter));
+                  .start(acceptor, limiter);
+      RoutingAcceptor.Member member = routerMembers.get(address);
+      return member == null
+          ? new SocketListener(loop, socket, starter)
+          : new RoutingAcceptor(loop, socket, member, limiter, starter);
     } catch (IOException e) {
       SocketHandle.closeDescriptor(socket);
       throw new UncheckedIOException("cannot listen on " + address + ": " + e.getMessage(), e);
