@@ -34,6 +34,8 @@ final class KeyExtractor {
   private static final int READ_BYTES = 1 << 20;
   private static final int MAX_IN_PLACE_RECORD_COUNT = 4096;
   private static final int RECORDS_PER_WORK_UNIT = 8;
+  private static final int CACHE_LINE_BYTES = 64;
+  private static final int MAX_PREFETCHED_RECORD_BYTES = 1024;
 
   private final EventLoop loop;
   private final KeyIndexFiles files;
@@ -41,6 +43,9 @@ final class KeyExtractor {
   private final RecordReader loopReader;
   private final RecordReader threadReader;
   private final RecordBatch batch = new RecordBatch();
+
+  @SuppressWarnings("UnusedVariable") // Keeps the loads of prefetchEntry.
+  private int prefetchSum;
 
   KeyExtractor(
       EventLoop loop, KeyIndexFiles files, int blockBytes, Supplier<Decompressor> decompressors) {
@@ -63,6 +68,7 @@ final class KeyExtractor {
           if (!isCheap(entry)) {
             return false;
           }
+          prefetchEntry(entry);
           addEntry(blocks, entry, loopReader);
           budget.charge(1 + entry.getRecordCount() / RECORDS_PER_WORK_UNIT);
           return !budget.isExhausted();
@@ -115,6 +121,21 @@ final class KeyExtractor {
       blocks.add(new BlockKeys());
     }
     blocks.getLast().addEntry(entry, reader);
+  }
+
+  /** These loads overlap, whereas the position of each record depends on the one before. */
+  private void prefetchEntry(Entry entry) {
+    if (entry.getLength() <= (long) MAX_PREFETCHED_RECORD_BYTES * entry.getRecordCount()) {
+      ByteBuffer buffer = entry.getBuffer();
+      int endPosition = entry.getPosition() + entry.getLength();
+      int sum = 0;
+      for (int position = entry.getPosition();
+          position < endPosition;
+          position += CACHE_LINE_BYTES) {
+        sum += buffer.get(position);
+      }
+      prefetchSum = sum;
+    }
   }
 
   private boolean isCheap(Entry entry) {
