@@ -91,6 +91,14 @@ public interface Replica extends RecordSource {
   void requestDeferredFlush(long maxDelayNanos);
 
   /**
+   * As {@link #requestDeferredFlush}, for writers that do not wait for the commit before their next
+   * write. A lightly loaded node defers these too, unless they are rare.
+   */
+  default void requestPeriodicFlush(long maxDelayNanos) {
+    requestDeferredFlush(maxDelayNanos);
+  }
+
+  /**
    * Appends one data entry and returns its index. It requires {@link #isLeader} and never fails,
    * whatever {@link #isWritable} says. It calls nothing on the state machine.
    *

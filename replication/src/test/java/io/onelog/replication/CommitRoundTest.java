@@ -54,6 +54,48 @@ class CommitRoundTest {
   }
 
   @Test
+  void shouldSharePeriodicRoundsAndSyncsAmongLightlyLoadedNodes() {
+    cluster.getSimulator().getNetwork().setDelay(INTERVAL.dividedBy(24), INTERVAL.dividedBy(12));
+    List<Replica> leaders =
+        cluster.getShard().replicas().stream()
+            .map(nodeId -> cluster.listLeaders(nodeId).getFirst())
+            .toList();
+    long deferredRoundCount = ReplicationConfig.DEFAULT.maxFlushDeferral().dividedBy(INTERVAL);
+    writeFor(2 * deferredRoundCount, leaders, cluster::tryPeriodicWrite);
+    long initialSyncCount = countSyncs(0);
+
+    assertThat(writeFor(20 * deferredRoundCount, leaders, cluster::tryPeriodicWrite)).isEqualTo(20);
+
+    assertThat(countSyncs(0) - initialSyncCount).isBetween(19L, 25L);
+    cluster.verifyConvergence();
+  }
+
+  @Test
+  void shouldNotDeferRarePeriodicFlush() {
+    Replica leader = cluster.waitForWritableLeader();
+
+    for (int writeCount = 1; writeCount <= 20; writeCount++) {
+      cluster.tryPeriodicWrite(leader);
+      cluster.runFor(Duration.ofNanos(500_000));
+      assertThat(leader.getEndOffset()).isEqualTo(writeCount);
+      cluster.runFor(Duration.ofMillis(61));
+    }
+  }
+
+  @Test
+  void shouldNotDelayOtherFlushBehindPeriodicOnes() {
+    Replica leader = cluster.waitForWritableLeader();
+
+    for (int step = 1; step <= 20; step++) {
+      cluster.tryPeriodicWrite(leader);
+      cluster.tryDeferrableWrite(leader);
+      cluster.runFor(Duration.ofNanos(500_000));
+      assertThat(leader.getEndOffset()).isEqualTo(2L * step);
+      cluster.runFor(Duration.ofMillis(3));
+    }
+  }
+
+  @Test
   void shouldFlushPromptWriteInNextRoundOfBusyNode() {
     List<Replica> busyLeaders = cluster.listLeaders(0).subList(0, 12);
     Replica promptLeader = cluster.listLeaders(0).getLast();

@@ -40,6 +40,10 @@ public final class GroupCommit {
   /** The least number of rounds that any of the {@link #deferredFlushes} may wait. */
   private long deferredRoundCount = Long.MAX_VALUE;
 
+  /** The same for the periodic flushes of an unpaced node, and the start of their round. */
+  private long periodicRoundCount = Long.MAX_VALUE;
+
+  private long periodicDeadlineNanos = NEVER;
   private boolean hasNewEntries;
 
   public GroupCommit(ReplicationContext context) {
@@ -74,9 +78,17 @@ public final class GroupCommit {
   }
 
   /** All deferred flushes share one round, which is at most {@code roundCount} rounds away. */
-  void requestDeferredFlush(LeaderState leader, boolean isQueued, long roundCount) {
+  void requestDeferredFlush(
+      LeaderState leader, boolean isQueued, long roundCount, boolean isPeriodic) {
     deferredFlushes.addRequest(leader, isQueued);
-    if (roundCount < deferredRoundCount) {
+    if (isPeriodic && clock.recordPeriodicRequest(loop.getCycleNanos())) {
+      if (roundCount < periodicRoundCount) {
+        periodicRoundCount = roundCount;
+        periodicDeadlineNanos =
+            clock.findPacedRoundStart(deferredFlushes.getFirstRequestNanos(), roundCount);
+        timer.scheduleBy(periodicDeadlineNanos);
+      }
+    } else if (roundCount < deferredRoundCount) {
       deferredRoundCount = roundCount;
       deferredDeadlineNanos =
           Math.max(
@@ -122,7 +134,7 @@ public final class GroupCommit {
   private void runRound() {
     long nowNanos = loop.getMonotonicNanos();
     long roundTime = clock.getRoundTime(nowNanos);
-    boolean isPaced = clock.isPaced(nowNanos);
+    boolean isPaced = clock.isPaced(nowNanos) || periodicDeadlineNanos <= nowNanos;
     flushStateMachines(nowNanos);
     propagateCommits(nowNanos);
     scheduleSync(roundTime, isPaced);
@@ -133,7 +145,9 @@ public final class GroupCommit {
   /** The round itself costs one token, since it may only confirm leaderships. */
   private void flushStateMachines(long nowNanos) {
     long tokenCount = 1 + promptFlushes.flushLeaders(nowNanos);
-    if (deferredDeadlineNanos <= nowNanos) {
+    if (Math.min(deferredDeadlineNanos, periodicDeadlineNanos) <= nowNanos) {
+      periodicDeadlineNanos = NEVER;
+      periodicRoundCount = Long.MAX_VALUE;
       deferredDeadlineNanos = NEVER;
       deferredRoundCount = Long.MAX_VALUE;
       tokenCount += deferredFlushes.flushLeaders(nowNanos);
@@ -175,6 +189,8 @@ public final class GroupCommit {
     }
     timer.reset();
     timer.scheduleBy(
-        Math.min(promptDeadlineNanos, Math.min(deferredDeadlineNanos, propagationDeadlineNanos)));
+        Math.min(
+            Math.min(promptDeadlineNanos, periodicDeadlineNanos),
+            Math.min(deferredDeadlineNanos, propagationDeadlineNanos)));
   }
 }

@@ -168,13 +168,16 @@ public final class LeaderState {
     }
   }
 
-  /** See {@link io.onelog.replication.Replica#requestDeferredFlush}. */
-  public void requestDeferredFlush(long maxDelayNanos) {
+  /**
+   * See {@link io.onelog.replication.Replica#requestDeferredFlush}, and {@code
+   * requestPeriodicFlush}.
+   */
+  public void requestDeferredFlush(long maxDelayNanos, boolean isPeriodic) {
     long roundCount = roundClock.countRoundsWithin(maxDelayNanos);
     if (roundCount == 1) {
       requestFlush();
     } else if (ready) {
-      groupCommit.requestDeferredFlush(this, deferredFlushRequested, roundCount);
+      groupCommit.requestDeferredFlush(this, deferredFlushRequested, roundCount, isPeriodic);
       deferredFlushRequested = true;
     }
   }

@@ -205,10 +205,18 @@ final class ShardReplica implements Replica {
   }
 
   @Override
+  public void requestPeriodicFlush(long maxDelayNanos) {
+    LeaderState leaderState = role.getLeadership();
+    if (leaderState != null) {
+      leaderState.requestDeferredFlush(maxDelayNanos, true);
+    }
+  }
+
+  @Override
   public void requestDeferredFlush(long maxDelayNanos) {
     LeaderState leaderState = role.getLeadership();
     if (leaderState != null) {
-      leaderState.requestDeferredFlush(maxDelayNanos);
+      leaderState.requestDeferredFlush(maxDelayNanos, false);
     }
   }
 

@@ -21,6 +21,10 @@ public final class RoundClock {
   /** A node stays paced for at most this long after its load has ended. */
   private static final long MAX_DEFICIT_NANOS = 50_000_000;
 
+  /** A periodic flush that follows the previous one by more than this is not deferred. */
+  private static final long MAX_PERIODIC_GAP_NANOS = 50_000_000;
+
+  private final AtomicLong periodicRequestNanos = new AtomicLong(-MAX_PERIODIC_GAP_NANOS);
   private final long intervalNanos;
   private final long maxDeferredRoundCount;
   private final long nanosPerToken;
@@ -48,6 +52,15 @@ public final class RoundClock {
                 nowNanos + MAX_DEFICIT_NANOS));
   }
 
+  /**
+   * Returns whether a periodic flush must wait although the node is not paced, because the previous
+   * one was recent enough that others are likely to share its round.
+   */
+  public boolean recordPeriodicRequest(long nowNanos) {
+    return !isPaced(nowNanos)
+        && nowNanos - periodicRequestNanos.getAndSet(nowNanos) < MAX_PERIODIC_GAP_NANOS;
+  }
+
   /** Returns the number of intervals, at least 1, that a flush may wait. */
   public long countRoundsWithin(long maxDelayNanos) {
     return Math.clamp(maxDelayNanos / intervalNanos, 1, maxDeferredRoundCount);
@@ -68,7 +81,11 @@ public final class RoundClock {
     return findPacedRoundStart(nowNanos, Math.max(1, period.toNanos() / intervalNanos));
   }
 
-  private long findPacedRoundStart(long requestNanos, long roundCount) {
+  /**
+   * Returns the first start after {@code requestNanos} whose number is a multiple of {@code
+   * roundCount}.
+   */
+  public long findPacedRoundStart(long requestNanos, long roundCount) {
     long periodNanos = roundCount * intervalNanos;
     return requestNanos + periodNanos - Math.floorMod(getRoundTime(requestNanos), periodNanos);
   }
@@ -87,6 +104,10 @@ public final class RoundClock {
 
   long getRoundNumber(long roundTime) {
     return Math.floorDiv(roundTime, intervalNanos);
+  }
+
+  long getMaxDeferredRoundCount() {
+    return maxDeferredRoundCount;
   }
 
   long getIntervalNanos() {

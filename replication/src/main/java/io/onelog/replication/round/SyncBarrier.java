@@ -9,7 +9,10 @@ import org.agrona.collections.Long2LongHashMap;
  * arrived, on whichever loop. It is thread-safe.
  */
 public final class SyncBarrier {
-  /** A peer's frame is expected if it has sent one in this many preceding rounds. */
+  /**
+   * A peer's frame is expected if it has sent one in this many preceding rounds, or in the previous
+   * round of deferred flushes.
+   */
   private static final int ACTIVE_ROUND_COUNT = 4;
 
   private final Long2LongHashMap lastRoundsByPeerId = new Long2LongHashMap(Long.MIN_VALUE);
@@ -27,10 +30,11 @@ public final class SyncBarrier {
   }
 
   /** Returns whether a loop waits although no further frame of the round is expected. */
-  synchronized boolean isReleasable(long roundNumber) {
+  synchronized boolean isReleasable(long roundNumber, long deferredRoundCount) {
     for (var lastRounds = lastRoundsByPeerId.values().iterator(); lastRounds.hasNext(); ) {
       long missingRoundCount = roundNumber - lastRounds.nextValue();
-      if (missingRoundCount > 0 && missingRoundCount <= ACTIVE_ROUND_COUNT) {
+      if (missingRoundCount > 0
+          && (missingRoundCount <= ACTIVE_ROUND_COUNT || missingRoundCount == deferredRoundCount)) {
         return false;
       }
     }

@@ -65,7 +65,7 @@ public final class SyncScheduler {
 
   /** The thread's other loops first handle their frames and flushes of this cycle. */
   private void releaseBarrierIfComplete(long roundTime) {
-    if (barrier.isReleasable(clock.getRoundNumber(roundTime))) {
+    if (barrier.isReleasable(clock.getRoundNumber(roundTime), clock.getMaxDeferredRoundCount())) {
       loop.executeInNextCycle(barrierReleaser);
     }
   }

@@ -78,20 +78,24 @@ final class EntryAppender {
 
   /** Returns the entry that the next flush appends. It is valid until then. */
   EntryBuffer getOpenEntry() {
-    return getOpenEntry(0);
+    return getOpenEntry(0, false);
   }
 
   /** As {@link #getOpenEntry()}, for a request whose flush may wait for {@code maxDelayNanos}. */
-  private EntryBuffer getOpenEntry(long maxDelayNanos) {
+  private EntryBuffer getOpenEntry(long maxDelayNanos, boolean isPeriodic) {
     if (openEntry != null && !format.equals(config.get().batches())) {
       flush();
     }
-    replica.requestDeferredFlush(maxDelayNanos);
+    if (isPeriodic) {
+      replica.requestPeriodicFlush(maxDelayNanos);
+    } else {
+      replica.requestDeferredFlush(maxDelayNanos);
+    }
     return openEntry == null ? startEntry() : openEntry;
   }
 
   /**
-   * As {@link #getOpenEntry(long)}, for publishes, whose timestamps show their receipt.
+   * As {@link #getOpenEntry(long, boolean)}, for publishes, whose timestamps show their receipt.
    *
    * @param senderStepOffsetMillis the {@link ClusterClock#getStepOffsetMillis} of the receiving
    *     node
@@ -99,26 +103,27 @@ final class EntryAppender {
   EntryBuffer getEntryForPublishes(long maxDelayNanos, long senderStepOffsetMillis) {
     // In holdover, such timestamps rest on one monotonic clock, which may be slow.
     return getEntryForRecords(
-        maxDelayNanos, senderStepOffsetMillis, context.loop().getClock().isInHoldover());
+        maxDelayNanos, true, senderStepOffsetMillis, context.loop().getClock().isInHoldover());
   }
 
-  /** As {@link #getOpenEntry(long)}, for a Kafka producer's batch. */
+  /** As {@link #getOpenEntry(long, boolean)}, for a Kafka producer's batch. */
   EntryBuffer getEntryForBatch(long maxDelayNanos, ExpiryStart expiryStart) {
     return getEntryForRecords(
         maxDelayNanos,
+        false,
         context.loop().getClock().getStepOffsetMillis(),
         expiryStart == ExpiryStart.APPEND);
   }
 
   /** An entry has one {@link AppendTime}, so records that need another one start a new entry. */
   private EntryBuffer getEntryForRecords(
-      long maxDelayNanos, long newStepOffsetMillis, boolean newStartsExpiry) {
+      long maxDelayNanos, boolean isPeriodic, long newStepOffsetMillis, boolean newStartsExpiry) {
     if (openEntry != null
         && openEntry.batches().getRecordCount() > 0
         && (newStepOffsetMillis != stepOffsetMillis || newStartsExpiry != startsExpiry)) {
       flush();
     }
-    EntryBuffer entry = getOpenEntry(maxDelayNanos);
+    EntryBuffer entry = getOpenEntry(maxDelayNanos, isPeriodic);
     stepOffsetMillis = newStepOffsetMillis;
     startsExpiry = newStartsExpiry;
     return entry;
