@@ -35,6 +35,7 @@ public abstract class Checker {
         new SessionLifetimeChecker(cluster, coverage),
         new PresenceChecker(cluster, coverage),
         new OutcomeChecker(history, cluster, coverage),
+        new TransactionChecker(cluster, queries, coverage),
         new SavedGroupChecker(),
         new DeletionChecker(cluster, coverage),
         new QuorumChecker(history, coverage),

@@ -2,6 +2,7 @@ package io.onelog.simulation.client;
 
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.NodeRole;
+import io.onelog.simulation.client.kafka.CommittedConsumer;
 import io.onelog.simulation.client.kafka.CompactedTableClient;
 import io.onelog.simulation.client.kafka.ConsumerProtocolMember;
 import io.onelog.simulation.client.kafka.GroupLifecycleClient;
@@ -9,6 +10,7 @@ import io.onelog.simulation.client.kafka.GroupMember;
 import io.onelog.simulation.client.kafka.LatestOffsetProbe;
 import io.onelog.simulation.client.kafka.Producer;
 import io.onelog.simulation.client.kafka.ReplayProbe;
+import io.onelog.simulation.client.kafka.TransactionalProducer;
 import io.onelog.simulation.client.mqtt.AbandoningClient;
 import io.onelog.simulation.client.mqtt.Device;
 import io.onelog.simulation.client.mqtt.DeviceProfile;
@@ -18,12 +20,14 @@ import io.onelog.simulation.client.mqtt.MeterClients;
 import io.onelog.simulation.client.mqtt.SessionFloodClient;
 import io.onelog.simulation.client.mqtt.SessionProbe;
 import io.onelog.simulation.client.mqtt.SlowQos2Subscriber;
+import io.onelog.simulation.client.mqtt.TransactionSubscriber;
 import io.onelog.simulation.cluster.ClusterShape;
 import io.onelog.simulation.cluster.Draws;
 import io.onelog.simulation.cluster.LogContext;
 import io.onelog.simulation.cluster.SimulatedCluster;
 import io.onelog.simulation.history.Coverage;
 import io.onelog.simulation.history.History;
+import io.onelog.simulation.history.TransactionEvent;
 import io.onelog.testkit.SimulatedProcess;
 import io.onelog.testkit.Simulator;
 import java.time.Duration;
@@ -135,6 +139,23 @@ public final class Workload {
       for (int index = 0; index < 3; index++) {
         addClient("member" + index, context -> new ConsumerProtocolMember(context, group));
       }
+    }
+    if (Draws.drawChance(random, 35)) {
+      addTransactionClients();
+    }
+  }
+
+  /** Adds transactional producers, and the readers of their stream. */
+  public void addTransactionClients() {
+    TransactionSubscriber device = addClient("orders-device", TransactionSubscriber::new);
+    for (int index = random.nextInt(3); index >= 0; index--) {
+      addClient(
+          "transactional" + index,
+          context -> new TransactionalProducer(context, device::hasSubscription));
+    }
+    for (int index = 0; index < TransactionEvent.PARTITION_COUNT; index++) {
+      int partitionIndex = index;
+      addClient("committed" + index, context -> new CommittedConsumer(context, partitionIndex));
     }
   }
 

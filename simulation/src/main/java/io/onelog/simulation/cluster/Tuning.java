@@ -61,6 +61,7 @@ final class Tuning {
           new Choice("stream.shards.entry_bytes", "4KiB", "256"),
           new Choice(MAX_PRODUCER_COUNT, "100000", "100000", "100000", "1"),
           new Choice("stream.shards.producer_expiry", "1s"),
+          new Choice("stream.shards.max_aborted_transaction_count", "1024", "0", "3"),
           new Choice("stream.compaction.chunk_bytes", "1KiB", "128"),
           new Choice("stream.compaction.max_key_bytes", "1MiB", "256"),
           new Choice("publish.frame_bytes", "8KiB", "256"),

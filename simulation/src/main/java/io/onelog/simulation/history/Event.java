@@ -184,6 +184,9 @@ public sealed interface Event {
     }
   }
 
+  /** See {@link TransactionEvent}. */
+  non-sealed interface Transactional extends Event {}
+
   /** Repairs begin. */
   record FaultsRepaired() implements Event {}
 }
