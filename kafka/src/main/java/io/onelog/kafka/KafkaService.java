@@ -24,6 +24,7 @@ import io.onelog.kafka.fetch.LeaderEpochHandler;
 import io.onelog.kafka.fetch.ListOffsetsHandler;
 import io.onelog.kafka.group.GroupCoordinator;
 import io.onelog.kafka.produce.ProduceService;
+import io.onelog.kafka.produce.ProducerAdminHandler;
 import io.onelog.kafka.produce.ProducerIdHandler;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.ConnectionAcceptor;
@@ -144,6 +145,7 @@ public final class KafkaService {
         .registerApis(registry);
     new ListOffsetsHandler(loop, cluster, shards, errors).registerApis(registry);
     new LeaderEpochHandler(loop, cluster, shards, errors).registerApis(registry);
+    new ProducerAdminHandler(loop, cluster, shards, errors).registerApis(registry);
     TopicDeletionTimes deletionTimes = new TopicDeletionTimes(loop, view);
     new TopicHandler(cluster, config.topics(), deletionTimes, errors).registerApis(registry);
     new ConfigHandler(cluster, errors).registerApis(registry);

@@ -15,6 +15,7 @@ import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.record.Slice;
 import io.onelog.stream.server.retained.RetainedMessage;
 import io.onelog.stream.server.shard.OfflineShard;
+import io.onelog.stream.server.transaction.StoredTransactions;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,6 +37,7 @@ final class ExportLogCommand extends LogCommand.OfflineCommand {
       List<RecordView.Header> headers,
       boolean isKnownCommitted,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isDeleted,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean isUndecided,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String retainedTopic) {}
 
   @Option(
@@ -53,6 +55,7 @@ final class ExportLogCommand extends LogCommand.OfflineCommand {
   private final class RecordPrinter implements LogCommand.EntryPrinter {
     private final Output output;
     private LongPredicate isDeleted = _ -> false;
+    private StoredTransactions transactions = new StoredTransactions();
     private long stepOffsetMillis;
 
     RecordPrinter(Output output) {
@@ -62,6 +65,7 @@ final class ExportLogCommand extends LogCommand.OfflineCommand {
     @Override
     public void startShard(OfflineShard shard) throws IOException {
       isDeleted = shard.findDeletedOffsets(new RecordReader(new KafkaDecompressor()));
+      transactions = shard.findTransactions();
       stepOffsetMillis = shard.getStepOffsetMillis();
     }
 
@@ -69,10 +73,15 @@ final class ExportLogCommand extends LogCommand.OfflineCommand {
     public void printEntry(
         OfflineStore.LogSummary log, Entry entry, RecordReader records, long endOffset) {
       while (records.next() && records.getOffset() < endOffset) {
-        if (records.getOffset() >= firstOffset) {
+        if (records.getOffset() >= firstOffset && !transactions.isAborted(records.getBatch())) {
           output.printJson(
               describeRecord(
-                  records, log, entry.getIndex(), isDeleted.test(records.getOffset()), null));
+                  records,
+                  log,
+                  entry.getIndex(),
+                  isDeleted.test(records.getOffset()),
+                  transactions.isUndecided(records.getBatch()),
+                  null));
         }
       }
     }
@@ -98,7 +107,7 @@ final class ExportLogCommand extends LogCommand.OfflineCommand {
         retained.expiryStartMs() + stepOffsetMillis, new Slice().wrap(body.toByteArray()));
     RecordReader reader = new RecordReader(new KafkaDecompressor()).wrap(batch.finish());
     reader.next();
-    return describeRecord(reader, log, 0, false, retained.message().topic());
+    return describeRecord(reader, log, 0, false, false, retained.message().topic());
   }
 
   private static ExportedRecord describeRecord(
@@ -106,6 +115,7 @@ final class ExportLogCommand extends LogCommand.OfflineCommand {
       OfflineStore.LogSummary log,
       long entryIndex,
       boolean isDeleted,
+      boolean isUndecided,
       @Nullable String retainedTopic) {
     List<RecordView.Header> headers = new ArrayList<>();
     reader.rewindHeaders();
@@ -123,6 +133,7 @@ final class ExportLogCommand extends LogCommand.OfflineCommand {
         headers,
         reader.getOffset() < log.startOffset() || entryIndex <= log.commitIndex(),
         isDeleted,
+        isUndecided,
         retainedTopic);
   }
 }

@@ -34,6 +34,7 @@ public final class Guards {
   public void registerGuards(
       ApiRegistry registry, QuotaTracker quotas, TopicDirectory directory, TopicDefaults defaults) {
     new RecordGuards(this, directory, quotas).registerGuards(registry);
+    new ProducerGuards(this).registerGuards(registry);
     new TopicGuards(this, directory, defaults).registerGuards(registry);
     new ConfigGuards(this).registerGuards(registry);
     new GroupGuards(this, directory).registerGuards(registry);

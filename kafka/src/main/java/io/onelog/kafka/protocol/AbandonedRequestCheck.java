@@ -58,6 +58,7 @@ public final class AbandonedRequestCheck {
           DELETE_RECORDS,
           DELETE_GROUPS,
           OFFSET_DELETE,
+          WRITE_TXN_MARKERS,
           ALTER_CONFIGS,
           INCREMENTAL_ALTER_CONFIGS ->
           true;

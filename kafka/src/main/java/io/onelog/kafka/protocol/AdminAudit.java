@@ -19,6 +19,8 @@ import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetDeleteResponseData;
+import org.apache.kafka.common.message.WriteTxnMarkersRequestData;
+import org.apache.kafka.common.message.WriteTxnMarkersResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -43,6 +45,7 @@ final class AdminAudit {
       case DeleteTopicsRequestData _,
           DeleteRecordsRequestData _,
           DeleteGroupsRequestData _,
+          WriteTxnMarkersRequestData _,
           OffsetDeleteRequestData _ ->
           true;
       default -> false;
@@ -75,6 +78,11 @@ final class AdminAudit {
               .map(item -> item.errorCode());
       case OffsetDeleteResponseData data ->
           data.topics().stream()
+              .flatMap(topic -> topic.partitions().stream())
+              .map(item -> item.errorCode());
+      case WriteTxnMarkersResponseData data ->
+          data.markers().stream()
+              .flatMap(marker -> marker.topics().stream())
               .flatMap(topic -> topic.partitions().stream())
               .map(item -> item.errorCode());
       default -> Stream.empty();

@@ -25,6 +25,8 @@ import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsResponseData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
+import org.apache.kafka.common.message.DescribeProducersRequestData;
+import org.apache.kafka.common.message.DescribeProducersResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
@@ -38,6 +40,8 @@ import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.message.WriteTxnMarkersRequestData;
+import org.apache.kafka.common.message.WriteTxnMarkersResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -61,7 +65,12 @@ final class RequestSplitter {
   /** Returns the error with which a node refuses {@code body} that another node must serve. */
   static Errors getMisdirectionError(ApiMessage body) {
     return switch (ApiKeys.forId(body.apiKey())) {
-      case FETCH, LIST_OFFSETS, OFFSET_FOR_LEADER_EPOCH, DELETE_RECORDS ->
+      case FETCH,
+          LIST_OFFSETS,
+          OFFSET_FOR_LEADER_EPOCH,
+          DELETE_RECORDS,
+          DESCRIBE_PRODUCERS,
+          WRITE_TXN_MARKERS ->
           Errors.NOT_LEADER_OR_FOLLOWER;
       default -> Errors.NOT_COORDINATOR;
     };
@@ -148,6 +157,25 @@ final class RequestSplitter {
                     findLeaderId(cluster.findStream(topic.name()), query.partitionIndex())));
         yield copy;
       }
+      case DescribeProducersRequestData data -> {
+        DescribeProducersRequestData copy = data.duplicate();
+        retainPartitions(
+            copy.topics(),
+            topic -> topic.partitionIndexes(),
+            (topic, index) -> filter.test(findLeaderId(cluster.findStream(topic.name()), index)));
+        yield copy;
+      }
+      case WriteTxnMarkersRequestData data -> {
+        WriteTxnMarkersRequestData copy = data.duplicate();
+        for (var marker : copy.markers()) {
+          retainPartitions(
+              marker.topics(),
+              topic -> topic.partitionIndexes(),
+              (topic, index) -> filter.test(findLeaderId(cluster.findStream(topic.name()), index)));
+        }
+        copy.markers().removeIf(marker -> marker.topics().isEmpty());
+        yield copy;
+      }
       case DescribeGroupsRequestData data -> {
         DescribeGroupsRequestData copy = data.duplicate();
         copy.groups().removeIf(isOtherGroup);
@@ -207,6 +235,15 @@ final class RequestSplitter {
               topic -> topic.duplicate(),
               (topic, other) ->
                   other.partitions().forEach(result -> topic.partitions().add(result.duplicate())));
+      case DescribeProducersResponseData data ->
+          mergeTopics(
+              data.topics(),
+              ((DescribeProducersResponseData) source).topics(),
+              topic -> topic.name(),
+              topic -> topic.duplicate(),
+              (topic, other) -> topic.partitions().addAll(other.partitions()));
+      case WriteTxnMarkersResponseData data ->
+          data.markers().addAll(((WriteTxnMarkersResponseData) source).markers());
       case DescribeGroupsResponseData data ->
           data.groups().addAll(((DescribeGroupsResponseData) source).groups());
       case ConsumerGroupDescribeResponseData data ->

@@ -71,7 +71,12 @@ public sealed interface QueryResult {
       long sizeBytes,
       List<EntrySpan> unreadableSpans,
       @Since(ClusterVersion.V3) long remoteEndOffset,
-      @Since(ClusterVersion.V3) long remoteOnlyCount) {}
+      @Since(ClusterVersion.V3) long remoteOnlyCount,
+      @Since(ClusterVersion.V3) @Nullable TransactionReport oldestTransaction) {}
+
+  /** The open transaction at a shard's last stable offset. */
+  @Since(ClusterVersion.V3)
+  record TransactionReport(String transactionalId, long firstOffset, long ageMs) {}
 
   /** Consumer groups by ascending id. */
   @TypeId(5)

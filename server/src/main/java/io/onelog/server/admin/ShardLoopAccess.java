@@ -7,6 +7,8 @@ import io.onelog.replication.VisibleRecords;
 import io.onelog.replication.node.ReplicationService;
 import io.onelog.storage.SegmentSummary;
 import io.onelog.stream.server.BatchProducer;
+import io.onelog.stream.server.shard.ShardTransactions;
+import io.onelog.stream.server.transaction.OpenTransaction;
 import io.onelog.tiering.keys.KeyIndexer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -31,14 +33,14 @@ public record ShardLoopAccess(
 
   StorageSample takeSample() {
     return new StorageSample(
-        replicas.getReplicas().stream().map(ShardLoopAccess::describeReplica).toList(),
+        replicas.getReplicas().stream().map(this::describeReplica).toList(),
         replicas.listIncompleteShards(),
         replicas.getRetentionHolds(),
         replicas.hasStalledRead(),
         replicas.isReplaying());
   }
 
-  private static QueryResult.ReplicaReport describeReplica(Replica replica) {
+  private QueryResult.ReplicaReport describeReplica(Replica replica) {
     List<SegmentSummary> segments = replica.getSegments();
     return new QueryResult.ReplicaReport(
         replica.getShardId(),
@@ -56,6 +58,18 @@ public record ShardLoopAccess(
         Math.max(
             0,
             Math.min(replica.getLocalStartOffset(), replica.getRemoteIndex().getEndOffset())
-                - replica.getLogStartOffset()));
+                - replica.getLogStartOffset()),
+        describeOldestTransaction(replica));
+  }
+
+  private QueryResult.@Nullable TransactionReport describeOldestTransaction(Replica replica) {
+    ShardTransactions transactions = ShardTransactions.fromReplica(replica);
+    OpenTransaction open = transactions == null ? null : transactions.findOldestOpenTransaction();
+    return open == null
+        ? null
+        : new QueryResult.TransactionReport(
+            open.transactionalId(),
+            open.firstOffset(),
+            loop.getClock().getTimeMillis() - open.startTimeMillis());
   }
 }

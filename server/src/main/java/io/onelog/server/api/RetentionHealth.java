@@ -25,6 +25,9 @@ final class RetentionHealth {
    */
   private static final int MIN_FREE_TO_HELD_RATIO = 4;
 
+  /** Half of the default transaction timeout of Kafka's producers. */
+  private static final Duration MAX_TRANSACTION_AGE = Duration.ofSeconds(30);
+
   private final ClusterSnapshot snapshot;
 
   /** The bytes that each storage node can take before it refuses writes. */
@@ -84,6 +87,12 @@ final class RetentionHealth {
         "group_removed",
         "groups that expired or were deleted with unread records in the last day",
         snapshot.getMetadata().getReaders().listUnreadRecords(Cause.GROUP_REMOVED));
+    Health.addProblem(
+        findings,
+        Health.Status.HEALTHY,
+        "transaction_open",
+        "open transactions holding back read_committed consumers",
+        listOldTransactions());
     findings.addAll(TieringHealth.listProblems(snapshot, formatForecast()));
     return findings;
   }
@@ -91,6 +100,29 @@ final class RetentionHealth {
   private void addWarning(
       List<Health.Problem> findings, String code, String subject, List<UnreadRecords> records) {
     Health.addProblem(findings, Health.Status.HEALTHY, code, subject, formatReaders(records));
+  }
+
+  private List<String> listOldTransactions() {
+    List<String> items = new ArrayList<>();
+    snapshot
+        .getMetadata()
+        .forEachShard(
+            (shardId, _) -> {
+              QueryResult.ReplicaReport leader = snapshot.findLeader(shardId);
+              QueryResult.TransactionReport open =
+                  leader == null ? null : leader.oldestTransaction();
+              if (open != null && open.ageMs() >= MAX_TRANSACTION_AGE.toMillis()) {
+                items.add(
+                    "%s in %s-%d (from offset %d, for %d s)"
+                        .formatted(
+                            open.transactionalId(),
+                            snapshot.getStreamName(shardId.streamId()),
+                            shardId.index(),
+                            open.firstOffset(),
+                            open.ageMs() / 1000));
+              }
+            });
+    return items;
   }
 
   private boolean endangersDisk(List<RetentionHold> holds) {

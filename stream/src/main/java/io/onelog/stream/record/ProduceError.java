@@ -26,6 +26,8 @@ public enum ProduceError {
   /** The batch is not transactional, although its producer has an open transaction. */
   INVALID_TXN_STATE(48),
   INVALID_PRODUCER_ID_MAPPING(49),
+  /** An operator's marker names an earlier coordinator than the producer's last one. */
+  TRANSACTION_COORDINATOR_FENCED(52),
   /** The batch is transactional, and its request names no transactional id. */
   TRANSACTIONAL_ID_AUTHORIZATION_FAILED(53),
   UNSUPPORTED_COMPRESSION_TYPE(76),

@@ -76,6 +76,9 @@ public final class ProducerTable {
   /** The shard has appended every record of the producer's epoch from {@code sequence} on. */
   record FirstSequence(long producerId, int sequence) {}
 
+  /** The end of a producer's last batch. */
+  public record Summary(long producerId, int epoch, int nextSequence, long loggedTimeMs) {}
+
   /** A boundary between the batches of one producer. */
   private record Position(int epoch, int sequence, long offset) {}
 
@@ -235,6 +238,25 @@ public final class ProducerTable {
 
   public boolean hasProducer(long producerId) {
     return isActive(producerId) || idleProducers.findRow(producerId) != null;
+  }
+
+  /** Returns the idle and the active producers. */
+  public List<Summary> listProducers() {
+    List<Summary> producers = new ArrayList<>();
+    for (IdleProducers.Page page : idleProducers.listPages()) {
+      page.forEachRow(
+          row ->
+              producers.add(
+                  new Summary(
+                      row.producerId(), row.epoch(), row.nextSequence(), row.loggedTimeMs())));
+    }
+    for (ArrayDeque<Batch> batches : batchesByProducer.values()) {
+      Batch last = batches.getLast();
+      producers.add(
+          new Summary(
+              last.producerId(), last.epoch(), last.getNextSequence(), last.loggedTimeMs()));
+    }
+    return producers;
   }
 
   public int getActiveCount() {

@@ -55,6 +55,11 @@ final class MarkerAppender {
       abortEarlierTransaction(marker.producerId(), marker.transactionNumber());
       appendMarker(marker);
     }
+    awaitCommit(callback);
+  }
+
+  /** Tells {@code callback} whether all markers so far are committed. */
+  void awaitCommit(Consumer<Boolean> callback) {
     if (appender.getLastAcceptedIndex() <= replica.getCommitIndex()) {
       callback.accept(true);
     } else {
@@ -73,17 +78,14 @@ final class MarkerAppender {
   /** Aborts {@code open}, for which no coordinator will send a marker. */
   void abortOrphan(OpenTransaction open) {
     context.metrics().orphanedTransactions.increment();
-    appendMarker(createAbortMarker(open, NO_COORDINATOR_EPOCH));
-  }
-
-  TransactionMarker createAbortMarker(OpenTransaction open, int coordinatorEpoch) {
-    return new TransactionMarker(
-        replica.getShardId(),
-        open.producerId(),
-        open.producerEpoch(),
-        open.number(),
-        coordinatorEpoch,
-        false);
+    appendMarker(
+        new TransactionMarker(
+            replica.getShardId(),
+            open.producerId(),
+            open.producerEpoch(),
+            open.number(),
+            NO_COORDINATOR_EPOCH,
+            false));
   }
 
   private void appendMarker(TransactionMarker marker) {

@@ -11,6 +11,7 @@ import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.server.compaction.CompactedChunkIndex;
 import io.onelog.stream.server.compaction.CompactedChunkIndex.CompactedChunk;
 import io.onelog.stream.server.retained.RetainedMessage;
+import io.onelog.stream.server.transaction.StoredTransactions;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -96,6 +97,21 @@ public final class OfflineShard {
           }
         });
     return isBelowLogStart.and(offset -> !keptOffsets.contains(offset));
+  }
+
+  /** Reads the whole log, unless the state shows that all transactions are committed. */
+  public StoredTransactions findTransactions() throws IOException {
+    StoredTransactions transactions = new StoredTransactions();
+    if (!problems.isEmpty() || state.getTransactions().isUsed()) {
+      store.scanLog(
+          log.shardId(),
+          0,
+          entry -> {
+            transactions.addEntry(entry);
+            return true;
+          });
+    }
+    return transactions;
   }
 
   /** Visits the batches of the compacted records that are served below {@code logStartOffset}. */

@@ -54,6 +54,7 @@ final class StreamShard
       ShardBatchHandler shardBatches,
       ProducerBatchHandler batches,
       EventBatchHandler eventBatches,
+      ProducerClock producerClock,
       TransactionGate transactionGate,
       MarkerAppender markers,
       OrphanDetector orphanDetector,
@@ -94,6 +95,10 @@ final class StreamShard
 
   @Nullable Leadership getLeadership() {
     return leadership;
+  }
+
+  ShardTransactions getTransactions() {
+    return new TransactionAccess(replica, state, leadership, context.loop().getClock());
   }
 
   void updateRetainedTransfers() {
@@ -248,6 +253,7 @@ final class StreamShard
                 gate),
             new EventBatchHandler(
                 context.loop().getWorkBudget(), replica, state.getWriters(), appender),
+            clock,
             gate,
             markers,
             new OrphanDetector(context, replica, state.getTransactions(), markers),

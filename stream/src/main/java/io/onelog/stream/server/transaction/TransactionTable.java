@@ -38,8 +38,25 @@ public final class TransactionTable {
     return openByProducer.isEmpty() ? null : openByProducer.get(producerId);
   }
 
+  /** Returns false if every transactional batch of the shard is committed. */
+  public boolean isUsed() {
+    return mayHaveHiddenBatches(0);
+  }
+
   public boolean hasOpenTransactions() {
     return !openByProducer.isEmpty();
+  }
+
+  public @Nullable OpenTransaction findOldestOpenTransaction() {
+    return openByFirstOffset.isEmpty() ? null : openByFirstOffset.firstEntry().getValue();
+  }
+
+  /** Returns whether the transaction that starts at {@code firstOffset} has a committed marker. */
+  public boolean hasOutcome(long firstOffset, long commitOffset) {
+    commitMarkers(commitOffset);
+    return firstOffset < commitOffset
+        && !openByFirstOffset.containsKey(firstOffset)
+        && ending.getRanges().stream().noneMatch(range -> range.firstOffset() == firstOffset);
   }
 
   /** Returns the open transactions, oldest first. */

@@ -1,0 +1,200 @@
+package io.onelog.kafka.produce;
+
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.core.ShardId;
+import io.onelog.core.loop.EventLoop;
+import io.onelog.kafka.cluster.ClusterView;
+import io.onelog.kafka.cluster.ShardAccess;
+import io.onelog.kafka.cluster.ShardLoops;
+import io.onelog.kafka.cluster.ShardResolver;
+import io.onelog.kafka.cluster.ShardTasks;
+import io.onelog.kafka.protocol.ApiRegistry;
+import io.onelog.kafka.protocol.CompletionCounter;
+import io.onelog.kafka.protocol.ErrorCounter;
+import io.onelog.kafka.protocol.KafkaRequest;
+import io.onelog.replication.Replica;
+import io.onelog.stream.server.shard.ShardTransactions;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.DescribeProducersRequestData;
+import org.apache.kafka.common.message.DescribeProducersResponseData;
+import org.apache.kafka.common.message.WriteTxnMarkersRequestData;
+import org.apache.kafka.common.message.WriteTxnMarkersResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** Serves DescribeProducers, and WriteTxnMarkers for an operator's abort. */
+public final class ProducerAdminHandler {
+  /** WriteTxnMarkers has no timeout of its own. */
+  private static final Duration ABORT_TIMEOUT = Duration.ofSeconds(10);
+
+  private final EventLoop loop;
+  private final ClusterView cluster;
+  private final ShardLoops<ShardResolver> shards;
+  private final ErrorCounter errors;
+
+  public ProducerAdminHandler(
+      EventLoop loop, ClusterView cluster, ShardLoops<ShardResolver> shards, ErrorCounter errors) {
+    this.loop = loop;
+    this.cluster = cluster;
+    this.shards = shards;
+    this.errors = errors;
+  }
+
+  public void registerApis(ApiRegistry registry) {
+    registry.register(
+        DescribeProducersRequestData.class, 0, ApiKeys.DESCRIBE_PRODUCERS, this::handleDescription);
+    registry.register(
+        WriteTxnMarkersRequestData.class, 1, ApiKeys.WRITE_TXN_MARKERS, this::handleMarkers);
+  }
+
+  private void handleDescription(KafkaRequest request, DescribeProducersRequestData body) {
+    DescribeProducersResponseData response = new DescribeProducersResponseData();
+    ShardTasks<ShardResolver> tasks = new ShardTasks<>(shards);
+    Set<ShardId> seenShards = new HashSet<>();
+    for (DescribeProducersRequestData.TopicRequest topic : body.topics()) {
+      var topicResult = new DescribeProducersResponseData.TopicResponse().setName(topic.name());
+      response.topics().add(topicResult);
+      for (int index : topic.partitionIndexes()) {
+        var result = new DescribeProducersResponseData.PartitionResponse().setPartitionIndex(index);
+        topicResult.partitions().add(result);
+        ShardId shardId = cluster.findShardId(topic.name(), index);
+        if (shardId == null || !seenShards.add(shardId)) {
+          result.setErrorCode(
+              errors.recordError(
+                  shardId == null ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.INVALID_REQUEST));
+          continue;
+        }
+        addLeaderTask(
+            tasks,
+            shardId,
+            error -> result.setErrorCode(errors.recordError(error)),
+            (shard, onDone) -> {
+              result.setActiveProducers(
+                  shard.listProducers().stream()
+                      .map(ProducerAdminHandler::describeProducer)
+                      .toList());
+              onDone.accept(Errors.NONE);
+            });
+      }
+    }
+    tasks.runTasks(loop, () -> request.respond(response));
+  }
+
+  private static DescribeProducersResponseData.ProducerState describeProducer(
+      ShardTransactions.ProducerDescription producer) {
+    return new DescribeProducersResponseData.ProducerState()
+        .setProducerId(producer.producerId())
+        .setProducerEpoch(producer.producerEpoch())
+        .setLastSequence(producer.lastSequence())
+        .setLastTimestamp(producer.lastTimeMillis())
+        .setCoordinatorEpoch(producer.coordinatorEpoch())
+        .setCurrentTxnStartOffset(producer.transactionStartOffset());
+  }
+
+  private void handleMarkers(KafkaRequest request, WriteTxnMarkersRequestData body) {
+    WriteTxnMarkersResponseData response = new WriteTxnMarkersResponseData();
+    ShardTasks<ShardResolver> tasks = new ShardTasks<>(shards);
+    for (WriteTxnMarkersRequestData.WritableTxnMarker marker : body.markers()) {
+      var markerResult =
+          new WriteTxnMarkersResponseData.WritableTxnMarkerResult()
+              .setProducerId(marker.producerId());
+      response.markers().add(markerResult);
+      for (WriteTxnMarkersRequestData.WritableTxnMarkerTopic topic : marker.topics()) {
+        var topicResult =
+            new WriteTxnMarkersResponseData.WritableTxnMarkerTopicResult().setName(topic.name());
+        markerResult.topics().add(topicResult);
+        for (int index : topic.partitionIndexes()) {
+          var result =
+              new WriteTxnMarkersResponseData.WritableTxnMarkerPartitionResult()
+                  .setPartitionIndex(index);
+          topicResult.partitions().add(result);
+          addAbort(
+              tasks,
+              marker,
+              cluster.findShardId(topic.name(), index),
+              error -> result.setErrorCode(errors.recordError(error)));
+        }
+      }
+    }
+    tasks.runTasks(loop, () -> request.respond(response));
+  }
+
+  private void addAbort(
+      ShardTasks<ShardResolver> tasks,
+      WriteTxnMarkersRequestData.WritableTxnMarker marker,
+      @Nullable ShardId shardId,
+      Consumer<Errors> errorSetter) {
+    if (marker.transactionResult()) {
+      // Only a coordinator commits, because it knows all partitions of the transaction.
+      errorSetter.accept(Errors.INVALID_REQUEST);
+    } else if (shardId == null) {
+      errorSetter.accept(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+    } else {
+      addLeaderTask(
+          tasks,
+          shardId,
+          errorSetter,
+          (shard, onDone) ->
+              shard.abortTransaction(
+                  marker.producerId(),
+                  marker.producerEpoch(),
+                  marker.coordinatorEpoch(),
+                  error -> onDone.accept(Errors.forCode(error.getCode()))));
+    }
+  }
+
+  /**
+   * Runs {@code action} on the confirmed leader, and gives its one result to {@code errorSetter}.
+   */
+  private static void addLeaderTask(
+      ShardTasks<ShardResolver> tasks,
+      ShardId shardId,
+      Consumer<Errors> errorSetter,
+      BiConsumer<ShardTransactions, Consumer<Errors>> action) {
+    tasks.addTask(
+        shardId,
+        (resolver, onDone) -> {
+          AtomicReference<Errors> result = new AtomicReference<>(Errors.REQUEST_TIMED_OUT);
+          CompletionCounter completion =
+              new CompletionCounter(
+                  () -> {
+                    errorSetter.accept(result.get());
+                    onDone.run();
+                  });
+          completion.startOperation();
+          runOnLeader(
+              resolver.resolveShard(shardId, ShardResolver.NO_EPOCH),
+              action,
+              error -> {
+                result.set(error);
+                completion.completeOperation();
+              });
+          completion.seal(resolver.getEnvironment().loop(), ABORT_TIMEOUT);
+        });
+  }
+
+  private static void runOnLeader(
+      ShardAccess access,
+      BiConsumer<ShardTransactions, Consumer<Errors>> action,
+      Consumer<Errors> onDone) {
+    switch (access) {
+      case ShardAccess.Denied denied -> onDone.accept(denied.error());
+      case ShardAccess.Granted(Replica replica, ShardAccess.ReadRole _) ->
+          replica.confirmLeadership(
+              isConfirmed -> {
+                if (isConfirmed && replica.isLeader()) {
+                  action.accept(requireNonNull(ShardTransactions.fromReplica(replica)), onDone);
+                } else {
+                  onDone.accept(Errors.NOT_LEADER_OR_FOLLOWER);
+                }
+              });
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package io.onelog.stream.server.shard;
+
+import io.onelog.replication.Replica;
+import io.onelog.stream.record.ProduceError;
+import io.onelog.stream.server.transaction.OpenTransaction;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What the state machine of a stream shard tells sessions and operators about transactions. */
+public interface ShardTransactions {
+  /**
+   * One producer, as Kafka's DescribeProducers reports it. A value that does not exist is -1.
+   *
+   * @param lastTimeMillis the time of its last append. Time without a leader does not count as age.
+   */
+  record ProducerDescription(
+      long producerId,
+      int producerEpoch,
+      int lastSequence,
+      long lastTimeMillis,
+      int coordinatorEpoch,
+      long transactionStartOffset) {}
+
+  /** Returns a view for the current task, or null unless {@code replica} is of a stream shard. */
+  static @Nullable ShardTransactions fromReplica(Replica replica) {
+    return replica.getStateMachine() instanceof StreamShard shard ? shard.getTransactions() : null;
+  }
+
+  /** Returns false if the transaction that starts at {@code firstOffset} may still be open. */
+  boolean hasOutcome(long firstOffset);
+
+  /** Returns the transaction that determines the last stable offset, if one is open. */
+  @Nullable OpenTransaction findOldestOpenTransaction();
+
+  /** Requires a ready leader. */
+  List<ProducerDescription> listProducers();
+
+  /**
+   * Aborts the open transaction of {@code producerId}, if there is one, whatever its coordinator
+   * decides. Requires a ready leader.
+   */
+  void abortTransaction(
+      long producerId, int producerEpoch, int coordinatorEpoch, Consumer<ProduceError> callback);
+}

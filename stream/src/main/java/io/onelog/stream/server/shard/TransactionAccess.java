@@ -1,0 +1,86 @@
+package io.onelog.stream.server.shard;
+
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.core.time.ClusterClock;
+import io.onelog.replication.Replica;
+import io.onelog.stream.protocol.TransactionMarker;
+import io.onelog.stream.record.ProduceError;
+import io.onelog.stream.server.producer.ProducerTable;
+import io.onelog.stream.server.transaction.OpenTransaction;
+import io.onelog.stream.server.transaction.TransactionTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link ShardTransactions} of one replica. */
+record TransactionAccess(
+    Replica replica,
+    StreamShardState state,
+    StreamShard.@Nullable Leadership leadership,
+    ClusterClock clock)
+    implements ShardTransactions {
+
+  @Override
+  public boolean hasOutcome(long firstOffset) {
+    return replica.isStateCurrent()
+        && state.getTransactions().hasOutcome(firstOffset, replica.getCommitOffset());
+  }
+
+  @Override
+  public @Nullable OpenTransaction findOldestOpenTransaction() {
+    return state.getTransactions().findOldestOpenTransaction();
+  }
+
+  @Override
+  public List<ProducerDescription> listProducers() {
+    long originMillis =
+        clock.getTimeMillis() - requireNonNull(leadership).producerClock().getLoggedTimeMs();
+    List<ProducerDescription> producers = new ArrayList<>();
+    for (ProducerTable.Summary producer : state.getProducers().listProducers()) {
+      OpenTransaction open = state.getTransactions().findOpenTransaction(producer.producerId());
+      producers.add(
+          new ProducerDescription(
+              producer.producerId(),
+              producer.epoch(),
+              producer.nextSequence() - 1,
+              originMillis + producer.loggedTimeMs(),
+              getCoordinatorEpoch(producer.producerId()),
+              open == null ? -1 : open.firstOffset()));
+    }
+    return producers;
+  }
+
+  @Override
+  public void abortTransaction(
+      long producerId, int producerEpoch, int coordinatorEpoch, Consumer<ProduceError> callback) {
+    MarkerAppender markers = requireNonNull(leadership).markers();
+    OpenTransaction open = state.getTransactions().findOpenTransaction(producerId);
+    Consumer<Boolean> onResult =
+        isCommitted ->
+            callback.accept(isCommitted ? ProduceError.NONE : ProduceError.NOT_LEADER_OR_FOLLOWER);
+    if (producerEpoch < state.getProducers().getEpoch(producerId)) {
+      callback.accept(ProduceError.INVALID_PRODUCER_EPOCH);
+    } else if (coordinatorEpoch < getCoordinatorEpoch(producerId)) {
+      callback.accept(ProduceError.TRANSACTION_COORDINATOR_FENCED);
+    } else if (open == null) {
+      markers.awaitCommit(onResult);
+    } else {
+      markers.handleMarker(
+          new TransactionMarker(
+              replica.getShardId(),
+              producerId,
+              producerEpoch,
+              open.number(),
+              coordinatorEpoch,
+              false),
+          onResult);
+    }
+  }
+
+  private int getCoordinatorEpoch(long producerId) {
+    TransactionTable.LastMarker marker = state.getTransactions().findLastMarker(producerId);
+    return marker == null ? MarkerAppender.NO_COORDINATOR_EPOCH : marker.coordinatorEpoch();
+  }
+}
