@@ -32,14 +32,16 @@ public final class VisibleRecords {
     return ofIsolated(replica, ReadIsolation.COMMITTED);
   }
 
-  /**
-   * As {@link #ofCommitted}, without compacted copies. Sessions treat a compacted record as
-   * deleted.
-   */
+  /** As {@link #of}, without compacted copies. Sessions treat a compacted record as deleted. */
   public static VisibleRecords ofOriginals(Replica replica) {
+    return new VisibleRecords(replica.getStateMachine().extendRecords(replica).getOriginals());
+  }
+
+  /** As {@link #ofOriginals(Replica)}, as far as {@code isolation} admits them. */
+  public static VisibleRecords ofOriginals(Replica replica, ReadIsolation isolation) {
     ShardStateMachine shard = replica.getStateMachine();
     return new VisibleRecords(
-        shard.isolateRecords(shard.extendRecords(replica).getOriginals(), ReadIsolation.COMMITTED));
+        shard.isolateRecords(shard.extendRecords(replica).getOriginals(), isolation));
   }
 
   /** Returns the first offset that has not been deleted. */

@@ -28,5 +28,7 @@ public enum DeliveryResult {
   OFFLINE,
   SESSION_ENDED,
   UNSUBSCRIBED,
-  NO_SUBSCRIBER
+  NO_SUBSCRIBER,
+  /** Its transaction was aborted, so it never was a command and has no outcome event. */
+  ABORTED
 }

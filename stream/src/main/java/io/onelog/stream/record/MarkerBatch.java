@@ -5,6 +5,7 @@ import static io.onelog.core.codec.ClusterVersion.V3;
 import io.onelog.core.codec.Since;
 import io.onelog.core.codec.WireWriter;
 import java.nio.ByteBuffer;
+import java.util.Collection;
 
 /**
  * The control batch that ends a transaction, in Kafka's format. It has one uncompressed record.
@@ -45,6 +46,16 @@ public final class MarkerBatch {
         .putShort(RecordBatch.PRODUCER_EPOCH_OFFSET, (short) producerEpoch);
     new RecordBatch().wrap(bytes, 0).seal(timestamp);
     return bytes;
+  }
+
+  /** Adds the offsets of the markers among {@code batches} to {@code offsets}. */
+  public static void collectOffsets(ByteBuffer batches, Collection<Long> offsets) {
+    RecordBatch batch = new RecordBatch();
+    for (int start = batches.position(); start < batches.limit(); start += batch.getSizeBytes()) {
+      if (batch.wrap(batches, start).isControl()) {
+        offsets.add(batch.getBaseOffset());
+      }
+    }
   }
 
   /** Returns whether {@code marker}, which must be a control batch, commits its transaction. */

@@ -17,13 +17,46 @@ import org.jspecify.annotations.Nullable;
  * @param hasContent false if {@code message} holds only what routing needs, and must be read from
  *     the log again for its delivery
  * @param timestampMs that of the record; 0 for a retained copy, and before cluster version 3
+ * @param uncommitted null unless its transaction is open or aborted. Only a read of listed offsets
+ *     returns an aborted record.
  */
 public record SourceMessage(
     long offset,
     long expiryStartMs,
     MqttMessage message,
     boolean hasContent,
-    @Since(V3) long timestampMs) {
+    @Since(V3) long timestampMs,
+    @Since(V3) @Nullable Uncommitted uncommitted) {
+
+  /**
+   * The transaction of a record that may not be delivered, or not yet.
+   *
+   * @param transactionOffset the first offset of the transaction
+   */
+  @Since(V3)
+  public record Uncommitted(long transactionOffset, boolean isAborted) {}
+
+  /** Creates a message that may be delivered. */
+  public SourceMessage(
+      long offset, long expiryStartMs, MqttMessage message, boolean hasContent, long timestampMs) {
+    this(offset, expiryStartMs, message, hasContent, timestampMs, null);
+  }
+
+  public boolean isAborted() {
+    return uncommitted != null && uncommitted.isAborted();
+  }
+
+  /** Returns whether the record's transaction was open when it was read. */
+  public boolean isUndecided() {
+    return uncommitted != null && !uncommitted.isAborted();
+  }
+
+  /** Returns a copy without content, so that it cannot reach a device by any path. */
+  public SourceMessage asUncommitted(Uncommitted transaction) {
+    return new SourceMessage(
+        offset, expiryStartMs, withoutContent().message(), false, timestampMs, transaction);
+  }
+
   /**
    * Returns a copy with the default expiry of its {@code stream}, unless it has its own or the
    * stream is deleted. The default may change at any time, so the result must not be cached.
@@ -46,7 +79,8 @@ public record SourceMessage(
         expiryStartMs,
         message.withProperties(properties.withExpirySeconds(defaultSeconds)),
         hasContent,
-        timestampMs);
+        timestampMs,
+        uncommitted);
   }
 
   /** Returns a copy without the payload and the properties of variable size. */
@@ -60,7 +94,8 @@ public record SourceMessage(
         expiryStartMs,
         new MqttMessage(message.topic(), message.qos(), message.retain(), new byte[0], properties),
         false,
-        timestampMs);
+        timestampMs,
+        uncommitted);
   }
 
   /** Returns whether the message has an expiry interval that has passed at {@code now}. */

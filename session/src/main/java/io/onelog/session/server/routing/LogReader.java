@@ -65,6 +65,7 @@ public final class LogReader {
   private final List<ReadTask> failed = new ArrayList<>();
   private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
   private final ReadCache cache;
+  private final TransactionWatcher transactions;
   private final BacklogScanner scanner;
   private final SupersededMessageFilter supersededFilter;
 
@@ -99,6 +100,7 @@ public final class LogReader {
     largeReadPermit = environment.getShared(LargeReadPermit.class, LargeReadPermit::new);
     this.metadataView = metadataView;
     supersededFilter = new SupersededMessageFilter(this, metadataView);
+    transactions = new TransactionWatcher(loop, messenger, metadataView);
     // A reply to an earlier boot of this node must not match a read of this one.
     lastReadId = loop.getRandom().nextLong();
     batcher = new SessionFrameBatcher<>(messenger, ReadFrame::new);
@@ -145,6 +147,10 @@ public final class LogReader {
   public long getDefaultExpirySeconds(int streamId) {
     StreamInfo stream = metadataView.getMetadata().getStream(streamId);
     return stream == null ? StreamConfig.UNLIMITED : stream.config().messageExpirySeconds();
+  }
+
+  public TransactionWatcher getTransactions() {
+    return transactions;
   }
 
   public ReadCache getCache() {
@@ -204,6 +210,7 @@ public final class LogReader {
 
   /** Repeats the reads that have failed or timed out. */
   public void onTick() {
+    transactions.sendDueQueries();
     long nowNanos = loop.getMonotonicNanos();
     failAttempts(attempt -> nowNanos >= attempt.deadlineNanos());
     if (!failed.isEmpty()) {

@@ -57,7 +57,7 @@ public final class ReadCache {
 
   /** Keeps {@code message}, which is a record of {@code source}. */
   public void putMessage(ShardId source, SourceMessage message) {
-    if (message.hasContent()) {
+    if (message.hasContent() || message.isAborted()) {
       putValue(Key.ofRecord(source, message.offset()), List.of(message), message.offset() + 1);
     }
   }

@@ -13,6 +13,7 @@ import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
+import io.onelog.replication.ReadIsolation;
 import io.onelog.replication.ReadListener;
 import io.onelog.replication.Replica;
 import io.onelog.replication.VisibleRecords;
@@ -30,11 +31,14 @@ import io.onelog.stream.mapping.MqttMessage;
 import io.onelog.stream.mapping.RecordDecoder;
 import io.onelog.stream.mapping.TimedMessage;
 import io.onelog.stream.record.Decompressor;
+import io.onelog.stream.record.MarkerBatch;
 import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.server.state.RecordTimes;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.agrona.collections.Int2IntHashMap;
 import org.jspecify.annotations.Nullable;
@@ -256,8 +260,9 @@ final class LogScanner {
     // A search for a session's backlog can cover a long log, and must not delay redelivery.
     boolean isSearch =
         selection.maxMessages() < Integer.MAX_VALUE && selection.offsets().length == 0;
-    records.readPreferringCache(
-        readOffset, maxBytes, isSearch ? IoClass.HISTORICAL : IoClass.REDELIVERY, scan);
+    VisibleRecords.ofOriginals(replica, new ReadIsolation.Annotated(scan.uncommitted))
+        .readPreferringCache(
+            readOffset, maxBytes, isSearch ? IoClass.HISTORICAL : IoClass.REDELIVERY, scan);
   }
 
   private final class Scan implements ReadListener {
@@ -269,6 +274,10 @@ final class LogScanner {
     private final long startOffset;
     private final Consumer<@Nullable MessagePage> callback;
     private final List<SourceMessage> messages = new ArrayList<>();
+    private final UncommittedBatches uncommitted = new UncommittedBatches();
+
+    /** The markers that {@link #expectedOffset} has yet to pass, which are no gaps. */
+    private final Set<Long> markerOffsets;
 
     /** The offset at which a limit ends the scan. */
     private long stopOffset;
@@ -303,12 +312,16 @@ final class LogScanner {
           config.deleteUnread()
               && config.cleanup().isCompacted()
               && selection.offsets().length == 0;
+      markerOffsets = detectsGaps ? new HashSet<>() : Set.of();
     }
 
     @Override
     public boolean visitEntry(Entry entry) {
       recordBytesByStreamId.put(
           shardId.streamId(), 1 + entry.getLength() / Math.max(1, entry.getRecordCount()));
+      if (detectsGaps) {
+        MarkerBatch.collectOffsets(entry.sliceRecords(), markerOffsets);
+      }
       RecordTimes times = null;
       RecordReader records =
           entry.getRecordCount() > RECORDS_PER_SLICE ? largeEntryReader : smallEntryReader;
@@ -352,6 +365,9 @@ final class LogScanner {
      * scan.
      */
     private boolean advanceToOffset(long offset) {
+      while (detectsGaps && expectedOffset < offset && markerOffsets.remove(expectedOffset)) {
+        expectedOffset++;
+      }
       if (detectsGaps && offset > expectedOffset) {
         if (!messages.isEmpty()) {
           stopOffset = expectedOffset;
@@ -373,19 +389,25 @@ final class LogScanner {
     }
 
     private void addMessage(RecordReader records, AppendTime appendTime) {
+      SourceMessage.Uncommitted transaction = uncommitted.findTransaction(records);
+      // An inbox may refer to a record that was routed before its abort.
+      if (transaction != null && transaction.isAborted() && selection.offsets().length == 0) {
+        return;
+      }
       TimedMessage timed = RecordDecoder.decodeTimedMessage(config.template(), records, appendTime);
       if (timed == null) {
         unmappableRecords.increment();
         return;
       }
+      SourceMessage message =
+          new SourceMessage(
+              records.getOffset(),
+              timed.expiryStartMs(),
+              timed.message(),
+              true,
+              versionGate.isActive(V3) ? records.getTimestamp() : 0);
       messages.add(
-          budget.admitMessage(
-              new SourceMessage(
-                  records.getOffset(),
-                  timed.expiryStartMs(),
-                  timed.message(),
-                  true,
-                  versionGate.isActive(V3) ? records.getTimestamp() : 0)));
+          budget.admitMessage(transaction == null ? message : message.asUncommitted(transaction)));
     }
   }
 }

@@ -48,6 +48,7 @@ public final class SourceService {
   private final LogScanner scanner;
   private final StreamSource.Context streamContext;
   private final RetainedReader retainedReader;
+  private final TransactionNotifier transactionNotifier;
   private final SessionFrameBatcher<ReadFrame.Result> results;
   private final CoalescingTimer resultTimer;
 
@@ -93,6 +94,7 @@ public final class SourceService {
     retainedReader = new RetainedReader(metadataView, config.maxReplyBytes(), decompressor);
     results = new SessionFrameBatcher<>(messenger, ReadFrame.Reply::new);
     resultTimer = new CoalescingTimer(loop, Duration.ZERO, results::sendFrames);
+    transactionNotifier = new TransactionNotifier(messenger, replicas);
     messenger.register(Poll.class, this::handlePoll);
     BudgetedJob readJob = new BudgetedJob(loop, this::handleNextRead);
     messenger.register(
@@ -107,6 +109,7 @@ public final class SourceService {
 
   /** Reports the progress of each poll once per {@code maxPollWait}. */
   public void onTick() {
+    transactionNotifier.onTick();
     long nowNanos = loop.getMonotonicNanos();
     sourcesByStreamId.values().removeIf(source -> !source.checkDeadlines(nowNanos));
   }

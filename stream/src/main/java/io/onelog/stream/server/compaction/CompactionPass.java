@@ -3,6 +3,7 @@ package io.onelog.stream.server.compaction;
 import io.onelog.core.Environment;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.core.time.AgeReference;
+import io.onelog.replication.ReadIsolation;
 import io.onelog.replication.ReadListener;
 import io.onelog.replication.RemovedRecords;
 import io.onelog.replication.Replica;
@@ -341,7 +342,7 @@ final class CompactionPass {
       return;
     }
     nextOffset = Math.max(nextOffset, previous.endOffset());
-    VisibleRecords.ofOriginals(replica)
+    VisibleRecords.ofOriginals(replica, ReadIsolation.COMMITTED)
         .readRecords(
             nextOffset,
             config.chunkBytes(),

@@ -5,6 +5,7 @@ import io.onelog.core.ShardId;
 import io.onelog.core.time.AgeReference;
 import io.onelog.metadata.CleanupConfig;
 import io.onelog.metadata.StreamConfig;
+import io.onelog.replication.ReadIsolation;
 import io.onelog.replication.Replica;
 import io.onelog.replication.VisibleRecords;
 import io.onelog.storage.SegmentSummary;
@@ -175,7 +176,8 @@ public final class Compactor {
     AgeReference now = environment.loop().getClock().getRetentionReference();
     long newestMillis = now.subtractAge(cleanup.minCompactionLagMs());
     long recentOffset = log.findOffsetAppendedSince(newestMillis);
-    long maxEndOffset = VisibleRecords.ofOriginals(replica).getEndOffset() - 1;
+    long maxEndOffset =
+        VisibleRecords.ofOriginals(replica, ReadIsolation.COMMITTED).getEndOffset() - 1;
     boolean isOverdue = false;
     long endOffset = 0;
     long lastIndex = 0;

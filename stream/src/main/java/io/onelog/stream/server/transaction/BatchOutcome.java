@@ -8,13 +8,18 @@ sealed interface BatchOutcome {
   enum Plain implements BatchOutcome {
     /** Also that of a marker, and of a batch outside any transaction. */
     COMMITTED,
-    /** The transaction has no committed marker. */
-    UNDECIDED,
+
     /** Only a {@link MarkerSearch} can tell. */
     UNLISTED,
     /** The replica's state does not reflect its log at present. */
     UNAVAILABLE
   }
+
+  /**
+   * The batch belongs to the transaction from {@code firstOffset} on, which has no committed
+   * marker.
+   */
+  record Undecided(long firstOffset) implements BatchOutcome {}
 
   /** The batch belongs to the aborted transaction {@code range}. */
   record Aborted(TransactionRange range) implements BatchOutcome {}

@@ -1,5 +1,6 @@
 package io.onelog.stream.server.transaction;
 
+import static io.onelog.core.Invariants.checkInvariant;
 import static io.onelog.core.codec.ClusterVersion.V3;
 
 import io.onelog.core.codec.Since;
@@ -34,6 +35,9 @@ record IsolatedRecords(
   /** As in Kafka, a deletion of an open transaction's first records raises the stable offset. */
   @Override
   public long getCommitOffset() {
+    if (isolation instanceof ReadIsolation.Annotated) {
+      return records.getCommitOffset();
+    }
     long stableOffset = transactions.getStableOffset();
     return stableOffset == records.getCommitOffset()
         ? stableOffset
@@ -125,7 +129,7 @@ record IsolatedRecords(
     private final EntryVisitor visitor;
     private boolean hasVisitedEntry;
 
-    /** Why the read has stopped at {@link #stopOffset}. */
+    /** Why the read has stopped at {@link #stopOffset}, unless that is the stable offset. */
     private @Nullable BatchOutcome obstacle;
 
     private long stopOffset = Long.MAX_VALUE;
@@ -138,7 +142,7 @@ record IsolatedRecords(
 
     /** Returns whether the read has stopped at its first entry, although that is stable. */
     boolean isBlockedAtStart() {
-      return !hasVisitedEntry && obstacle != null && obstacle != BatchOutcome.Plain.UNDECIDED;
+      return !hasVisitedEntry && obstacle != null;
     }
 
     long limitNextOffset(long nextOffset) {
@@ -156,31 +160,50 @@ record IsolatedRecords(
       return visitor.visitEntry(visible);
     }
 
-    /** Returns null after setting {@link #obstacle}. */
+    /** Returns null if the read must stop before {@code entry}. */
     private @Nullable Entry filterEntry(Entry entry) {
-      if (entry.getBaseOffset() >= transactions.getStableOffset()) {
-        obstacle = BatchOutcome.Plain.UNDECIDED;
+      if (!(isolation instanceof ReadIsolation.Annotated)
+          && entry.getBaseOffset() >= transactions.getStableOffset()) {
         return null;
       }
-      SortedMap<Long, TransactionRange> abortedByOffset = new TreeMap<>();
+      SortedMap<Long, BatchOutcome> outcomesByOffset = new TreeMap<>();
       ByteBuffer batches = entry.sliceRecords();
       RecordBatch batch = new RecordBatch();
       for (int start = 0; start < batches.limit(); start += batch.getSizeBytes()) {
-        if (batch.wrap(batches, start).getEndOffset() > startOffset) {
-          BatchOutcome outcome = transactions.findOutcome(batch, found);
-          if (outcome instanceof BatchOutcome.Aborted aborted) {
-            abortedByOffset.put(batch.getBaseOffset(), aborted.range());
-          } else if (outcome != BatchOutcome.Plain.COMMITTED) {
-            obstacle = outcome;
-            return null;
-          }
+        BatchOutcome outcome =
+            batch.wrap(batches, start).getEndOffset() > startOffset
+                ? transactions.findOutcome(batch, found)
+                : BatchOutcome.Plain.COMMITTED;
+        if (!(outcome instanceof BatchOutcome.Plain)) {
+          outcomesByOffset.put(batch.getBaseOffset(), outcome);
+        } else if (outcome != BatchOutcome.Plain.COMMITTED) {
+          obstacle = outcome;
+          return null;
         }
       }
-      if (isolation instanceof ReadIsolation.Stable stable) {
-        abortedByOffset.values().forEach(stable.abortListener());
-        return entry;
+      outcomesByOffset.forEach(IsolatedRecords.this::reportBatch);
+      return outcomesByOffset.isEmpty() || !(isolation instanceof ReadIsolation.Committed)
+          ? entry
+          : copyEntry(entry, outcomesByOffset.keySet());
+    }
+  }
+
+  /** Tells the listener of {@link #isolation} about a batch that is aborted or undecided. */
+  private void reportBatch(long offset, BatchOutcome outcome) {
+    if (isolation instanceof ReadIsolation.Annotated(ReadIsolation.BatchListener listener)) {
+      if (outcome instanceof BatchOutcome.Aborted(TransactionRange range)) {
+        listener.onUncommittedBatch(offset, range.firstOffset(), true);
+      } else if (outcome instanceof BatchOutcome.Undecided(long firstOffset)) {
+        listener.onUncommittedBatch(offset, firstOffset, false);
       }
-      return abortedByOffset.isEmpty() ? entry : copyEntry(entry, abortedByOffset.keySet());
+      return;
+    }
+    checkInvariant(
+        outcome instanceof BatchOutcome.Aborted,
+        "the batch at offset=%d is stable and undecided",
+        offset);
+    if (isolation instanceof ReadIsolation.Stable stable) {
+      stable.abortListener().accept(((BatchOutcome.Aborted) outcome).range());
     }
   }
 

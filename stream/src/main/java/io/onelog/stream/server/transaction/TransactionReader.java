@@ -72,8 +72,9 @@ public final class TransactionReader {
     if (!replica.isStateCurrent()) {
       return BatchOutcome.Plain.UNAVAILABLE;
     }
-    if (current.isUndecided(producerId, offset, replica.getCommitOffset())) {
-      return BatchOutcome.Plain.UNDECIDED;
+    BatchOutcome undecided = current.findUndecided(producerId, offset, replica.getCommitOffset());
+    if (undecided != null) {
+      return undecided;
     }
     TransactionRange aborted = current.getAbortedRanges().findRange(producerId, offset);
     if (aborted != null) {

@@ -94,12 +94,15 @@ public final class TransactionTable {
     return offset;
   }
 
-  /** Returns whether the batch of {@code producerId} at {@code offset} lacks a committed marker. */
-  boolean isUndecided(long producerId, long offset, long commitOffset) {
+  /** Returns null if the batch of {@code producerId} at {@code offset} has a committed marker. */
+  BatchOutcome.@Nullable Undecided findUndecided(long producerId, long offset, long commitOffset) {
     commitMarkers(commitOffset);
     OpenTransaction open = findOpenTransaction(producerId);
-    return (open != null && open.firstOffset() <= offset)
-        || ending.findRange(producerId, offset) != null;
+    if (open != null && open.firstOffset() <= offset) {
+      return new BatchOutcome.Undecided(open.firstOffset());
+    }
+    TransactionRange range = ending.findRange(producerId, offset);
+    return range == null ? null : new BatchOutcome.Undecided(range.firstOffset());
   }
 
   /** Returns false if each transactional batch that ends after {@code offset} is committed. */

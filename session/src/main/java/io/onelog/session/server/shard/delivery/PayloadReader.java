@@ -43,6 +43,14 @@ final class PayloadReader {
     }
     receiver.readingPayloads = true;
     long firstSequence = EntryWithholder.findDueSequence(receiver, 0);
+    long firstOffset =
+        Objects.requireNonNull(receiver.session.getInbox().getEntry(firstSequence)).offset();
+    if (context
+        .logReader()
+        .getTransactions()
+        .tryAwaitOutcome(source, firstOffset, receiver::isActive, () -> finishRead(receiver))) {
+      return;
+    }
     long endSequence = cache.hasFreeCapacity() ? receiver.committedSequence : firstSequence + 1;
     LongArrayList sequences = new LongArrayList();
     LongArrayList offsets = new LongArrayList();
@@ -86,8 +94,20 @@ final class PayloadReader {
         } else {
           replacedEntries.put(sequence, entry);
         }
-      } else {
-        storeMessage(receiver, sequence, messages.get(messageIndex++));
+        continue;
+      }
+      SourceMessage message = messages.get(messageIndex++);
+      if (message.isAborted()) {
+        completer.dropEntry(receiver, sequence, DeliveryResult.ABORTED);
+      } else if (!message.isUndecided()) {
+        storeMessage(receiver, sequence, message);
+      } else if (sequence == sequences[0]) {
+        // The later entries wait too, which keeps this session's order.
+        context
+            .logReader()
+            .getTransactions()
+            .awaitOutcome(entry.source(), message, receiver::isActive, () -> finishRead(receiver));
+        return;
       }
     }
     readCopies(
@@ -114,8 +134,7 @@ final class PayloadReader {
     if (entriesBySequence.isEmpty()
         || !(cache.hasFreeCapacity()
             || entriesBySequence.containsKey(EntryWithholder.findDueSequence(receiver, 0)))) {
-      receiver.readingPayloads = false;
-      onRead.accept(receiver);
+      finishRead(receiver);
       return;
     }
     long[] sequences = entriesBySequence.keySet().stream().mapToLong(Long::longValue).toArray();
@@ -136,6 +155,11 @@ final class PayloadReader {
             Selection.ofCopies(offsets, searchOffset),
             receiver::isActive,
             onPage);
+  }
+
+  private void finishRead(Receiver receiver) {
+    receiver.readingPayloads = false;
+    onRead.accept(receiver);
   }
 
   private void storeMessage(Receiver receiver, long sequence, SourceMessage message) {

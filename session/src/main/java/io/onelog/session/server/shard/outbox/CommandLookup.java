@@ -86,7 +86,10 @@ public final class CommandLookup {
             page -> {
               for (SourceMessage message : page.messages()) {
                 CommandCache.Key key = new CommandCache.Key(source, message.offset());
-                commands.put(key, cache.putCommand(key, message));
+                // An event whose command is in the cache needs no read, and so no check of its
+                // transaction.
+                commands.put(
+                    key, message.uncommitted() == null ? cache.putCommand(key, message) : message);
               }
               offsets.headSet(page.nextOffset()).clear();
               if (offsets.isEmpty()) {

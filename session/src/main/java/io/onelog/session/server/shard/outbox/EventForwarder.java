@@ -62,6 +62,12 @@ final class EventForwarder {
   private @Nullable PendingEntry lastEntry;
   private boolean isReading;
   private @Nullable EventBatch batchInFlight;
+
+  /**
+   * The index after the events of {@link #batchInFlight}, which omits those of aborted commands.
+   */
+  private long batchEndIndex;
+
   private int targetEpoch;
   private long resendNanos;
   private int removalDelayTicks;
@@ -124,7 +130,7 @@ final class EventForwarder {
     }
     if (endSequence > batch.records().getLast().sequence()) {
       batchInFlight = null;
-      forwardedIndex += batch.records().size();
+      forwardedIndex = batchEndIndex;
       context.metrics().forwardedEvents.increment(batch.records().size());
       job.scheduleSteps();
     } else if (endSequence == EventBatch.Reply.REFUSED) {
@@ -165,43 +171,67 @@ final class EventForwarder {
       }
     }
     isReading = true;
-    lookup.startReads(
-        () -> {
-          isReading = false;
-          batchInFlight =
-              new EventBatch(target, sessionShardIndex, encodeRecords(elements, lookup));
-          resendNanos = context.loop().getMonotonicNanos();
-          sendIfDue(batchInFlight);
-        });
+    lookup.startReads(() -> sendEvents(target, elements, lookup));
     return true;
   }
 
-  /** Large correlation data ends a batch early. */
-  private List<EventBatch.EventRecord> encodeRecords(
-      List<EventQueue.Element> elements, CommandLookup lookup) {
+  /**
+   * Large correlation data ends a batch early, and so does an event about a record of an open
+   * transaction. The events about aborted records are dropped, as every leader would drop them.
+   */
+  private void sendEvents(ShardId target, List<EventQueue.Element> elements, CommandLookup lookup) {
     List<EventBatch.EventRecord> records = new ArrayList<>();
     long sizeBytes = 0;
+    batchEndIndex = forwardedIndex;
     for (EventQueue.Element element : elements) {
       OutboxEvent event = element.event();
-      byte[] body = services.encoder().encodeBody(queueId, event, findDetails(event, lookup));
-      records.add(new EventBatch.EventRecord(element.sequence(), event.timeMs(), body));
-      sizeBytes += body.length;
+      OutboxEvent.CommandReference command = EventEncoder.findCommand(event);
+      SourceMessage message =
+          command == null
+              ? null
+              : lookup.findCommand(new CommandCache.Key(command.source(), command.offset()));
+      if (command != null && message != null && message.isUndecided()) {
+        if (batchEndIndex == forwardedIndex) {
+          context
+              .logReader()
+              .getTransactions()
+              .awaitOutcome(command.source(), message, () -> !log.isClosed(), this::finishReading);
+          return;
+        }
+        break;
+      }
+      batchEndIndex++;
+      if (message == null || !message.isAborted()) {
+        byte[] body = services.encoder().encodeBody(queueId, event, findDetails(command, message));
+        records.add(new EventBatch.EventRecord(element.sequence(), event.timeMs(), body));
+        sizeBytes += body.length;
+      }
       if (sizeBytes >= SessionFrameBatcher.TARGET_FRAME_BYTES) {
         break;
       }
     }
     context.loop().getWorkBudget().charge((long) WORK_UNITS_PER_EVENT * records.size());
-    return records;
+    if (records.isEmpty()) {
+      forwardedIndex = batchEndIndex;
+      finishReading();
+      return;
+    }
+    isReading = false;
+    batchInFlight = new EventBatch(target, sessionShardIndex, records);
+    resendNanos = context.loop().getMonotonicNanos();
+    sendIfDue(batchInFlight);
+  }
+
+  private void finishReading() {
+    isReading = false;
+    job.scheduleSteps();
   }
 
   private OutboxEvent.@Nullable CommandDetails findDetails(
-      OutboxEvent event, CommandLookup lookup) {
-    OutboxEvent.CommandReference command = EventEncoder.findCommand(event);
+      OutboxEvent.@Nullable CommandReference command, @Nullable SourceMessage message) {
     if (command == null) {
       return null;
     }
-    SourceMessage message =
-        lookup.findCommand(new CommandCache.Key(command.source(), command.offset()));
     return message == null
         ? command.details()
         : CommandCache.describeCommand(context, command.source(), message);

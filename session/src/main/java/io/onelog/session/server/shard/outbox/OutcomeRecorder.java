@@ -84,6 +84,7 @@ public final class OutcomeRecorder {
         log.bufferOperation(new SessionOperation.CountExpiredEntry(session.getSessionId()));
       }
       case DELETED -> metrics.deletedMessages.increment();
+      case ABORTED -> {}
       case NOT_AUTHORIZED -> metrics.unauthorizedMessages.increment();
       default ->
           throw new IllegalArgumentException("result=" + result + " is no drop by the leader");
@@ -170,7 +171,7 @@ public final class OutcomeRecorder {
       DeliveryResult result,
       int reasonCode,
       boolean mayBeSent) {
-    if (isReported(source, offset)) {
+    if (result != DeliveryResult.ABORTED && isReported(source, offset)) {
       outbox.addEvent(
           EventQueue.Id.DELIVERIES,
           new OutboxEvent.Outcome(

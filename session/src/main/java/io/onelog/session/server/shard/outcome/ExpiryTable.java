@@ -21,6 +21,7 @@ final class ExpiryTable {
   private record Expiry(long startMs, long seconds) {}
 
   private static final Expiry DELETED = new Expiry(Long.MIN_VALUE, 0);
+  private static final Expiry ABORTED = new Expiry(Long.MIN_VALUE, 1);
 
   private final SessionShardContext context;
   private Map<ShardId, Long2ObjectHashMap<Expiry>> current = new HashMap<>();
@@ -41,6 +42,10 @@ final class ExpiryTable {
 
   /** {@code command} is null if the record is deleted. */
   void putRecord(ShardId source, long offset, @Nullable SourceMessage command) {
+    if (command != null && command.isAborted()) {
+      putExpiry(source, offset, ABORTED);
+      return;
+    }
     putExpiry(
         source,
         offset,
@@ -54,6 +59,9 @@ final class ExpiryTable {
    */
   @Nullable DeliveryResult findResult(ShardId source, long offset) {
     Expiry expiry = findExpiry(source, offset);
+    if (ABORTED.equals(expiry)) {
+      return DeliveryResult.ABORTED;
+    }
     if (DELETED.equals(expiry) || context.logReader().isSourceDeleted(source)) {
       return DeliveryResult.DELETED;
     }

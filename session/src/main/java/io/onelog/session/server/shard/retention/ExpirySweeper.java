@@ -355,6 +355,8 @@ public final class ExpirySweeper {
       SourceMessage message = messagesByOffset.get(entry.offset());
       if (message == null) {
         outcomes.dropEntry(session, sequence, DeliveryResult.DELETED);
+      } else if (message.isAborted()) {
+        outcomes.dropEntry(session, sequence, DeliveryResult.ABORTED);
       } else if (hasExpired(sweep, message) && !session.getInbox().isReportedSent(sequence)) {
         outcomes.cacheCommand(sweep.source, message);
         outcomes.dropEntry(session, sequence, DeliveryResult.EXPIRED);
@@ -405,7 +407,7 @@ public final class ExpirySweeper {
   private long skipExpiredMessages(
       Sweep sweep, MessagePage page, Predicate<SourceMessage> isSubscribed) {
     for (SourceMessage message : page.messages()) {
-      if (message.message().qos() > 0 && isSubscribed.test(message)) {
+      if (message.message().qos() > 0 && !message.isAborted() && isSubscribed.test(message)) {
         if (!hasExpired(sweep, message)) {
           sweep.endOffset = Math.min(sweep.endOffset, message.offset());
           return message.offset();
