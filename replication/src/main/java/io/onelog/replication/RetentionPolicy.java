@@ -52,6 +52,11 @@ public interface RetentionPolicy {
     return Long.MAX_VALUE;
   }
 
+  /** Returns the offset from which open transactions hide the records, which retention keeps. */
+  default long getUnstableOffset() {
+    return Long.MAX_VALUE;
+  }
+
   /** Returns whether the state may hold the only references to records below the log start. */
   default boolean keepsCompactedRecords() {
     return false;

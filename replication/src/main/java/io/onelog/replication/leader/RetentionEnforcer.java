@@ -239,7 +239,7 @@ public final class RetentionEnforcer {
                 segment.maxElapsedMillis() < oldestKeptMillis
                     && segment.endOffset() <= recentOffset,
             maxBytes);
-    return Math.min(expiredOffset, log.getCommitOffset());
+    return Math.min(expiredOffset, Math.min(log.getCommitOffset(), policy.getUnstableOffset()));
   }
 
   private void advanceLogStart(long offset, List<Position> sessions) {

@@ -34,7 +34,27 @@ public record SourceMessage(
    * @param transactionOffset the first offset of the transaction
    */
   @Since(V3)
-  public record Uncommitted(long transactionOffset, boolean isAborted) {}
+  public record Uncommitted(long transactionOffset, Status status) {}
+
+  /** What a source knows about a record that it cannot call committed. */
+  @Since(V3)
+  public enum Status {
+    UNDECIDED,
+    ABORTED,
+    /** It is deleted, and lay among the records of an open or aborted transaction. */
+    UNKNOWN
+  }
+
+  /** Returns the stand-in for a deleted record of {@link Status#UNKNOWN} outcome. */
+  public static SourceMessage ofUnknownOutcome(long offset) {
+    return new SourceMessage(
+        offset,
+        0,
+        new MqttMessage("", 0, false, new byte[0], MessageProperties.NONE),
+        false,
+        0,
+        new Uncommitted(offset, Status.UNKNOWN));
+  }
 
   /** Creates a message that may be delivered. */
   public SourceMessage(
@@ -43,12 +63,16 @@ public record SourceMessage(
   }
 
   public boolean isAborted() {
-    return uncommitted != null && uncommitted.isAborted();
+    return uncommitted != null && uncommitted.status() == Status.ABORTED;
   }
 
   /** Returns whether the record's transaction was open when it was read. */
   public boolean isUndecided() {
-    return uncommitted != null && !uncommitted.isAborted();
+    return uncommitted != null && uncommitted.status() == Status.UNDECIDED;
+  }
+
+  public boolean hasUnknownOutcome() {
+    return uncommitted != null && uncommitted.status() == Status.UNKNOWN;
   }
 
   /** Returns a copy without content, so that it cannot reach a device by any path. */

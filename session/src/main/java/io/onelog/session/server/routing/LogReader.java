@@ -168,7 +168,27 @@ public final class LogReader {
       BooleanSupplier isNeeded,
       Consumer<MessagePage> callback) {
 
+    readWithUnknownOutcomes(
+        source, selection, isNeeded, page -> callback.accept(removeUnknownOutcomes(page)));
+  }
+
+  /**
+   * As {@link #readRecords}, but a deleted record may be {@link SourceMessage#ofUnknownOutcome}.
+   */
+  public void readWithUnknownOutcomes(
+      ShardId source,
+      Selection selection,
+      BooleanSupplier isNeeded,
+      Consumer<MessagePage> callback) {
     addTask(new ReadTask(source, selection, isNeeded, callback, null, null, 0, false, false));
+  }
+
+  private static MessagePage removeUnknownOutcomes(MessagePage page) {
+    return page.messages().isEmpty() || !page.messages().getFirst().hasUnknownOutcome()
+        ? page
+        : page.withMessages(
+            page.messages().stream().filter(message -> !message.hasUnknownOutcome()).toList(),
+            page.afterTopic());
   }
 
   /** Answers {@code search} from reads that it shares with other sessions, after this call. */

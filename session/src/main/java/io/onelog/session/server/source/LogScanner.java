@@ -33,6 +33,7 @@ import io.onelog.stream.mapping.TimedMessage;
 import io.onelog.stream.record.Decompressor;
 import io.onelog.stream.record.MarkerBatch;
 import io.onelog.stream.record.RecordReader;
+import io.onelog.stream.server.shard.ShardTransactions;
 import io.onelog.stream.server.state.RecordTimes;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -251,6 +252,13 @@ final class LogScanner {
             startOffset,
             readOffset,
             callback);
+    for (long offset : selection.offsets()) {
+      if (offset < startOffset
+          && ShardTransactions.fromReplica(replica) instanceof ShardTransactions transactions
+          && transactions.mayBeUncommitted(offset)) {
+        scan.messages.add(SourceMessage.ofUnknownOutcome(offset));
+      }
+    }
     if (readOffset == selection.endOffset()
         || (readOffset > startOffset && readOffset == skipEndOffset)) {
       scan.onReadCompleted(readOffset);
@@ -391,7 +399,9 @@ final class LogScanner {
     private void addMessage(RecordReader records, AppendTime appendTime) {
       SourceMessage.Uncommitted transaction = uncommitted.findTransaction(records);
       // An inbox may refer to a record that was routed before its abort.
-      if (transaction != null && transaction.isAborted() && selection.offsets().length == 0) {
+      if (transaction != null
+          && transaction.status() == SourceMessage.Status.ABORTED
+          && selection.offsets().length == 0) {
         return;
       }
       TimedMessage timed = RecordDecoder.decodeTimedMessage(config.template(), records, appendTime);

@@ -16,7 +16,10 @@ final class UncommittedBatches implements ReadIsolation.BatchListener {
       transactionsByBatchOffset = new Long2ObjectHashMap<>();
     }
     transactionsByBatchOffset.put(
-        batchOffset, new SourceMessage.Uncommitted(transactionOffset, isAborted));
+        batchOffset,
+        new SourceMessage.Uncommitted(
+            transactionOffset,
+            isAborted ? SourceMessage.Status.ABORTED : SourceMessage.Status.UNDECIDED));
   }
 
   /** Returns null if the current record of {@code reader} is committed. */

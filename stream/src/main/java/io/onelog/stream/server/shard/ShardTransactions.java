@@ -30,6 +30,9 @@ public interface ShardTransactions {
   /** Returns false if the transaction that starts at {@code firstOffset} may still be open. */
   boolean hasOutcome(long firstOffset);
 
+  /** Returns false if the record at {@code offset} is committed, whichever producer wrote it. */
+  boolean mayBeUncommitted(long offset);
+
   /** Returns the transaction that determines the last stable offset, if one is open. */
   @Nullable OpenTransaction findOldestOpenTransaction();
 

@@ -60,6 +60,11 @@ final class StreamRetention implements RetentionPolicy, LossRecovery {
   }
 
   @Override
+  public long getUnstableOffset() {
+    return state.get().getTransactions().findUnstableOffset(replica.getCommitOffset());
+  }
+
+  @Override
   public long getCompactionIndex() {
     return compactionIndex;
   }
@@ -98,7 +103,8 @@ final class StreamRetention implements RetentionPolicy, LossRecovery {
    */
   @Since(V3)
   private void unlistEvictedTransactions(@Nullable EntryAppender current) {
-    if (replica.getVersionGate().isActive(V3) && replica.getLocalStartOffset() > 0) {
+    if (replica.getVersionGate().isActive(V3)
+        && replica.getLocalStartOffset() > replica.getLogStartOffset()) {
       state
           .get()
           .getTransactionPart()

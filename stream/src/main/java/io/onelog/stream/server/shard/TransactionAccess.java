@@ -29,6 +29,11 @@ record TransactionAccess(
   }
 
   @Override
+  public boolean mayBeUncommitted(long offset) {
+    return state.getTransactions().mayBeUncommitted(offset);
+  }
+
+  @Override
   public @Nullable OpenTransaction findOldestOpenTransaction() {
     return state.getTransactions().findOldestOpenTransaction();
   }

@@ -59,6 +59,14 @@ public final class TransactionTable {
         && ending.getRanges().stream().noneMatch(range -> range.firstOffset() == firstOffset);
   }
 
+  /** Returns whether {@code offset} may lie in the range of an open or aborted transaction. */
+  public boolean mayBeUncommitted(long offset) {
+    return offset < listedStartOffset
+        || openByFirstOffset.floorKey(offset) != null
+        || aborted.getRanges().stream()
+            .anyMatch(range -> range.firstOffset() <= offset && offset < range.lastOffset());
+  }
+
   /** Returns the open transactions, oldest first. */
   public List<OpenTransaction> listOpenTransactions() {
     return List.copyOf(openByFirstOffset.values());
@@ -83,7 +91,7 @@ public final class TransactionTable {
    * Returns the first offset of the oldest transaction without a committed marker, or {@link
    * Long#MAX_VALUE}.
    */
-  long findUnstableOffset(long commitOffset) {
+  public long findUnstableOffset(long commitOffset) {
     commitMarkers(commitOffset);
     long offset = openByFirstOffset.isEmpty() ? Long.MAX_VALUE : openByFirstOffset.firstKey();
     if (ending.getRangeCount() > 0) {

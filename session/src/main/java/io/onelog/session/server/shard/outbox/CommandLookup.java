@@ -79,7 +79,7 @@ public final class CommandLookup {
     readStartNanos = context.loop().getMonotonicNanos();
     context
         .logReader()
-        .readRecords(
+        .readWithUnknownOutcomes(
             source,
             Selection.ofOffsets(offsets.stream().mapToLong(Long::longValue).toArray()),
             () -> isNeeded.getAsBoolean() && unreadOffsets.containsKey(source),

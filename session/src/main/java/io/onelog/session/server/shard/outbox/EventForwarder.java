@@ -202,7 +202,12 @@ final class EventForwarder {
       }
       batchEndIndex++;
       if (message == null || !message.isAborted()) {
-        byte[] body = services.encoder().encodeBody(queueId, event, findDetails(command, message));
+        // A gap is true whether or not the deleted record was a command.
+        OutboxEvent sent =
+            message != null && message.hasUnknownOutcome()
+                ? new OutboxEvent.Gap(event.timeMs(), event.timeMs(), 1)
+                : event;
+        byte[] body = services.encoder().encodeBody(queueId, sent, findDetails(command, message));
         records.add(new EventBatch.EventRecord(element.sequence(), event.timeMs(), body));
         sizeBytes += body.length;
       }

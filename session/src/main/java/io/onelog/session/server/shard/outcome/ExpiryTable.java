@@ -49,7 +49,7 @@ final class ExpiryTable {
     putExpiry(
         source,
         offset,
-        command == null
+        command == null || command.hasUnknownOutcome()
             ? DELETED
             : new Expiry(command.expiryStartMs(), command.message().properties().expirySeconds()));
   }
