@@ -304,6 +304,12 @@ public final class ClusterMetadata {
         .orElse(null);
   }
 
+  /** Returns the least offset of a record that is written to this cluster. */
+  public long getFirstUnusedOffset() {
+    RestorePoint point = getRestorePoint();
+    return point == null ? 0 : point.firstOffset();
+  }
+
   public boolean isStreamIdSkipped(int streamId) {
     return isStreamDeleted(streamId)
         && identifierSkips.stream().anyMatch(skip -> skip.containsStreamId(streamId));

@@ -119,6 +119,20 @@ public sealed interface Command {
     }
   }
 
+  /**
+   * Brings back a deleted stream from its backups, under a new id, which is the result's value.
+   *
+   * @param stream as it was backed up, without its shards
+   * @param logGenerations by shard index
+   * @param lastEpoch the greatest leader epoch in the backups
+   * @param firstOffset an offset that no stream of this name has reached
+   */
+  @Since(ClusterVersion.V3)
+  @TypeId(1858)
+  record RestoreStream(
+      StreamInfo stream, List<Integer> logGenerations, int lastEpoch, long firstOffset)
+      implements Command {}
+
   /** Reports sealed shards that the sender leads. Repeating it changes nothing. */
   @TypeId(1150)
   record ReportSealedShards(List<SealedShard> shards) implements Command {}

@@ -9,8 +9,8 @@ import io.onelog.core.codec.Since;
  * @param timeMillis everything that the source had committed at this wall-clock time is restored
  * @param fenceGeneration the owner generation that fenced the source, and whose successor this
  *     cluster may claim; 0 for a rehearsal, which never owns the store
- * @param skippedOffsetCount more offsets than any shard of the source can have used since then
+ * @param firstOffset no shard of the source has reached it, and no new record gets a lower one
  */
 @Since(ClusterVersion.V3)
 public record RestorePoint(
-    String sourceClusterId, long timeMillis, int fenceGeneration, long skippedOffsetCount) {}
+    String sourceClusterId, long timeMillis, int fenceGeneration, long firstOffset) {}

@@ -1,7 +1,9 @@
 package io.onelog.metadata;
 
 import io.onelog.core.codec.AddedIn;
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.ProtocolConstant;
+import io.onelog.core.codec.Since;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param isrVersion the compare-and-set token of {@link Command.ChangeIsr}; increases with each ISR
  *     change, each change of the set of replicas, and each damage report for any replica
  * @param successorId during an election: the candidate that the resigning leader named, or {@link
- *     #GREATEST_LOG}. Otherwise {@link #NO_NODE}.
+ *     #GREATEST_LOG} or {@link #LATEST_BACKUP}. Otherwise {@link #NO_NODE}.
  * @param resignedLeaderId during an election: the leader that resigned, which is elected only if no
  *     other replica may be. Otherwise {@link #NO_NODE}.
  * @param move null unless the replicas are being changed
@@ -44,6 +46,11 @@ public record ShardInfo(
 
   /** The {@code successorId} of an election after an accepted loss. */
   public static final int GREATEST_LOG = -2;
+
+  /** As {@link #GREATEST_LOG}, but each replica loads the shard's backup before it votes. */
+  @Since(ClusterVersion.V3)
+  @ProtocolConstant
+  public static final int LATEST_BACKUP = -3;
 
   /** How far an accepted loss raises the leader epoch, so that it passes those in lost entries. */
   @ProtocolConstant public static final int LOSS_EPOCH_STEP = 1 << 16;
@@ -104,7 +111,12 @@ public record ShardInfo(
 
   /** Returns whether an accepted loss has given votes to replicas that may lack commits. */
   public boolean isRecoveringFromLoss() {
-    return successorId == GREATEST_LOG;
+    return successorId == GREATEST_LOG || awaitsBackup();
+  }
+
+  /** Returns whether the shard is being restored, and has had no leader since. */
+  public boolean awaitsBackup() {
+    return successorId == LATEST_BACKUP;
   }
 
   /**

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param baseOffsets by shard index. Shards beyond this list start at 0.
  * @param seal null unless the stream is deleted
  * @param growthSteps see {@link ShardRouting#steps}
+ * @param gaps one for each restore, oldest first
  */
 public record StreamInfo(
     int id,
@@ -34,7 +36,8 @@ public record StreamInfo(
         List<BaseOffset> baseOffsets,
     @AddedIn(formatVersion = 6) @Nullable StreamSeal seal,
     @Since(ClusterVersion.V3) List<GrowthStep> growthSteps,
-    @Since(ClusterVersion.V3) @Nullable GrowthRequest growthRequest) {
+    @Since(ClusterVersion.V3) @Nullable GrowthRequest growthRequest,
+    @Since(ClusterVersion.V3) List<OffsetGap> gaps) {
 
   /** The id of the internal stream whose shards hold MQTT sessions. Clients never see it. */
   public static final int SESSION_STREAM_ID = 0;
@@ -45,12 +48,13 @@ public record StreamInfo(
 
   public StreamInfo {
     shards = List.copyOf(shards);
+    gaps = List.copyOf(gaps);
     baseOffsets = List.copyOf(baseOffsets);
     growthSteps = List.copyOf(growthSteps);
   }
 
   public StreamInfo(int id, UUID uuid, String name, StreamConfig config, List<ShardInfo> shards) {
-    this(id, uuid, name, config, shards, 0, List.of(), null, List.of(), null);
+    this(id, uuid, name, config, shards, 0, List.of(), null, List.of(), null, List.of());
   }
 
   /** Applies Kafka's rule for topic names. Such a name is also a valid MQTT topic level. */
@@ -118,6 +122,40 @@ public record StreamInfo(
     return growthRequest == null || growthRequest.result() != null ? null : growthRequest;
   }
 
+  /** Returns whether a cluster with an object store backs the stream up. */
+  public boolean isBackedUp() {
+    return !isSealed() && (!isInternal() || holdsSessions());
+  }
+
+  /**
+   * Returns the id with which the stream was created. It gets a new one when it is restored after
+   * its deletion.
+   */
+  public int getOriginalId() {
+    return gaps.stream().anyMatch(OffsetGap::followsDeletion)
+        ? (int) uuid.getLeastSignificantBits()
+        : id;
+  }
+
+  /** Returns the end of the last {@link OffsetGap}, or 0. */
+  public long getGapEndOffset() {
+    return gaps.isEmpty() ? 0 : gaps.getLast().endOffset();
+  }
+
+  /**
+   * Returns the first offset that sessions read. To them, a stream that is restored after its
+   * deletion is a new one.
+   */
+  public long getDeliveryStartOffset(int shardIndex) {
+    long startOffset = getBaseOffset(shardIndex).offset();
+    for (int index = 0; index < gaps.size(); index++) {
+      if (gaps.get(index).followsDeletion()) {
+        startOffset = Math.max(startOffset, gaps.get(index).endOffset());
+      }
+    }
+    return startOffset;
+  }
+
   public boolean isSealed() {
     return seal != null;
   }
@@ -138,7 +176,8 @@ public record StreamInfo(
         baseOffsets,
         newSeal,
         growthSteps,
-        growthRequest);
+        growthRequest,
+        gaps);
   }
 
   public StreamInfo withBaseOffsets(List<BaseOffset> newBaseOffsets) {
@@ -152,7 +191,8 @@ public record StreamInfo(
         newBaseOffsets,
         seal,
         growthSteps,
-        growthRequest);
+        growthRequest,
+        gaps);
   }
 
   public StreamInfo withConfig(StreamConfig newConfig) {
@@ -166,7 +206,8 @@ public record StreamInfo(
         baseOffsets,
         seal,
         growthSteps,
-        growthRequest);
+        growthRequest,
+        gaps);
   }
 
   public StreamInfo withShards(List<ShardInfo> newShards) {
@@ -180,7 +221,8 @@ public record StreamInfo(
         baseOffsets,
         seal,
         growthSteps,
-        growthRequest);
+        growthRequest,
+        gaps);
   }
 
   public StreamInfo withGrowth(List<GrowthStep> newSteps, @Nullable GrowthRequest newRequest) {
@@ -194,6 +236,38 @@ public record StreamInfo(
         baseOffsets,
         seal,
         newSteps,
-        newRequest);
+        newRequest,
+        gaps);
+  }
+
+  public StreamInfo withGap(OffsetGap gap) {
+    return new StreamInfo(
+        id,
+        uuid,
+        name,
+        config,
+        shards,
+        inheritedProducerIdLimit,
+        baseOffsets,
+        seal,
+        growthSteps,
+        growthRequest,
+        Stream.concat(gaps.stream(), Stream.of(gap)).toList());
+  }
+
+  /** Returns this deleted stream under {@code newId}. It keeps its topic id. */
+  public StreamInfo withNewId(int newId, long producerIdLimit) {
+    return new StreamInfo(
+        newId,
+        uuid,
+        name,
+        config,
+        shards,
+        producerIdLimit,
+        baseOffsets,
+        seal,
+        growthSteps,
+        null,
+        gaps);
   }
 }

@@ -208,6 +208,13 @@ public interface Replica extends RecordSource {
    */
   @Nullable EpochEnd getEndOffsetForEpoch(int epoch);
 
+  /**
+   * Returns {@code offset}, or the end of the {@link io.onelog.metadata.OffsetGap} that holds it.
+   */
+  default long skipRestoreGap(long offset) {
+    return offset;
+  }
+
   /** Returns the committed entries that a read has found damaged, and that no live peer has. */
   default List<EntrySpan> listUnreadableSpans() {
     return List.of();

@@ -27,7 +27,7 @@ import io.onelog.server.admin.StorageAccess;
 import io.onelog.server.config.NodeConfig;
 import io.onelog.session.client.CredentialClient;
 import io.onelog.tiering.TieringService;
-import io.onelog.tiering.restore.RestoreFiles;
+import io.onelog.tiering.restore.RestorePlanFile;
 import io.onelog.transaction.client.TransactionClient;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
@@ -56,6 +56,7 @@ public final class Node {
   private final ClockSynchronizer clock;
   private final CredentialClient credentials;
   private final AccessEnforcer accessEnforcer;
+  private final @Nullable TieringService tiering;
   private final @Nullable StorageRole storage;
   private final MetadataView readableView;
   private final DeviceRelease deviceRelease;
@@ -116,8 +117,8 @@ public final class Node {
         new CredentialClient(
             environment.loop(), config.modules().session(), messenger, metadata.getClient());
     ControllerBackup backup =
-        hasDataDirectory() ? RestoreFiles.readBackup(requireNonNull(fileSystem)) : null;
-    TieringService tiering =
+        hasDataDirectory() ? RestorePlanFile.readBackup(requireNonNull(fileSystem)) : null;
+    tiering =
         objectStore == null || !hasDataDirectory()
             ? null
             : new TieringService(
@@ -125,7 +126,6 @@ public final class Node {
                 config.modules().tiering(),
                 objectStore,
                 metadata.getClient(),
-                config.nodeId(),
                 metadata::findCurrentState,
                 requireNonNull(fileSystem)::createExecutor,
                 config.objectStore().isReadOnly());
@@ -160,11 +160,16 @@ public final class Node {
           .getIdentityManager()
           .addDivergenceListener(() -> deviceRelease.releaseForStop(() -> {}));
     }
-    if (backup == null) {
-      metadata.start();
-    } else {
-      new RestoredStart(metadata, requireNonNull(fileSystem)).start(backup, storage);
+    if (backup != null) {
+      metadata.setBackup(backup);
+      metadata.getClient().addListener(new RestoreWatcher(requireNonNull(fileSystem))::onMetadata);
     }
+    metadata.start();
+  }
+
+  /** Returns null without an object store or a data directory. */
+  public @Nullable TieringService getTiering() {
+    return tiering;
   }
 
   public MetadataService getMetadataService() {

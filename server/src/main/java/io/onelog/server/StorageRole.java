@@ -3,7 +3,6 @@ package io.onelog.server;
 import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
 import io.onelog.core.disk.FileSystem;
-import io.onelog.core.disk.IoExecutor;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.core.loop.LoopCalls;
 import io.onelog.kafka.KafkaService;
@@ -24,10 +23,7 @@ import io.onelog.session.server.source.UnreadRecordGuard;
 import io.onelog.storage.log.SharedStore;
 import io.onelog.storage.log.WalMark;
 import io.onelog.tiering.TieringService;
-import io.onelog.tiering.backup.BackupObject;
 import io.onelog.tiering.keys.KeyIndexFiles;
-import io.onelog.tiering.restore.LogLoader;
-import io.onelog.tiering.restore.RestoreFiles;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.NetworkMessenger;
 import java.io.IOException;
@@ -59,8 +55,7 @@ final class StorageRole {
   private final ReadableView readableView;
   private final KafkaService kafka;
   private final StorageAccess access;
-  private final SharedStore store;
-  private final NetworkMessenger messenger;
+
   private final RetentionMonitor retentionMonitor;
 
   StorageRole(
@@ -80,8 +75,7 @@ final class StorageRole {
     IdentityManager identity = metadata.getIdentityManager();
     DiskIdentity.Evidence evidence = identity.getDurableIdentity().evidence();
     config.budget().checkStoredWal(SharedStore.readStoredWalBytes(fileSystem));
-    this.messenger = messenger;
-    store =
+    SharedStore store =
         SharedStore.openOrReplace(
             environment,
             fileSystem,
@@ -120,7 +114,8 @@ final class StorageRole {
           .followSavedImages(MutableMetadataView.follow(metadata.getSavedView(), loop));
       readableView.addLoopView(shardLoop.replication().getReadableView());
       if (tiering != null) {
-        tiering.addLoop(loopEnvironment, shardLoop.replication(), KafkaDecompressor::new);
+        tiering.addLoop(
+            loopEnvironment, shardLoop.replication(), store.getView(index), KafkaDecompressor::new);
       }
       shardLoops.add(shardLoop);
       loopAccesses.add(shardLoop.startQueryAccess(modules.tiering().keys(), keyIndexFiles));
@@ -130,7 +125,8 @@ final class StorageRole {
             mainLoop,
             List.copyOf(loopAccesses),
             messenger::getShardLoopIndex,
-            new LogProbe(mainLoop, store));
+            new LogProbe(mainLoop, store),
+            tiering == null ? null : tiering.getStreamRestorer());
     retentionMonitor =
         new RetentionMonitor(
             environment, metadata.getClient(), access, modules.storage().minFreeBytes(), tiering);
@@ -171,31 +167,6 @@ final class StorageRole {
         : IntStream.rangeClosed(1, shardLoopCount)
             .mapToObj(number -> main.withLoop(loopFactory.createLoop("shard-" + number)))
             .toList();
-  }
-
-  /** Turns a downloaded backup into logs, and then runs {@code onLoaded}. */
-  void loadRestoredLogs(FileSystem fileSystem, IoExecutor executor, Runnable onLoaded)
-      throws IOException {
-    List<BackupObject.ShardHead> heads = RestoreFiles.readHeads(fileSystem);
-    LoopCalls.awaitAll(
-        mainLoop,
-        IntStream.range(0, shardLoops.size()).boxed().toList(),
-        index -> shardLoops.get(index).getLoop(),
-        (index, onDone) ->
-            new LogLoader(
-                    shardLoops.get(index).getLoop(),
-                    store.getView(index),
-                    fileSystem,
-                    executor,
-                    heads.stream()
-                        .filter(
-                            head ->
-                                messenger.getShardLoopIndex(head.logId().withoutLogGeneration())
-                                    == index)
-                        .toList(),
-                    onDone)
-                .loadLogs(),
-        onLoaded);
   }
 
   List<ShardLoop> getShardLoops() {

@@ -30,7 +30,9 @@ record FocusedScenarioKind(
               _ -> ClusterShape.createFixedShape().withObjectStore(), TieringScenario::new),
           new FocusedScenarioKind(ClusterShape::drawShape, LostTimelineScenario::new),
           new FocusedScenarioKind(ClusterShape::drawShape, SparkplugOrderScenario::new),
-          new FocusedScenarioKind(ClusterShape::drawShape, GrowthScenario::new));
+          new FocusedScenarioKind(ClusterShape::drawShape, GrowthScenario::new),
+          new FocusedScenarioKind(
+              _ -> ClusterShape.createFixedShape().withObjectStore(), StreamRestoreScenario::new));
 
   private static FocusedScenarioKind createSeparated(
       int storageCount, Function<Simulation, FocusedScenario> factory) {

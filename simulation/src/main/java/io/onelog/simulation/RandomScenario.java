@@ -120,6 +120,9 @@ final class RandomScenario {
       new RepairPhase(simulation, random).run();
       simulation.recover();
     }
+    if (cluster.getObjectStore() != null && Draws.drawChance(random, 40)) {
+      new RestorePhase(simulation, random).run(this::runOverlappingFaults);
+    }
     simulation.finish();
   }
 

@@ -15,6 +15,7 @@ public final class SimulatedHost {
   private final SimulatedDisk disk;
   private final List<SimulatedProcess> processes = new ArrayList<>();
   private long clockOffsetMillis = EPOCH_OFFSET_MILLIS;
+  private boolean wasClockAdjusted;
   private double clockRate = 1;
   private long rateChangeNanos;
   private long oscillatorBaseNanos;
@@ -56,6 +57,7 @@ public final class SimulatedHost {
   /** Moves the wall clock by {@code offset}, which may be negative. */
   public void adjustClock(Duration offset) {
     clockOffsetMillis += offset.toMillis();
+    wasClockAdjusted = true;
   }
 
   /**
@@ -76,6 +78,10 @@ public final class SimulatedHost {
 
   public long getClockErrorMillis() {
     return getWallClockMillis() - getTrueTimeMillis();
+  }
+
+  public boolean hasHadWrongClock() {
+    return wasClockAdjusted || isClockWrong() || hadWrongClockRate();
   }
 
   public boolean isClockWrong() {

@@ -92,7 +92,7 @@ public final class ShardTiering {
 
   private void onTick() {
     long nowNanos = loop.getMonotonicNanos();
-    shards.keySet().removeIf(log -> !log.isLeader());
+    shards.keySet().removeIf(log -> !log.isLeader() || findStream(log) == null);
     logs.get().forEach(log -> addShard(log, nowNanos));
     long pendingBytes = 0;
     long maxWaitNanos = 0;
@@ -131,8 +131,14 @@ public final class ShardTiering {
     startTasks();
   }
 
+  /** Returns null for a stream that has nothing in the store, or whose last backups must stay. */
+  private @Nullable StreamInfo findStream(UploadableLog log) {
+    StreamInfo stream = view.getMetadata().getStoredStream(log.getShardId().streamId());
+    return stream != null && stream.isBackedUp() ? stream : null;
+  }
+
   private void addShard(UploadableLog log, long nowNanos) {
-    if (shards.containsKey(log)) {
+    if (shards.containsKey(log) || findStream(log) == null) {
       return;
     }
     ShardDirectory directory = ShardDirectory.find(view.getMetadata(), log.getShardId());
@@ -159,12 +165,16 @@ public final class ShardTiering {
       if (taskCount >= maxTaskCount || uploadingBytes >= config.rangeBytes()) {
         return;
       }
-      if (shard.isBusy || nowNanos < shard.retryAtNanos || !shard.log.canCommit()) {
+      StreamInfo stream = findStream(shard.log);
+      if (stream == null
+          || shard.isBusy
+          || nowNanos < shard.retryAtNanos
+          || !shard.log.canCommit()) {
         continue;
       }
       if (nowNanos >= shard.collectAtNanos && client.getMonitor().mayDelete()) {
         startCollection(shard);
-      } else if (isBackupDue(shard, nowNanos) && shard.backupWriter.prepareBackup()) {
+      } else if (isBackupDue(shard, nowNanos) && shard.backupWriter.prepareBackup(stream)) {
         startBackup(shard, nowNanos);
       } else if (isUploadDue(shard, nowNanos)) {
         shard.measurePendingRecords(nowNanos);

@@ -3,10 +3,12 @@ package io.onelog.tiering;
 import io.onelog.core.Environment;
 import io.onelog.core.disk.IoExecutor;
 import io.onelog.core.object.ObjectStore;
+import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.state.ControllerStateMachine;
 import io.onelog.replication.node.ReplicationService;
 import io.onelog.replication.remote.RemoteStore;
+import io.onelog.storage.LogStore;
 import io.onelog.stream.record.Decompressor;
 import io.onelog.tiering.access.StoreClient;
 import io.onelog.tiering.access.StoreMonitor;
@@ -16,6 +18,8 @@ import io.onelog.tiering.format.ObjectWriter;
 import io.onelog.tiering.layout.RangeFinder;
 import io.onelog.tiering.layout.ShardDirectory;
 import io.onelog.tiering.read.RemoteReader;
+import io.onelog.tiering.restore.LogLoader;
+import io.onelog.tiering.restore.StreamRestorer;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
@@ -28,6 +32,7 @@ public final class TieringService {
   private final ObjectStore store;
   private final Function<String, IoExecutor> executors;
   private final StoreMonitor monitor;
+  private final StreamRestorer streamRestorer;
   private final boolean isReadOnly;
   private @Nullable ControllerBackupWriter controllerBackups;
   private final List<ShardTiering> loops = new CopyOnWriteArrayList<>();
@@ -43,8 +48,7 @@ public final class TieringService {
       Environment environment,
       TieringServiceConfig config,
       ObjectStore store,
-      MetadataView view,
-      int nodeId,
+      MetadataClient metadata,
       Supplier<@Nullable ControllerStateMachine> controllerStates,
       Function<String, IoExecutor> executors,
       boolean isReadOnly) {
@@ -52,17 +56,26 @@ public final class TieringService {
     this.store = store;
     this.executors = executors;
     this.isReadOnly = isReadOnly;
-    monitor = new StoreMonitor(environment, store, view, nodeId);
+    int nodeId = metadata.getNodeId();
+    monitor = new StoreMonitor(environment, store, metadata, nodeId);
+    StoreClient client = new StoreClient(environment, store, monitor, executors.apply("tiering"));
+    streamRestorer =
+        new StreamRestorer(
+            environment.loop(), client, metadata, config.deletedStreamRetention(), isReadOnly);
     if (!isReadOnly) {
       monitor.start(config.checkInterval());
-      StoreClient client = new StoreClient(environment, store, monitor, executors.apply("tiering"));
+      // A restore that begins just in time ends long before the collection.
       DeletedStreamCollector collector =
           new DeletedStreamCollector(
-              environment.loop(), client, view, nodeId, config.deletedStreamRetention());
+              environment.loop(),
+              client,
+              metadata,
+              nodeId,
+              config.deletedStreamRetention().plus(config.collectionInterval()));
       environment.loop().schedulePeriodic(config.collectionInterval(), collector::startCollection);
       controllerBackups =
           new ControllerBackupWriter(
-              environment.loop(), client, nodeId, config.getBackupInterval(), controllerStates);
+              environment.loop(), client, metadata, config.getBackupInterval(), controllerStates);
       environment
           .loop()
           .schedulePeriodic(config.checkInterval(), controllerBackups::startBackupIfDue);
@@ -73,6 +86,7 @@ public final class TieringService {
   public void addLoop(
       Environment environment,
       ReplicationService replication,
+      LogStore logStore,
       Supplier<Decompressor> decompressors) {
     int loopNumber = loops.size() + 1;
     MetadataView view = replication.getReadableView();
@@ -85,17 +99,27 @@ public final class TieringService {
             finder,
             shardId -> ShardDirectory.find(view.getMetadata(), shardId),
             executors.apply("tiering-read-" + loopNumber));
-    replication.setRemoteStore(new RemoteStore(reader, monitor::mayUpload));
+    StoreClient client =
+        new StoreClient(
+            environment, store, monitor, executors.apply("tiering-upload-" + loopNumber));
+    replication.setRemoteStore(
+        new RemoteStore(
+            reader,
+            new LogLoader(environment.loop(), client, view, logStore::sync),
+            monitor::mayUpload));
     loops.add(
         new ShardTiering(
             environment,
             config,
-            new StoreClient(
-                environment, store, monitor, executors.apply("tiering-upload-" + loopNumber)),
+            client,
             finder,
             view,
             isReadOnly ? List::of : replication::listUploadableLogs,
             () -> new ObjectWriter(decompressors.get(), config.blockBytes())));
+  }
+
+  public StreamRestorer getStreamRestorer() {
+    return streamRestorer;
   }
 
   /** Thread-safe. */

@@ -17,8 +17,10 @@ import io.onelog.metadata.CleanupConfig;
 import io.onelog.metadata.EventSetting;
 import io.onelog.metadata.ExpiryStart;
 import io.onelog.metadata.TieringConfig;
+import io.onelog.server.api.RestoredStream;
 import io.onelog.server.api.StreamSettings;
 import io.onelog.server.api.StreamView;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,13 +30,14 @@ import picocli.CommandLine.Parameters;
 /** {@code onelog stream}. */
 @Command(
     name = "stream",
-    description = "Lists, describes, creates, alters and deletes streams.",
+    description = "Lists, describes, creates, alters, deletes and restores streams.",
     subcommands = {
       StreamCommand.ListStreams.class,
       StreamCommand.DescribeStream.class,
       StreamCommand.CreateStream.class,
       StreamCommand.AlterStream.class,
-      StreamCommand.DeleteStream.class
+      StreamCommand.DeleteStream.class,
+      StreamCommand.RestoreStream.class
     })
 public final class StreamCommand {
   private static final String PATH = "/v1/streams/%s";
@@ -276,6 +279,38 @@ public final class StreamCommand {
       output.printResult(
           client.sendRequest("DELETE", ApiClient.formatPath(PATH, name), null, JsonNode.class),
           "Deleted stream " + name + ".");
+      return ExitCodes.OK;
+    }
+  }
+
+  @Command(
+      name = "restore",
+      description = "Brings back a stream that was deleted in the last day, from the object store.")
+  static final class RestoreStream extends ApiCommand {
+    @Parameters(paramLabel = "NAME", description = "The deleted stream.")
+    private String name = "";
+
+    @Option(
+        names = "--id",
+        paramLabel = "ID",
+        description = "Its former id, if several deleted streams had this name.")
+    private @Nullable Integer id;
+
+    @Override
+    protected int runCommand(ApiClient client, Output output) {
+      RestoredStream stream =
+          client.sendRequest(
+              "POST",
+              ApiClient.formatPath(PATH + "/restore", name),
+              new RestoredStream.Selection(id),
+              RestoredStream.class);
+      output.printResult(
+          stream,
+          "Restored stream %s as of %s."
+                  .formatted(name, Instant.ofEpochMilli(stream.restoredTimeMs()))
+              + (stream.emptyShards().isEmpty()
+                  ? ""
+                  : " The shards " + stream.emptyShards() + " had no backup, and are empty."));
       return ExitCodes.OK;
     }
   }

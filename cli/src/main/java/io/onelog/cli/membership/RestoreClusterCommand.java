@@ -22,8 +22,8 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "restore",
     description = {
-      "Prepares an empty data directory from the latest backup in the object store.",
-      "Run it on every voter and storage node of the new cluster, and then start them. With"
+      "Prepares a voter's empty data directory from the latest backup in the object store.",
+      "Run it on every voter of the new cluster, and then start all nodes. With"
           + " object_store.read_only it is a rehearsal, which changes nothing in the store."
     })
 public final class RestoreClusterCommand implements Callable<Integer> {
@@ -49,7 +49,7 @@ public final class RestoreClusterCommand implements Callable<Integer> {
     if (!BackupDownload.isPossible(config)) {
       throw new CommandException(
           ExitCodes.USAGE,
-          "expected a node with the storage or controller role, and with object_store.url");
+          "expected a node with the controller role and object_store.url; other nodes need no preparation");
     }
     if (isFenceConfirmed == config.objectStore().isReadOnly()) {
       throw new CommandException(
@@ -69,14 +69,14 @@ public final class RestoreClusterCommand implements Callable<Integer> {
           String.join(", ", result.shardsWithoutBackup()));
     }
     output.printf(
-        "Each shard skips %d offsets, so that none is used twice.%n", result.skippedOffsetCount());
+        "New records get offsets from %d on, so that none is used twice.%n", result.firstOffset());
     output.println(
         isFenceConfirmed
             ? "The previous cluster can no longer write to the store. Stop its remaining nodes."
             : "This is a rehearsal. The store is unchanged.");
     output.printf(
-        "The cluster forms when all of its voters and the storage nodes %s run.%n",
-        result.storageNodeIds());
+        "The cluster forms when all of its voters and %d storage nodes run.%n",
+        result.storageNodeCount());
     return ExitCodes.OK;
   }
 }

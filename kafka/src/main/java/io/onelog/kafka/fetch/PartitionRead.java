@@ -309,6 +309,10 @@ final class PartitionRead implements StreamedRecords {
    */
   private void skipToBaseOffset(ShardReader reader, Replica replica) {
     long baseOffset = reader.shards().getCluster().getMetadata().getBaseOffset(shardId);
+    if (startOffset < getRecords().getStartOffset()) {
+      // A position in the gap of a restore has missed no record, even if retention has passed it.
+      baseOffset = Math.max(baseOffset, replica.skipRestoreGap(startOffset));
+    }
     if (startOffset >= 0 && startOffset < baseOffset) {
       startOffset = baseOffset;
       skippedBatch =

@@ -264,6 +264,7 @@ final class CommandChannel {
           case Command.GroupCommand _ -> GROUP_COMMAND_COST_BYTES;
           case Command.CreateStream _,
               Command.DeleteStream _,
+              Command.RestoreStream _,
               Command.AddShards _,
               Command.ReportShardUsage _,
               Command.UpdateStreamConfig _,

@@ -12,6 +12,7 @@ import io.onelog.metadata.LogEnd;
 import io.onelog.metadata.MetadataConfig;
 import io.onelog.metadata.NodeDescriptor;
 import io.onelog.metadata.NodeInfo;
+import io.onelog.metadata.NodeRefusedException;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.consensus.ConsensusLog;
@@ -226,8 +227,8 @@ final class ActiveController {
               newestVersion));
       return;
     }
-    if (backup != null && stateMachine.isRestoring()) {
-      backup.listDueRecords(stateMachine).forEach(proposals::proposeOnce);
+    if (stateMachine.isRestoring()) {
+      continueRestore();
     }
     detector.detectOwnPause();
     ClusterMetadata metadata = stateMachine.getMetadata();
@@ -238,6 +239,18 @@ final class ActiveController {
     }
     elections.decideElections(metadata);
     voterReconciler.advanceChange(proposals);
+  }
+
+  private void continueRestore() {
+    if (backup == null) {
+      throw new NodeRefusedException(
+          "the cluster is being restored, but `onelog restore` has not run on this voter; start it again, so that another voter leads");
+    }
+    ControllerRecord record =
+        backup.findDueRecord(stateMachine, config.clusterSettings().initialNodeCount());
+    if (record != null) {
+      proposals.proposeOnce(record);
+    }
   }
 
   /** Applies a committed entry and tells the nodes its effects. */

@@ -41,6 +41,11 @@ final class Election {
     return votes.containsKey(nodeId);
   }
 
+  boolean areLogsEqual() {
+    return votes.values().stream()
+        .allMatch(vote -> compareLogs(vote, votes.firstEntry().getValue()) == 0);
+  }
+
   /** Requires that {@code nodeId} is an intact ISR member. */
   void addVote(int nodeId, LogEnd logEnd) {
     votes.put(nodeId, logEnd);

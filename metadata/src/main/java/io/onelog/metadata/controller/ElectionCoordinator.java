@@ -76,7 +76,12 @@ final class ElectionCoordinator {
               election.chooseLeader(shard, metadata, ageNanos >= voteTimeoutNanos, leaderCounts);
           if (leaderId != ShardInfo.NO_NODE) {
             leaderCounts.merge(leaderId, 1, Integer::sum);
-            proposals.proposeOnce(new ElectLeader(shardId, election.getLeaderEpoch(), leaderId));
+            proposals.proposeOnce(
+                new ElectLeader(
+                    shardId,
+                    election.getLeaderEpoch(),
+                    leaderId,
+                    shard.awaitsBackup() && election.areLogsEqual()));
           }
         });
   }

@@ -2,53 +2,113 @@ package io.onelog.metadata.state;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.VersionGate;
+import io.onelog.metadata.BaseOffset;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.ClusterSettings;
 import io.onelog.metadata.CommittedOffset;
-import io.onelog.metadata.GroupDirectory;
 import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.RestorePoint;
+import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.StreamInfo;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** A snapshot of another cluster's controller, and the records that form a cluster from it. */
 public final class ControllerBackup {
-  private static final int MAX_GROUPS_PER_STEP = 256;
+  private static final int CHUNK_BYTES = 256 << 10;
 
   private final ControllerState source;
-  private final List<GroupInfo> groups;
-  private final List<Integer> storageNodeIds;
   private final ControllerRecord.BeginRestore firstRecord;
+  private final List<ControllerRecord> chunks = new ArrayList<>();
   private final ControllerRecord.CompleteRestore lastRecord;
 
-  /** The arguments are those of {@link ControllerRecord.CompleteRestore}, with the groups. */
+  /**
+   * {@code snapshot} comes from {@link #prepareSnapshot}. The rest is for {@link
+   * ControllerRecord.CompleteRestore}.
+   */
   public ControllerBackup(byte[] snapshot, int skipCount, RestorePoint point) {
     source = ControllerState.decodeSnapshot(snapshot, new VersionGate());
-    List<GroupInfo> sourceGroups = List.copyOf(source.getGroups().getGroups());
-    groups = sourceGroups.stream().map(ControllerBackup::removeCommitOrigins).toList();
-    source.clearGroups();
-    storageNodeIds = listStorageNodeIds(source.getMetadata());
     firstRecord =
         new ControllerRecord.BeginRestore(
             source.getMetadata().getNodes().stream()
                     .mapToLong(NodeInfo::incarnation)
                     .reduce(source.retiredIncarnation, Math::max)
                 + 2L * RestoreRules.SKIPPED_ID_COUNT * skipCount);
-    lastRecord =
-        new ControllerRecord.CompleteRestore(source.captureSnapshot().get(), skipCount, point);
+    CRC32C checksum = new CRC32C();
+    checksum.update(snapshot);
+    long identity = (long) snapshot.length << Integer.SIZE | checksum.getValue();
+    for (int start = 0; start < snapshot.length; start += CHUNK_BYTES) {
+      chunks.add(
+          new ControllerRecord.AddBackupChunk(
+              identity,
+              chunks.size(),
+              Arrays.copyOfRange(snapshot, start, Math.min(snapshot.length, start + CHUNK_BYTES))));
+    }
+    lastRecord = new ControllerRecord.CompleteRestore(identity, chunks.size(), skipCount, point);
   }
 
-  /** Returns the nodes that a cluster needs before it is restored from {@code metadata}. */
-  public static List<Integer> listStorageNodeIds(ClusterMetadata metadata) {
-    return metadata
-        .streamShards()
-        .flatMap(shard -> shard.getTargetReplicas().stream())
-        .distinct()
-        .sorted()
-        .toList();
+  /**
+   * Returns {@code snapshot} without what no backup holds, and in agreement with the shards'
+   * backups.
+   *
+   * @param streams they replace those of {@code snapshot} with the same ids
+   * @param logStartOffsets a backup that is newer than {@code snapshot} may lack records that a
+   *     group has read since
+   * @param lastEpoch the greatest leader epoch in those backups
+   */
+  public static byte[] prepareSnapshot(
+      byte[] snapshot,
+      List<StreamInfo> streams,
+      Map<ShardId, Long> logStartOffsets,
+      int lastEpoch) {
+    ControllerState state = ControllerState.decodeSnapshot(snapshot, new VersionGate());
+    streams.forEach(state::putStream);
+    ClusterMetadata metadata = state.getMetadata();
+    state.retiredLeaderEpoch =
+        metadata
+            .streamShards()
+            .mapToInt(ShardInfo::leaderEpoch)
+            .reduce(Math.max(state.retiredLeaderEpoch, lastEpoch), Math::max);
+    SealRules.removeLostShards(
+        state,
+        metadata.streamShards().flatMap(shard -> shard.replicas().stream()).distinct().toList());
+    metadata.getStoredStreams().stream()
+        .filter(stream -> !stream.isBackedUp() && !stream.isSealed())
+        .forEach(stream -> state.removeStream(stream.id()));
+    state
+        .getGroups()
+        .getGroups()
+        .forEach(group -> state.putGroup(prepareGroup(group, logStartOffsets)));
+    return state.captureSnapshot().get();
+  }
+
+  /** Returns the greatest offset that {@code snapshot} records as the start or end of a shard. */
+  public static long findGreatestOffset(byte[] snapshot) {
+    ControllerState state = ControllerState.decodeSnapshot(snapshot, new VersionGate());
+    ClusterMetadata metadata = state.getMetadata();
+    return Stream.concat(
+            metadata.getStoredStreams().stream()
+                .flatMap(
+                    stream ->
+                        Stream.concat(
+                            stream.baseOffsets().stream(),
+                            Stream.of(BaseOffset.createResolved(stream.getGapEndOffset())))),
+            state.deletedTopics.listTopics().stream().flatMap(topic -> topic.endOffsets().stream()))
+        .mapToLong(BaseOffset::offset)
+        .reduce(metadata.getFirstUnusedOffset(), Math::max);
+  }
+
+  /** Returns the storage nodes that the replication factor needs. */
+  public int getMinNodeCount() {
+    return RestoreRules.computeMinNodeCount(source);
   }
 
   /** Returns the settings with which the cluster forms. */
@@ -64,27 +124,31 @@ public final class ControllerBackup {
     return source.activityTimeMs;
   }
 
-  /** Returns the records that {@code state}, which must be restoring, needs next. */
-  public List<ControllerRecord> listDueRecords(ControllerStateMachine state) {
+  /**
+   * Returns the record that {@code state}, which must be restoring, needs next. Returns null while
+   * fewer than {@code initialNodeCount} or {@link #getMinNodeCount} storage nodes are alive.
+   */
+  public @Nullable ControllerRecord findDueRecord(
+      ControllerStateMachine state, int initialNodeCount) {
     if (state.mayReuseIncarnations()) {
-      return List.of(firstRecord);
+      return firstRecord;
     }
-    GroupDirectory restoredGroups = state.getGroups();
-    List<ControllerRecord> records =
-        groups.stream()
-            .filter(group -> restoredGroups.getGroup(group.groupId()) == null)
-            .limit(MAX_GROUPS_PER_STEP)
-            .<ControllerRecord>map(ControllerRecord.RestoreGroup::new)
-            .toList();
-    List<Integer> liveIds =
-        state.getMetadata().getLiveNodes(NodeRole.STORAGE).stream().map(NodeInfo::id).toList();
-    return records.isEmpty() && liveIds.containsAll(storageNodeIds) ? List.of(lastRecord) : records;
+    int chunkCount = state.countBackupChunks(lastRecord.checksum());
+    if (chunkCount < chunks.size()) {
+      return chunks.get(chunkCount);
+    }
+    return state.getMetadata().getLiveNodes(NodeRole.STORAGE).size()
+            >= Math.max(initialNodeCount, getMinNodeCount())
+        ? lastRecord
+        : null;
   }
 
   /** An origin holds an index of the source's log, which would outrank every new commit. */
-  private static GroupInfo removeCommitOrigins(GroupInfo group) {
+  private static GroupInfo prepareGroup(GroupInfo group, Map<ShardId, Long> logStartOffsets) {
     Map<ShardId, CommittedOffset> offsets = new TreeMap<>(group.offsets());
-    offsets.replaceAll((_, offset) -> offset.withOrigin(null));
+    offsets.replaceAll(
+        (shardId, offset) ->
+            offset.raiseToBase(logStartOffsets.getOrDefault(shardId, 0L)).withOrigin(null));
     return new GroupInfo(
         group.groupId(),
         group.version(),

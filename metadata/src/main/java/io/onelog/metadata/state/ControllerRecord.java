@@ -8,7 +8,6 @@ import io.onelog.core.codec.TypeId;
 import io.onelog.metadata.ClusterSettings;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.Demotion;
-import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.LoadProfile;
 import io.onelog.metadata.NodeDescriptor;
 import io.onelog.metadata.RestorePoint;
@@ -49,9 +48,23 @@ public sealed interface ControllerRecord {
   @TypeId(3)
   record SetLiveness(int nodeId, long incarnation, boolean alive) implements ControllerRecord {}
 
-  /** Ends the election of {@code leaderEpoch}. */
+  /**
+   * Ends the election of {@code leaderEpoch}.
+   *
+   * @param haveEqualBackups whether the shard is being restored, and all its voters have loaded the
+   *     same log
+   */
   @TypeId(4)
-  record ElectLeader(ShardId shardId, int leaderEpoch, int leaderId) implements ControllerRecord {}
+  record ElectLeader(
+      ShardId shardId,
+      int leaderEpoch,
+      int leaderId,
+      @Since(ClusterVersion.V3) boolean haveEqualBackups)
+      implements ControllerRecord {
+    public ElectLeader(ShardId shardId, int leaderEpoch, int leaderId) {
+      this(shardId, leaderEpoch, leaderId, false);
+    }
+  }
 
   /**
    * Deletes the groups that have no members and have been unused for {@code retentionMs}.
@@ -123,19 +136,23 @@ public sealed interface ControllerRecord {
   @TypeId(1850)
   record BeginRestore(long retiredIncarnation) implements ControllerRecord {}
 
-  /** Adds a group of the backup. All of them together may exceed the size of an entry. */
+  /**
+   * Carries a part of the backup, which may exceed the size of an entry. Voters may have downloaded
+   * different backups, so {@code index} 0 starts again.
+   *
+   * @param checksum identifies the backup
+   */
   @Since(ClusterVersion.V3)
-  @TypeId(1851)
-  record RestoreGroup(GroupInfo group) implements ControllerRecord {}
+  @TypeId(1857)
+  record AddBackupChunk(long checksum, int index, byte[] bytes) implements ControllerRecord {}
 
   /**
-   * Adds the rest of the backup, and starts the election of every shard.
+   * Adopts the backup, places its shards on the live nodes, and starts their elections.
    *
-   * @param snapshot the controller's snapshot without groups
-   * @param skipCount the clusters that may have issued identifiers since the snapshot
+   * @param skipCount the clusters that may have issued identifiers since the backup
    */
   @Since(ClusterVersion.V3)
   @TypeId(1852)
-  record CompleteRestore(byte[] snapshot, int skipCount, RestorePoint point)
+  record CompleteRestore(long checksum, int chunkCount, int skipCount, RestorePoint point)
       implements ControllerRecord {}
 }

@@ -7,6 +7,7 @@ import io.onelog.core.codec.AddedIn;
 import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.FollowsRemoved;
 import io.onelog.core.codec.ProtocolConstant;
+import io.onelog.core.codec.Since;
 import io.onelog.core.codec.VersionGate;
 import io.onelog.metadata.ClusterMembership;
 import io.onelog.metadata.ClusterMetadata;
@@ -71,6 +72,9 @@ final class ControllerState {
   /** Every later registration gets a greater incarnation. An accepted loss raises it. */
   long retiredIncarnation;
 
+  /** The part of a backup that a restore has added so far. */
+  List<ControllerRecord.AddBackupChunk> backupChunks = List.of();
+
   final SortedMap<Integer, NodeSession> sessions = new TreeMap<>();
 
   private final SortedMap<Integer, NodeInfo> nodes = new TreeMap<>();
@@ -116,11 +120,16 @@ final class ControllerState {
       UnreadReports.Image unreadReports,
       @AddedIn(formatVersion = 5) long retiredIncarnation,
       @AddedIn(formatVersion = 5) List<StreamDeletion> recentDeletions,
-      @AddedIn(formatVersion = 5) List<IdentifierSkip> identifierSkips) {}
+      @AddedIn(formatVersion = 5) List<IdentifierSkip> identifierSkips,
+      @Since(ClusterVersion.V3) List<ControllerRecord.AddBackupChunk> backupChunks) {}
 
   static ControllerState decodeSnapshot(byte[] bytes, VersionGate versionGate) {
-    Snapshot snapshot = SNAPSHOT_CODEC.decode(bytes, versionGate);
     ControllerState state = new ControllerState();
+    loadSnapshot(state, SNAPSHOT_CODEC.decode(bytes, versionGate));
+    return state;
+  }
+
+  private static void loadSnapshot(ControllerState state, Snapshot snapshot) {
     snapshot.nodes().forEach(state::putNode);
     snapshot.streams().forEach(state::putStream);
     snapshot.groups().forEach(state::putGroup);
@@ -144,7 +153,7 @@ final class ControllerState {
     state.identifierSkips = snapshot.identifierSkips();
     state.accessControl = snapshot.accessControl();
     state.membership = snapshot.membership();
-    return state;
+    state.backupChunks = snapshot.backupChunks();
   }
 
   /** Returns the version that selects the rules and the snapshot format. */
@@ -183,7 +192,8 @@ final class ControllerState {
             unreadReports.captureImage(),
             retiredIncarnation,
             recentDeletions,
-            identifierSkips);
+            identifierSkips,
+            backupChunks);
     return () -> SNAPSHOT_CODEC.encode(snapshot, clusterVersion);
   }
 
@@ -266,19 +276,37 @@ final class ControllerState {
   }
 
   /**
-   * Adopts the streams, users and counters of {@code backup}. The nodes, voters and groups stay,
-   * and so does everything that refers to an index of this cluster's consensus log.
+   * Adopts the groups, users and counters of {@code backup}, but not its streams. The nodes and
+   * voters stay, and so does everything that refers to an index of this cluster's consensus log.
    */
   void importBackup(ControllerState backup) {
-    backup.streams.listStreams().forEach(this::putStream);
-    backup.deletedTopics.listTopics().forEach(deletedTopics::addTopic);
-    settings = backup.settings;
-    nextProducerId = backup.nextProducerId;
-    nextStreamId = backup.nextStreamId;
-    retiredLeaderEpoch = backup.retiredLeaderEpoch;
-    retiredProducerIdLimit = backup.retiredProducerIdLimit;
-    recentDeletions = backup.recentDeletions;
-    identifierSkips = backup.identifierSkips;
+    loadSnapshot(
+        this,
+        new Snapshot(
+            version,
+            metadataVersion,
+            brokersVersion,
+            runningTimeMs,
+            clusterId,
+            backup.settings,
+            backup.nextProducerId,
+            backup.nextStreamId,
+            backup.accessControl,
+            membership,
+            Map.of(),
+            List.of(),
+            List.of(),
+            List.copyOf(backup.groups.values()),
+            backup.retiredLeaderEpoch,
+            backup.retiredProducerIdLimit,
+            activityTimeMs,
+            backup.deletedTopics.listTopics(),
+            readers,
+            unreadReports.captureImage(),
+            retiredIncarnation,
+            backup.recentDeletions,
+            backup.identifierSkips,
+            List.of()));
     invalidateMetadata();
   }
 
@@ -382,13 +410,6 @@ final class ControllerState {
     deletedTopics.removeGroups(
         removedGroups.stream().map(GroupInfo::groupId).collect(Collectors.toSet()));
     unreadReports.recordRemovals(this, removedGroups);
-  }
-
-  /** Removes the groups without any of the effects of their deletion. */
-  void clearGroups() {
-    groups.clear();
-    groupImage = null;
-    totalGroupSize = null;
   }
 
   ReaderState getReaders() {

@@ -70,6 +70,11 @@ public final class ControllerStateMachine {
     return isRestoring() && state.retiredIncarnation == 0;
   }
 
+  /** Returns how many chunks of the backup with {@code checksum} have been added. */
+  int countBackupChunks(long checksum) {
+    return RestoreRules.countBackupChunks(state, checksum);
+  }
+
   public VoterSet getVoters() {
     return state.getMembership().voters();
   }
@@ -147,8 +152,7 @@ public final class ControllerStateMachine {
         case ControllerRecord.SkipIdentifiers skip ->
             DataLossRules.skipIdentifiers(state, skip.count(), skip.storageNodes(), null);
         case ControllerRecord.BeginRestore begin -> RestoreRules.beginRestore(state, begin);
-        case ControllerRecord.RestoreGroup restore ->
-            RestoreRules.restoreGroup(state, restore.group());
+        case ControllerRecord.AddBackupChunk chunk -> RestoreRules.addBackupChunk(state, chunk);
         case ControllerRecord.CompleteRestore complete ->
             RestoreRules.completeRestore(state, complete);
         case ControllerRecord.StartMove move -> MoveRules.startPlannedMove(state, move);
@@ -221,6 +225,7 @@ public final class ControllerStateMachine {
       case Command.ResignLeadership resign -> ShardRules.resignLeadership(state, nodeId, resign);
       case Command.CreateStream create -> StreamRules.createStream(state, create);
       case Command.DeleteStream delete -> StreamRules.deleteStream(state, delete);
+      case Command.RestoreStream restore -> RestoreRules.restoreStream(state, restore);
       case Command.ReportSealedShards report -> SealRules.applyReports(state, report.shards());
       case Command.ExtendReadIntents extend ->
           storeReaders(ReadIntentRules.extendIntents(state.getReaders(), extend));

@@ -214,7 +214,8 @@ public final class DataLossRules {
     return absentIds.containsAll(isr)
         ? shard
         : shard
-            .withElection(ShardInfo.GREATEST_LOG, NO_NODE)
+            .withElection(
+                shard.awaitsBackup() ? ShardInfo.LATEST_BACKUP : ShardInfo.GREATEST_LOG, NO_NODE)
             .withSkippedEpochs(ShardInfo.LOSS_EPOCH_STEP)
             .withIsr(isr, isr.stream().filter(absentIds::contains).toList());
   }

@@ -82,7 +82,7 @@ final class MembershipRules {
         ReplicationFactor.computeReplicaCount(state.getMetadataWithoutStreams()));
   }
 
-  private static int computeMinReplicaCount(ClusterSettings settings) {
+  static int computeMinReplicaCount(ClusterSettings settings) {
     return Math.min(settings.replicationFactor(), settings.initialNodeCount());
   }
 

@@ -4,16 +4,25 @@ import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.ProtocolConstant;
 import io.onelog.core.codec.Since;
 import io.onelog.core.codec.VersionGate;
+import io.onelog.metadata.BaseOffset;
 import io.onelog.metadata.ClusterMembership;
-import io.onelog.metadata.GroupInfo;
+import io.onelog.metadata.Command;
+import io.onelog.metadata.CommandResult;
+import io.onelog.metadata.NodeInfo;
+import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.OffsetGap;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.access.AccessControl;
+import java.io.ByteArrayOutputStream;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Forms a cluster from a backup. The shards' backups may be older or newer than the controller's,
- * so the restore is an accepted loss of the controller's and every shard's last entries.
+ * Forms a cluster from a backup, and brings back deleted streams. The shards' backups may be older
+ * or newer than the controller's, so a restore is an accepted loss of the controller's and every
+ * shard's last entries.
  */
 final class RestoreRules {
   /** The initial node count of a cluster that waits for its backup, and so creates no stream. */
@@ -38,19 +47,33 @@ final class RestoreRules {
     }
   }
 
-  static void restoreGroup(ControllerState state, GroupInfo group) {
-    if (isRestoring(state)) {
-      state.putGroup(group);
+  static int countBackupChunks(ControllerState state, long checksum) {
+    return state.backupChunks.isEmpty() || state.backupChunks.getFirst().checksum() != checksum
+        ? 0
+        : state.backupChunks.size();
+  }
+
+  static void addBackupChunk(ControllerState state, ControllerRecord.AddBackupChunk chunk) {
+    if (isRestoring(state) && chunk.index() == countBackupChunks(state, chunk.checksum())) {
+      state.backupChunks =
+          Stream.concat(state.backupChunks.stream().limit(chunk.index()), Stream.of(chunk))
+              .toList();
     }
   }
 
   static void completeRestore(ControllerState state, ControllerRecord.CompleteRestore record) {
-    if (!isRestoring(state)) {
+    if (!isRestoring(state) || countBackupChunks(state, record.checksum()) != record.chunkCount()) {
       return;
     }
-    ControllerState backup = ControllerState.decodeSnapshot(record.snapshot(), new VersionGate());
+    ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
+    state.backupChunks.forEach(chunk -> snapshot.writeBytes(chunk.bytes()));
+    ControllerState backup =
+        ControllerState.decodeSnapshot(snapshot.toByteArray(), new VersionGate());
+    if (!ReplicaPlacement.isPossible(state.getMetadata(), computeMinNodeCount(backup))) {
+      return;
+    }
     state.importBackup(backup);
-    AccessControl access = backup.getMetadata().getAccessControl();
+    AccessControl access = state.getMetadata().getAccessControl();
     state.setAccessControl(
         new AccessControl(
             access.version() + (long) SKIPPED_ID_COUNT * record.skipCount(),
@@ -65,32 +88,77 @@ final class RestoreRules {
             .withBalancing(source.isBalancing());
     state.setMembership(
         source.timeline() == null ? membership : membership.withTimeline(source.timeline()));
-    for (StreamInfo stream : state.getMetadata().getStoredStreams()) {
-      state.putStream(
-          stream.withShards(stream.shards().stream().map(RestoreRules::resetShard).toList()));
-    }
     for (int number = 1; number <= record.skipCount(); number++) {
       DataLossRules.skipIdentifiers(
           state, SKIPPED_ID_COUNT, List.of(), number == record.skipCount() ? record.point() : null);
     }
+    OffsetGap gap = new OffsetGap(state.retiredLeaderEpoch, record.point().firstOffset(), false);
+    for (StreamInfo stream : backup.getMetadata().getStreams()) {
+      List<ShardInfo> shards =
+          placeShards(
+              state,
+              stream.shards().stream().map(ShardInfo::logGeneration).toList(),
+              listPinnedReplicas(state, stream));
+      StreamInfo placed = stream.withShards(shards).withGrowth(stream.growthSteps(), null);
+      state.putStream(stream.isInternal() ? placed : placed.withGap(gap));
+    }
   }
 
-  /** Nodes may have downloaded different backups, so the greatest of all their logs must win. */
-  private static ShardInfo resetShard(ShardInfo shard) {
-    List<Integer> replicas = shard.getTargetReplicas();
-    return shard.isRemoved()
-        ? shard
-        : new ShardInfo(
-            replicas,
-            ShardInfo.NO_NODE,
-            shard.leaderEpoch() + 1,
-            replicas,
-            List.of(),
-            shard.isrVersion() + 1,
-            ShardInfo.GREATEST_LOG,
-            ShardInfo.NO_NODE,
-            null,
-            shard.logGeneration(),
-            0);
+  /** Returns the storage nodes that a cluster needs for the replicas of {@code backup}. */
+  static int computeMinNodeCount(ControllerState backup) {
+    return Math.max(
+        MembershipRules.computeMinReplicaCount(backup.settings),
+        backup.getMembership().replicationFactor().minimum());
+  }
+
+  static CommandResult restoreStream(ControllerState state, Command.RestoreStream command) {
+    StreamInfo deleted = command.stream();
+    int shardCount = command.logGenerations().size();
+    CommandResult validation =
+        StreamRules.createStream(
+            state, new Command.CreateStream(deleted.name(), shardCount, deleted.config(), true));
+    if (!validation.isOk()) {
+      return validation;
+    }
+    state.retiredLeaderEpoch = Math.max(state.retiredLeaderEpoch, command.lastEpoch());
+    StreamInfo stream =
+        deleted
+            .withNewId(state.getNextStreamId(), state.retiredProducerIdLimit)
+            .withShards(placeShards(state, command.logGenerations(), List.of()))
+            .withBaseOffsets(
+                deleted.baseOffsets().stream()
+                    .map(base -> BaseOffset.createResolved(base.offset()))
+                    .toList())
+            .withGap(new OffsetGap(state.retiredLeaderEpoch, command.firstOffset(), true));
+    state.putStream(stream);
+    GroupRules.addStream(state, stream);
+    return CommandResult.createSuccess(stream.id());
+  }
+
+  /** Returns no replicas unless an operator has chosen them, and all those nodes are alive. */
+  private static List<List<Integer>> listPinnedReplicas(ControllerState state, StreamInfo stream) {
+    List<List<Integer>> replicas =
+        stream.shards().stream().map(ShardInfo::getTargetReplicas).toList();
+    List<Integer> liveIds =
+        state.getMetadataWithoutStreams().getLiveNodes(NodeRole.STORAGE).stream()
+            .map(NodeInfo::id)
+            .toList();
+    return stream.config().isPinned() && replicas.stream().allMatch(liveIds::containsAll)
+        ? replicas
+        : List.of();
+  }
+
+  /** The replicas may load different backups, so the greatest of all their logs must win. */
+  private static List<ShardInfo> placeShards(
+      ControllerState state, List<Integer> logGenerations, List<List<Integer>> replicas) {
+    List<ShardInfo> shards = StreamRules.placeShards(state, logGenerations.size(), replicas);
+    return IntStream.range(0, shards.size())
+        .mapToObj(
+            index ->
+                shards
+                    .get(index)
+                    .withElection(ShardInfo.LATEST_BACKUP, ShardInfo.NO_NODE)
+                    .withLogGeneration(logGenerations.get(index)))
+        .toList();
   }
 }

@@ -73,7 +73,7 @@ final class SealRules {
    * Returns {@code stream} with the base offsets of the shards that raise it to {@code shardCount}.
    */
   static StreamInfo extendBaseOffsets(ControllerState state, StreamInfo stream, int shardCount) {
-    List<BaseOffset> endOffsets = state.deletedTopics.listEndOffsets(stream.name(), shardCount);
+    List<BaseOffset> endOffsets = listBaseOffsets(state, stream.name(), shardCount);
     return endOffsets.size() <= stream.getShardCount()
         ? stream
         : stream.withBaseOffsets(
@@ -84,6 +84,22 @@ final class SealRules {
                             ? stream.getBaseOffset(index)
                             : endOffsets.get(index))
                 .toList());
+  }
+
+  /**
+   * Returns the base offsets for the first {@code shardCount} shards of a stream called {@code
+   * name}. A restored cluster cannot know which names and shards its source has added since the
+   * backup.
+   */
+  static List<BaseOffset> listBaseOffsets(ControllerState state, String name, int shardCount) {
+    List<BaseOffset> endOffsets = state.deletedTopics.listEndOffsets(name, shardCount);
+    long minOffset = state.getMetadataWithoutStreams().getFirstUnusedOffset();
+    return minOffset == 0
+        ? endOffsets
+        : IntStream.range(0, shardCount)
+            .mapToObj(index -> BaseOffset.findInList(endOffsets, index))
+            .map(base -> new BaseOffset(Math.max(base.offset(), minOffset), base.sealedStreamId()))
+            .toList();
   }
 
   private static void applyStreamReports(

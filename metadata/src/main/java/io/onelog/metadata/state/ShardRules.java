@@ -35,7 +35,7 @@ final class ShardRules {
       // After a loss, the other logs count only once they have caught up with the winner's.
       state.putShard(
           record.shardId(),
-          shard.isRecoveringFromLoss()
+          shard.isRecoveringFromLoss() && !record.haveEqualBackups()
               ? elected.withIsr(
                   shard.isr(), shard.isr().stream().filter(id -> id != winner.id()).toList())
               : elected);
@@ -151,7 +151,7 @@ final class ShardRules {
   static ShardInfo revokeAuthority(ShardInfo shard, int nodeId) {
     boolean hasAuthority =
         shard.hasLeader() ? shard.leaderId() == nodeId : shard.isIntactIsrMember(nodeId);
-    int successorId = shard.isRecoveringFromLoss() ? ShardInfo.GREATEST_LOG : NO_NODE;
+    int successorId = shard.isRecoveringFromLoss() ? shard.successorId() : NO_NODE;
     return hasAuthority ? shard.withElection(successorId, NO_NODE) : shard;
   }
 
@@ -160,7 +160,7 @@ final class ShardRules {
    * a proposal in flight that would add it on the strength of the data that it has lost.
    */
   static ShardInfo markDamaged(ShardInfo shard, int nodeId) {
-    if (shard.isRecoveringFromLoss() && shard.isIntactIsrMember(nodeId)) {
+    if (shard.isRecoveringFromLoss() && !shard.awaitsBackup() && shard.isIntactIsrMember(nodeId)) {
       // The operator has not accepted this further loss.
       return shard.withElection(NO_NODE, NO_NODE).withIsr(shard.isr(), shard.isr());
     }

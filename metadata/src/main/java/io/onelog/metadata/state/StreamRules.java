@@ -308,10 +308,11 @@ final class StreamRules {
             config,
             shards,
             state.retiredProducerIdLimit,
-            state.deletedTopics.listEndOffsets(name, shards.size()),
+            SealRules.listBaseOffsets(state, name, shards.size()),
             null,
             List.of(),
-            null));
+            null,
+            List.of()));
     GroupRules.addStream(state, requireNonNull(state.getStream(streamId)));
   }
 

@@ -7,7 +7,8 @@ import io.onelog.replication.log.ReplicaLog;
 import io.onelog.replication.log.UnreportedDeletions;
 
 /**
- * Moves the empty log of a shard to its {@link BaseOffset} before the first leader becomes ready.
+ * Moves the empty log of a shard to its {@link BaseOffset}, and a restored log beyond its {@link
+ * io.onelog.metadata.OffsetGap}, before a leader becomes ready.
  */
 final class BaseOffsetInitializer {
   private final ReplicationContext context;
@@ -31,7 +32,7 @@ final class BaseOffsetInitializer {
     ReplicaLog log = leaderState.getLog();
     StreamInfo stream = context.getMetadata().getStoredStream(log.getShardId().streamId());
     BaseOffset base = stream == null ? null : stream.getBaseOffset(log.getShardId().index());
-    if (base == null || base.isPending()) {
+    if (stream == null || base == null || base.isPending()) {
       isWaiting = true;
       return false;
     }
@@ -40,6 +41,9 @@ final class BaseOffsetInitializer {
     if (isWaiting || log.getLogStartOffset() < base.offset()) {
       leaderState.skipOffsets(base.offset());
       leaderState.appendLogStart(base.offset(), UnreportedDeletions.EMPTY);
+    }
+    if (log.getStoredLog().getEndOffset() < stream.getGapEndOffset()) {
+      leaderState.skipOffsets(stream.getGapEndOffset());
     }
     return true;
   }

@@ -165,6 +165,11 @@ public final class LeaderUploads implements UploadableLog {
   }
 
   @Override
+  public void confirmLeadership(Consumer<Boolean> callback) {
+    leaderState.confirmLeadership(callback::accept);
+  }
+
+  @Override
   public long getSnapshotIndex() {
     return storedLog.getSnapshotIndex();
   }
@@ -177,7 +182,14 @@ public final class LeaderUploads implements UploadableLog {
   @Override
   public void readImage(Consumer<@Nullable ReplicaImage> callback) {
     storedLog.readSnapshot(
-        stored -> callback.accept(stored == null || !isLeader() ? null : createImage(stored)));
+        stored ->
+            callback.accept(
+                stored == null || !isLeader() || isDeleted() ? null : createImage(stored)));
+  }
+
+  /** The shard of a deleted stream discards its records and state. */
+  private boolean isDeleted() {
+    return context.getMetadata().isStreamDeleted(getShardId().streamId());
   }
 
   /**
@@ -186,7 +198,8 @@ public final class LeaderUploads implements UploadableLog {
   private ReplicaImage createImage(Snapshot stored) {
     ShardSnapshot snapshot = ShardSnapshot.decode(stored);
     long firstIndex = stored.index() + 1;
-    if (log.getStateMachine().getRetentionPolicy().keepsCompactedRecords()) {
+    boolean isCompacted = log.getStateMachine().getRetentionPolicy().keepsCompactedRecords();
+    if (isCompacted) {
       firstIndex = Math.min(firstIndex, storedLog.getFirstIndex());
     } else if (isTiered()) {
       firstIndex =
@@ -196,7 +209,9 @@ public final class LeaderUploads implements UploadableLog {
     return new ReplicaImage(
         stored,
         snapshot.getEndOffset(),
-        snapshot.getRemoteIndex().startOffset(),
+        snapshot.getLogStartOffset(),
+        snapshot.getRemoteIndex(),
+        isCompacted,
         firstIndex,
         storedLog.getEpochHistory().stream()
             .filter(start -> start.firstIndex() <= stored.index())

@@ -2,7 +2,6 @@ package io.onelog.replication.leader;
 
 import io.onelog.core.ShardId;
 import io.onelog.metadata.GroupInfo;
-import io.onelog.metadata.RestorePoint;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.RetentionGuard;
@@ -112,7 +111,7 @@ final class LostOffsetSearch {
             .mapToLong(group -> group.getFirstUnreadOffset(shardId))
             // A client may commit any number, which must not exhaust the shard's offsets.
             .filter(offset -> offset - log.getEndOffset() <= Integer.MAX_VALUE)
-            .reduce(Math.max(sessionEndOffset, computeUnusedOffset(stream)), Math::max);
+            .reduce(sessionEndOffset, Math::max);
     if (endOffset > log.getEndOffset()) {
       LOGGER.warn(
           "Skipping the offsets of lost records: shardId={}, firstOffset={}, endOffset={}",
@@ -122,14 +121,5 @@ final class LostOffsetSearch {
     }
     isPending = false;
     leaderState.skipOffsets(endOffset);
-  }
-
-  /** After a restore, readers that the cluster does not know may hold any of the lost offsets. */
-  private long computeUnusedOffset(StreamInfo stream) {
-    RestorePoint point = context.getMetadata().getRestorePoint();
-    return point == null
-        ? 0
-        : Math.max(log.getEndOffset(), stream.getBaseOffset(shardId.index()).offset())
-            + point.skippedOffsetCount();
   }
 }

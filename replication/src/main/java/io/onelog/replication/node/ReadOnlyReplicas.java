@@ -69,6 +69,7 @@ final class ReadOnlyReplicas {
     if (stream != null
         && !stream.isInternal()
         && shard != null
+        && !shard.awaitsBackup()
         && logId.equals(shardId.toLogId(shard.logGeneration()))) {
       ShardReplica replica = new ShardReplica(services, stream, shardId);
       replica.getRole().enterEpoch(shard.leaderEpoch());

@@ -58,6 +58,7 @@ public final class ReplicationService implements ReadableReplicas {
   private final LogScrubber scrubber;
   private final MissingSegmentRepairer missingSegmentRepairer;
   private final ReplicaOpener opener;
+  private final PendingRestores restores;
   private final ReplicaRemover remover;
   private final SealedShardReporter sealedShards;
   private final ReadOnlyReplicas readOnlyReplicas;
@@ -80,6 +81,7 @@ public final class ReplicationService implements ReadableReplicas {
     scrubber = new LogScrubber(context, config.scrub(), replicas);
     missingSegmentRepairer = new MissingSegmentRepairer(context, replicas);
     opener = new ReplicaOpener(context, this::openIfAssigned);
+    restores = new PendingRestores(context, this::openUnlessOpen);
     router = new MessageRouter(context, replicas, opener, groupCommit);
     remover = new ReplicaRemover(context, replicas);
     sealedShards = new SealedShardReporter(context, replicas);
@@ -259,10 +261,17 @@ public final class ReplicationService implements ReadableReplicas {
     }
   }
 
+  private void openUnlessOpen(ShardId shardId) {
+    if (replicas.getReplica(shardId) == null) {
+      opener.addShard(shardId);
+      opener.openPendingReplicas();
+    }
+  }
+
   /** The shard may have been moved or deleted since an image assigned it to this node. */
   private void openIfAssigned(ShardId shardId) {
     ShardInfo shard = appliedImage.getShard(shardId);
-    if (shard != null && isAssigned(shardId, shard)) {
+    if (shard != null && isAssigned(shardId, shard) && !restores.deferOpening(shardId, shard)) {
       StreamInfo stream = requireNonNull(appliedImage.getStoredStream(shardId.streamId()));
       ShardReplica replica = new ShardReplica(requireNonNull(services), stream, shardId);
       replicas.addReplica(replica);

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.VersionGate;
 import io.onelog.core.time.AppendTime;
+import io.onelog.metadata.OffsetGap;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.EntrySpan;
@@ -41,6 +42,7 @@ final class ShardReplica implements Replica {
   private final ReplicaLog log;
   private final CommittedLogReader reader;
   private final ReplicaRole role;
+  private final List<OffsetGap> gaps;
   private boolean progressQueued;
   private boolean closed;
   private long appliedCommitIndex;
@@ -48,6 +50,7 @@ final class ShardReplica implements Replica {
 
   ShardReplica(NodeServices services, StreamInfo stream, ShardId shardId) {
     this.shardId = shardId;
+    this.gaps = stream.gaps();
     this.services = services;
     this.context = services.context();
     this.stateMachine = services.stateMachineFactory().createStateMachine(this, stream);
@@ -338,6 +341,20 @@ final class ShardReplica implements Replica {
   @Override
   public @Nullable EpochEnd getEndOffsetForEpoch(int epoch) {
     return epoch > role.getEpoch() ? null : EpochHistories.findEpochEnd(log.getStoredLog(), epoch);
+  }
+
+  @Override
+  public long skipRestoreGap(long offset) {
+    long nextOffset = offset;
+    for (OffsetGap gap : gaps) {
+      long endOffset = Math.min(gap.endOffset(), getCommitOffset());
+      if (nextOffset < endOffset
+          && nextOffset
+              >= EpochHistories.findEpochEnd(log.getStoredLog(), gap.lastLostEpoch()).endOffset()) {
+        nextOffset = endOffset;
+      }
+    }
+    return nextOffset;
   }
 
   private @Nullable LeaderState getReadyLeadership() {

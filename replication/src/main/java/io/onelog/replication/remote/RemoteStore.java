@@ -8,4 +8,5 @@ import java.util.function.BooleanSupplier;
  * @param isAvailable whether the store answers and belongs to this cluster. Otherwise replicas keep
  *     their local copies for as long as their disks allow.
  */
-public record RemoteStore(RemoteLogReader reader, BooleanSupplier isAvailable) {}
+public record RemoteStore(
+    RemoteLogReader reader, BackupLoader backups, BooleanSupplier isAvailable) {}

@@ -9,11 +9,19 @@ import java.util.List;
  * {@code firstIndex} up to the snapshot's.
  *
  * @param endOffset the end offset of the snapshot's entry
- * @param remoteStartOffset the {@link RemoteIndex#startOffset} in the snapshot
+ * @param logStartOffset as in the snapshot, like {@code remoteIndex}
+ * @param isCompacted whether records below the log start can be read
  */
 public record ReplicaImage(
     Snapshot snapshot,
     long endOffset,
-    long remoteStartOffset,
+    long logStartOffset,
+    RemoteIndex remoteIndex,
+    boolean isCompacted,
     long firstIndex,
-    List<EpochStart> epochHistory) {}
+    List<EpochStart> epochHistory) {
+  /** Returns the least position of a reader, if entry {@code firstIndex} has {@code baseOffset}. */
+  public long findFirstReadableOffset(long baseOffset) {
+    return isCompacted ? 0 : Math.max(logStartOffset, remoteIndex.findFirstOffset(baseOffset));
+  }
+}

@@ -72,6 +72,11 @@ public interface UploadableLog {
    */
   void setExpandedRanges(RemoteIndex index, List<RemoteRange> ranges);
 
+  /**
+   * {@code callback} gets true if no later epoch had committed anything at the time of this call.
+   */
+  void confirmLeadership(Consumer<Boolean> callback);
+
   /** Returns the index of the stored snapshot, which is committed. */
   long getSnapshotIndex();
 

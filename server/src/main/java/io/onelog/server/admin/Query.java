@@ -85,6 +85,16 @@ public sealed interface Query {
   record ListSessions(ShardId shardId, SessionFilter filter, String after, int maxCount)
       implements Query {}
 
+  /**
+   * Answered with {@link QueryResult.StreamRestored} by a storage node.
+   *
+   * @param streamId selects one of several deleted streams called {@code name}, unless it is
+   *     negative
+   */
+  @TypeId(1859)
+  @Since(ClusterVersion.V3)
+  record RestoreStream(String name, int streamId) implements Query {}
+
   /** A shard, and the topic of the device's own key in its stream, if there is one. */
   record RetainedTarget(ShardId shardId, @Nullable String keyTopic) {}
 

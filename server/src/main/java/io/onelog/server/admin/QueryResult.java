@@ -4,6 +4,7 @@ import io.onelog.core.ShardId;
 import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.Since;
 import io.onelog.core.codec.TypeId;
+import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.DiskStatus;
 import io.onelog.metadata.GroupProtection;
 import io.onelog.metadata.clock.ClockReport;
@@ -129,6 +130,12 @@ public sealed interface QueryResult {
   @TypeId(1826)
   @Since(ClusterVersion.V3)
   record Sessions(SessionPage page) implements QueryResult {}
+
+  /** As {@link io.onelog.tiering.restore.StreamRestorer.Outcome}. */
+  @TypeId(1860)
+  @Since(ClusterVersion.V3)
+  record StreamRestored(CommandResult result, long timeMillis, List<Integer> emptyShardIndexes)
+      implements QueryResult {}
 
   /** Carries an answer between nodes. */
   @TypeId(481)

@@ -9,6 +9,7 @@ import io.onelog.core.codec.RecordCodec;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.Command;
+import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.ControllerSizes;
 import io.onelog.metadata.GroupDirectory;
 import io.onelog.metadata.GroupInfo;
@@ -22,6 +23,7 @@ import io.onelog.session.server.shard.leader.SessionShard;
 import io.onelog.session.server.shard.listing.SessionLister;
 import io.onelog.stream.protocol.ShardBatch;
 import io.onelog.stream.server.shard.ProduceResult;
+import io.onelog.tiering.restore.StreamRestorer;
 import io.onelog.transport.Messenger;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -109,6 +111,29 @@ public final class QueryServer {
     }
   }
 
+  private static void restoreStream(
+      @Nullable StreamRestorer restorer,
+      Query.RestoreStream query,
+      Consumer<QueryResult> callback) {
+    if (restorer == null) {
+      callback.accept(
+          new QueryResult.StreamRestored(
+              CommandResult.createFailure(
+                  CommandResult.Status.NOT_FOUND,
+                  "the cluster has no object store, and so no backup"),
+              0,
+              List.of()));
+    } else {
+      restorer.restoreStream(
+          query.name(),
+          query.streamId(),
+          outcome ->
+              callback.accept(
+                  new QueryResult.StreamRestored(
+                      outcome.result(), outcome.timeMillis(), outcome.emptyShardIndexes())));
+    }
+  }
+
   private void answerStorageQuery(
       StorageAccess storage, Query query, Consumer<QueryResult> callback) {
     Consumer<QueryResult> loopCallback = result -> loop.execute(() -> callback.accept(result));
@@ -128,6 +153,8 @@ public final class QueryServer {
       case Query.AcceptSpanLoss loss ->
           storage.executeOnOwner(
               loss.shardId(), owner -> loopCallback.accept(owner.acceptSpanLoss(loss)));
+      case Query.RestoreStream restore ->
+          restoreStream(storage.streamRestorer(), restore, callback);
       case Query.ProbeLog _ -> storage.logProbe().probeLog(callback);
       case Query.RemoveRetained remove -> RetainedRemoval.removeMessages(storage, remove, callback);
       case Query.AppendBatch append

@@ -3,16 +3,23 @@ package io.onelog.server.admin;
 import io.onelog.core.ShardId;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.core.loop.LoopCalls;
+import io.onelog.tiering.restore.StreamRestorer;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
-/** Reaches a node's {@code shardLoops} from its {@code mainLoop}. Thread-safe. */
+/**
+ * Reaches a node's {@code shardLoops} from its {@code mainLoop}. Thread-safe.
+ *
+ * @param streamRestorer for the main loop; null without an object store
+ */
 public record StorageAccess(
     EventLoop mainLoop,
     List<ShardLoopAccess> shardLoops,
     ToIntFunction<ShardId> loopIndexOfShard,
-    LogProbe logProbe) {
+    LogProbe logProbe,
+    @Nullable StreamRestorer streamRestorer) {
   ShardLoopAccess getOwner(ShardId shardId) {
     return shardLoops.get(loopIndexOfShard.applyAsInt(shardId));
   }

@@ -3,6 +3,8 @@ package io.onelog.server.api;
 import io.onelog.core.ShardId;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataClient;
+import io.onelog.metadata.NodeInfo;
+import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.server.admin.Query;
 import io.onelog.server.admin.QueryClient;
@@ -181,6 +183,19 @@ public final class ClusterQueries {
       }
       waitFor(RETRY_DELAY);
     }
+  }
+
+  /** Sends {@code query} once, to the live storage node with the least id. */
+  <T extends QueryResult> T queryStorageNode(Query query, Class<T> answerType) {
+    List<NodeInfo> nodes = mainLoop.getMetadata().getLiveNodes(NodeRole.STORAGE);
+    QueryResult answer =
+        nodes.isEmpty()
+            ? new QueryResult.Unavailable("no storage node is alive")
+            : queryNode(nodes.getFirst().id(), query, QUERY_TIMEOUT);
+    if (!answerType.isInstance(answer)) {
+      throw createException(answer);
+    }
+    return answerType.cast(answer);
   }
 
   /** Sends each node of {@code queries} its query, all at once, and returns answers by node id. */

@@ -4,17 +4,21 @@ import static io.onelog.server.http.Permission.AUTHENTICATED;
 import static io.onelog.server.http.Permission.DESCRIBE_CLUSTER;
 import static java.util.Objects.requireNonNullElse;
 
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
+import io.onelog.server.admin.Query;
+import io.onelog.server.admin.QueryResult;
+import io.onelog.server.http.ApiException;
 import io.onelog.server.http.ApiRequest;
 import io.onelog.server.http.MainLoop;
 import io.onelog.server.http.Permission;
 import io.onelog.server.http.Routes;
 import java.util.List;
 
-/** Listing, creating, altering and deleting streams. */
+/** Listing, creating, altering, deleting and restoring streams. */
 final class StreamRoutes {
   private final ApiContext context;
   private final MainLoop mainLoop;
@@ -34,6 +38,7 @@ final class StreamRoutes {
     routes.addRoute("POST", "/v1/streams/{name}", AUTHENTICATED, this::createStream);
     routes.addRoute("PUT", "/v1/streams/{name}/settings", AUTHENTICATED, this::alterStream);
     routes.addRoute("DELETE", "/v1/streams/{name}", AUTHENTICATED, this::deleteStream);
+    routes.addRoute("POST", "/v1/streams/{name}/restore", AUTHENTICATED, this::restoreStream);
   }
 
   private StreamView.Listing listStreams() {
@@ -101,6 +106,30 @@ final class StreamRoutes {
     StreamInfo stream = fetchCurrentStream(request);
     mainLoop.submitCommand(new Command.DeleteStream(stream.id()));
     return createReference(stream.name(), stream.id());
+  }
+
+  /**
+   * It exposes records that the stream's current rules were not written for, and may take over
+   * topics.
+   */
+  private RestoredStream restoreStream(ApiRequest request) {
+    String name = request.getAuthorizedName("name", Permission.MANAGE_STREAM);
+    request.checkPermission(Permission.ALTER_CLUSTER, "");
+    RestoredStream.Selection selection = request.readBody(RestoredStream.Selection.class);
+    request.setChangeDescription(selection.toString());
+    context.fetchCurrentMetadata();
+    context.requireVersion(ClusterVersion.V3, "restoring a stream");
+    QueryResult.StreamRestored answer =
+        context
+            .queries()
+            .queryStorageNode(
+                new Query.RestoreStream(name, requireNonNullElse(selection.id(), -1)),
+                QueryResult.StreamRestored.class);
+    return new RestoredStream(
+        name,
+        ApiException.requireSuccess(answer.result()).value(),
+        answer.timeMillis(),
+        answer.emptyShardIndexes());
   }
 
   /** The barrier makes changes through other nodes visible here. */

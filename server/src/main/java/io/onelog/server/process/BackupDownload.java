@@ -2,11 +2,12 @@ package io.onelog.server.process;
 
 import static java.util.Objects.requireNonNull;
 
+import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.RestorePoint;
 import io.onelog.metadata.identity.Declaration;
 import io.onelog.server.config.NodeConfig;
-import io.onelog.tiering.restore.BackupDownloader;
-import io.onelog.tiering.restore.RestoreFiles;
+import io.onelog.tiering.restore.RestorePlanFile;
+import io.onelog.tiering.restore.RestorePlanner;
 import io.onelog.tiering.store.BlockingStore;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -28,45 +29,37 @@ public final class BackupDownload {
   public record Result(
       String sourceClusterId,
       Instant time,
-      long skippedOffsetCount,
-      List<Integer> storageNodeIds,
+      long firstOffset,
+      int storageNodeCount,
       int shardCount,
       List<String> shardsWithoutBackup) {}
 
   private BackupDownload() {}
 
-  /** Returns whether {@code config} has a data directory and an object store. */
+  /** Returns whether {@code config} is that of a voter with an object store. */
   public static boolean isPossible(NodeConfig config) {
-    return config.dataDirectory() != null && config.objectStore().location() != null;
+    return config.hasRole(NodeRole.CONTROLLER) && config.objectStore().location() != null;
   }
 
   /** Fences the store's owner, unless {@code config} only reads the store. */
   public static Result downloadBackup(NodeConfig config) throws IOException {
     Path directory = Files.createDirectories(requireNonNull(config.dataDirectory()));
     requireUnusedDirectory(directory);
-    Path download = directory.resolve(RestoreFiles.DIRECTORY);
-    if (Files.exists(download)) {
-      // Without the plan, an interrupted repetition cannot pass as complete.
-      Files.deleteIfExists(directory.resolve(RestoreFiles.PLAN_PATH));
-      try (Stream<Path> files = Files.list(download)) {
-        for (Path file : files.toList()) {
-          Files.delete(file);
-        }
-      }
-    }
     BlockingStore store =
         requireNonNull(config.objectStore().location())
             .openBlockingStore(1, config.modules().tiering().requestTimeout());
-    BackupDownloader.Report report =
-        new BackupDownloader(
-                store, config.nodeId(), (path, contents) -> writeFile(directory, path, contents))
-            .downloadBackup(config.objectStore().isReadOnly(), System.currentTimeMillis());
-    RestorePoint point = report.point();
+    RestorePlanner.Report report =
+        new RestorePlanner(store)
+            .planRestore(config.objectStore().isReadOnly(), System.currentTimeMillis());
+    writePlan(directory, report.plan().encode());
+    RestorePoint point = report.plan().point();
     return new Result(
         point.sourceClusterId(),
         Instant.ofEpochMilli(point.timeMillis()),
-        point.skippedOffsetCount(),
-        report.storageNodeIds(),
+        point.firstOffset(),
+        Math.max(
+            report.plan().toBackup().getMinNodeCount(),
+            config.modules().metadata().clusterSettings().initialNodeCount()),
         report.shardCount(),
         report.shardsWithoutBackup());
   }
@@ -74,7 +67,7 @@ public final class BackupDownload {
   private static void requireUnusedDirectory(Path directory) throws IOException {
     try (Stream<Path> children = Files.list(directory)) {
       Set<String> allowedNames =
-          Set.of(RestoreFiles.DIRECTORY, Declaration.NEW_CLUSTER.getFileName(), "lost+found");
+          Set.of(RestorePlanFile.PATH, Declaration.NEW_CLUSTER.getFileName(), "lost+found");
       List<String> names =
           children
               .map(child -> child.getFileName().toString())
@@ -88,11 +81,10 @@ public final class BackupDownload {
     }
   }
 
-  private static void writeFile(Path directory, String path, byte[] contents) throws IOException {
-    Path file = directory.resolve(path);
-    Path parent = Files.createDirectories(requireNonNull(file.getParent()));
-    Files.write(file, contents);
-    for (Path written : List.of(file, parent)) {
+  /** An interrupted write fails the file's checksum, which keeps the node from starting. */
+  private static void writePlan(Path directory, byte[] contents) throws IOException {
+    Path file = Files.write(directory.resolve(RestorePlanFile.PATH), contents);
+    for (Path written : List.of(file, directory)) {
       if (Files.getAttribute(written, "unix:uid").equals(0)) {
         Files.setOwner(written, Files.getOwner(directory));
       }

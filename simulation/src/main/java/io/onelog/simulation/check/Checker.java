@@ -45,6 +45,7 @@ public abstract class Checker {
         new TimeChecker(history, cluster, coverage),
         new AgeChecker(history, cluster, coverage),
         new TieringChecker(cluster, coverage),
+        new BackupChecker(cluster, coverage),
         new HistoryReadChecker(history, cluster, queries, coverage),
         new SessionListingChecker(cluster, queries, coverage),
         new UpgradeChecker(cluster),

@@ -46,6 +46,9 @@ final class TieringChecker extends Checker {
   private static final class ShardRecord {
     long logStartOffset;
 
+    /** It rises when the stream is restored after its deletion. */
+    int streamId;
+
     /** The greatest epoch so far. The running nodes may all know less. */
     int leaderEpoch;
 
@@ -84,8 +87,8 @@ final class TieringChecker extends Checker {
       node.listReplicaManagers()
           .forEach(loop -> loop.getReplicas().forEach(replica -> checkReplica(node, replica)));
       hadWrongClock |= node.getHost().isClockWrong();
-      shards.keySet().stream()
-          .map(directory -> directory.shardId().streamId())
+      shards.values().stream()
+          .map(shard -> shard.streamId)
           .filter(node.getMetadata()::isStreamDeleted)
           .forEach(deletedStreamIds::add);
       Node running = node.getNode();
@@ -106,7 +109,15 @@ final class TieringChecker extends Checker {
     if (directory == null) {
       return;
     }
-    ShardRecord shard = shards.computeIfAbsent(directory, _ -> new ShardRecord());
+    int streamId = replica.getShardId().streamId();
+    ShardRecord shard =
+        shards.compute(
+            directory,
+            (_, known) -> known == null || known.streamId < streamId ? new ShardRecord() : known);
+    if (streamId < shard.streamId) {
+      return;
+    }
+    shard.streamId = streamId;
     RemoteIndex index = replica.getRemoteIndex();
     shard.logStartOffset = Math.max(shard.logStartOffset, replica.getLogStartOffset());
     shard.leaderEpoch = Math.max(shard.leaderEpoch, replica.getLeaderEpoch());
@@ -114,7 +125,7 @@ final class TieringChecker extends Checker {
     if (replica.getLocalStartOffset() > replica.getLogStartOffset() && replica.isStateCurrent()) {
       coverage.increment("tiering.evicted_logs_checked");
     }
-    if (!replica.isLeader() || !isStreamAlive(directory)) {
+    if (!replica.isLeader() || !isStreamAlive(shard)) {
       return;
     }
     if (replica.getLeaderEpoch() == shard.leaderEpoch
@@ -145,8 +156,8 @@ final class TieringChecker extends Checker {
     }
   }
 
-  private boolean isStreamAlive(ShardDirectory directory) {
-    return !deletedStreamIds.contains(directory.shardId().streamId());
+  private boolean isStreamAlive(ShardRecord shard) {
+    return !deletedStreamIds.contains(shard.streamId);
   }
 
   /** Returns the keys of {@code ranges} and their parts that end after {@code startOffset}. */
@@ -191,12 +202,9 @@ final class TieringChecker extends Checker {
             return;
           }
           require(
-              !isStreamAlive(directory),
-              key,
-              " was deleted at logStartOffset=",
-              shard.logStartOffset);
+              !isStreamAlive(shard), key, " was deleted at logStartOffset=", shard.logStartOffset);
           coverage.increment("tiering.deleted_stream_objects");
-          long aliveNanos = lastAliveNanosByStream.getOrDefault(directory.shardId().streamId(), 0L);
+          long aliveNanos = lastAliveNanosByStream.getOrDefault(shard.streamId, 0L);
           Duration age = Duration.ofNanos(cluster.getSimulator().getNowNanos() - aliveNanos);
           // The observed deletion may be late by a lease. AgeChecker covers wrong clocks.
           require(
@@ -248,6 +256,11 @@ final class TieringChecker extends Checker {
                 requireNonNull(ShardDirectory.find(metadata, shardId)),
                 leader.getRemoteIndex().ranges(),
                 findNeededOffset(leader)));
+        String prefix = requireNonNull(ShardDirectory.find(metadata, shardId)).getPrefix();
+        extraKeys.removeIf(
+            key ->
+                key.startsWith(prefix)
+                    && holdsLostEntries(requireNonNull(ObjectName.parseKey(key)), stream, leader));
       }
     }
     if (isRetentionPaused()) {
@@ -257,6 +270,18 @@ final class TieringChecker extends Checker {
                   .noneMatch(stream -> key.contains(stream.uuid().toString())));
     }
     return extraKeys.isEmpty() ? null : "no log needs " + extraKeys;
+  }
+
+  /** What was uploaded after the backup of a restored stream stays until it expires. */
+  private static boolean holdsLostEntries(ObjectName name, StreamInfo stream, Replica leader) {
+    return stream.gaps().stream()
+        .anyMatch(
+            gap ->
+                name.writerEpoch() <= gap.lastLostEpoch()
+                    && name.endOffset() < gap.endOffset()
+                    && name.endOffset()
+                        >= requireNonNull(leader.getEndOffsetForEpoch(gap.lastLostEpoch()))
+                            .endOffset());
   }
 
   /** The first record may refer to a retained message's copy at the end of the range before it. */

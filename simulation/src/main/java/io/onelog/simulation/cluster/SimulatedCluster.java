@@ -31,6 +31,7 @@ import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,7 @@ public final class SimulatedCluster {
 
   private final List<BiConsumer<SimulatedNode, Replica>> commitObservers = new ArrayList<>();
   private int nextNodeId;
+  private boolean recordsCommits = true;
   private boolean hasAuthenticatingListeners;
 
   /** Creates the nodes, stopped. */
@@ -101,6 +103,11 @@ public final class SimulatedCluster {
     commitObservers.add(observer);
   }
 
+  public boolean hasHadWrongClock() {
+    return IntStream.range(0, nextNodeId)
+        .anyMatch(id -> simulator.getHost(ClusterShape.getHostName(id)).hasHadWrongClock());
+  }
+
   public int countFormedClusters() {
     return consensus.getClusterCount();
   }
@@ -135,6 +142,11 @@ public final class SimulatedCluster {
   /** Gives each gateway node that starts from now on a second listener, which authenticates. */
   public void enableAuthenticatingListeners() {
     hasAuthenticatingListeners = true;
+  }
+
+  /** Keeps committed records out of the history, for a cluster whose records have another one. */
+  public void stopRecordingCommits() {
+    recordsCommits = false;
   }
 
   public Simulator getSimulator() {
@@ -288,7 +300,9 @@ public final class SimulatedCluster {
   }
 
   private void completeStart(SimulatedNode node) {
-    watchCommits(node);
+    if (recordsCommits) {
+      watchCommits(node);
+    }
     if (hasAuthenticatingListeners && node.hasRole(NodeRole.GATEWAY)) {
       node.startAuthenticatingGateway();
     }

@@ -27,6 +27,7 @@ import io.onelog.simulation.history.Coverage;
 import io.onelog.testkit.SimulatedHost;
 import io.onelog.testkit.SimulatedLoop;
 import io.onelog.testkit.SimulatedProcess;
+import io.onelog.tiering.restore.StreamRestorer;
 import java.io.IOException;
 import java.io.SyncFailedException;
 import java.io.UncheckedIOException;
@@ -217,6 +218,15 @@ public final class SimulatedNode {
     if (running != null) {
       process.execute(() -> running.getMetadataService().getClient().submit(command, callback));
     }
+  }
+
+  /** As {@code onelog stream restore}. The node must run, with a store. */
+  public void restoreStream(String name, int streamId, Consumer<StreamRestorer.Outcome> callback) {
+    process.execute(
+        () ->
+            requireNonNull(requireNonNull(node).getTiering())
+                .getStreamRestorer()
+                .restoreStream(name, streamId, callback));
   }
 
   /** Stops as on SIGTERM. */

@@ -19,6 +19,7 @@ public final class StoreFaults {
 
   private final RandomGenerator random;
   private final SimulatedCluster cluster;
+  private boolean hasDisabledTiering;
 
   StoreFaults(RandomGenerator random, SimulatedCluster cluster) {
     this.random = random;
@@ -60,6 +61,11 @@ public final class StoreFaults {
     return "the object store";
   }
 
+  /** Returns whether some stream has had records that no backup holds. */
+  public boolean hasDisabledTiering() {
+    return hasDisabledTiering;
+  }
+
   public void repairStore() {
     SimulatedObjectStore store = cluster.getObjectStore();
     if (store != null) {
@@ -69,6 +75,7 @@ public final class StoreFaults {
   }
 
   private void configureStream(StreamInfo stream, boolean isEnabled) {
+    hasDisabledTiering |= !isEnabled;
     TieringConfig tiering =
         new TieringConfig(
             isEnabled,

@@ -54,6 +54,7 @@ class ExitCodesIT {
       1 0 0 3 3 stream create new-$ID --shards=1
       1 0 0 3 3 stream alter readings --retention-time=1${ID}d
       1 0 0 3 3 stream delete old-$ID --yes
+      5 5 5 3 3 stream restore absent
       1 0 0 3 3 group list
       5 5 5 3 3 group describe absent
       5 5 5 3 3 group protect absent

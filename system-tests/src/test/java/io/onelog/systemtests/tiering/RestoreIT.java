@@ -3,7 +3,6 @@ package io.onelog.systemtests.tiering;
 import static io.onelog.systemtests.cluster.HealthAssertions.awaitNoProblems;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import io.onelog.systemtests.client.Device;
 import io.onelog.systemtests.client.KafkaClients;
@@ -16,12 +15,7 @@ import io.onelog.systemtests.cluster.TieringTuning;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -31,11 +25,10 @@ import org.junit.jupiter.api.Test;
 class RestoreIT {
   private static final Path ROOT =
       Path.of(System.getProperty("onelog.clusters.directory"), "RestoreIT");
-  private static final Pattern RESTORED_TIME = Pattern.compile(" as of (\\S+),");
   private static final int RECORD_COUNT = 2000;
 
   @Test
-  void shouldRestoreRecordsGroupsSessionsUsersAndRevocations() throws Exception {
+  void shouldRestoreDeletedStreamAndThenWholeCluster() throws Exception {
     try (MinioServer server = new MinioServer(ROOT.resolve("minio"))) {
       LocalCluster cluster = new LocalCluster(0, TieringTuning.addTo(server.getNodeEnvironment()));
       try {
@@ -53,6 +46,14 @@ class RestoreIT {
     TieredTopic topic = new TieredTopic(cluster, "history", Map.of("local.retention.ms", "0"));
     topic.writeRecords(RECORD_COUNT);
     topic.waitForEviction();
+    try (Device device = MqttLibrary.HIVEMQ_5.createDevice("offline")) {
+      device.connect(cluster.getNode(0));
+      device.subscribe(device.getCommandsTopic(), 1);
+    }
+    Instant requiredTime = Instant.now();
+    RestoreCommand restore = new RestoreCommand(server.getNodeEnvironment());
+    restore.waitForBackup(cluster.getNode(0), requiredTime, ROOT.resolve("rehearsal"));
+    deleteAndRestoreStream(cluster, topic, requiredTime);
     try (Admin admin = clients.createAdmin()) {
       admin
           .alterConsumerGroupOffsets(
@@ -60,26 +61,22 @@ class RestoreIT {
           .all()
           .get();
     }
-    try (Device device = MqttLibrary.HIVEMQ_5.createDevice("offline")) {
-      device.connect(cluster.getNode(0));
-      device.subscribe(device.getCommandsTopic(), 1);
-    }
     runCommand(cluster, "publish devices/offline/commands --message=queued");
     runCommand(cluster, "device revoke stolen");
     Path password = Files.writeString(ROOT.resolve("password"), "a-password-of-the-test");
     runCommand(cluster, "user create operator --new-password-file=" + password);
-    Instant requiredTime = Instant.now();
-    waitForBackup(server, cluster.getNode(0), requiredTime);
+    requiredTime = Instant.now();
+    restore.waitForBackup(cluster.getNode(0), requiredTime, ROOT.resolve("rehearsal"));
 
     for (ClusterNode node : cluster.getNodes()) {
       node.kill();
     }
-    assertThat(runRestore(server, cluster.getNode(0), Map.of(), "--fence").errors())
+    assertThat(restore.runCommand(cluster.getNode(0), "--fence").errors())
         .contains("must be empty");
     for (ClusterNode node : cluster.getNodes()) {
       node.eraseData();
-      Program.Result result = runRestore(server, node, Map.of(), "--fence");
-      assertThat(parseRestoredTime(result)).isAfter(requiredTime);
+      assertThat(RestoreCommand.parseRestoredTime(restore.runCommand(node, "--fence")))
+          .isAfter(requiredTime);
       node.restart();
     }
     cluster.awaitRecovery();
@@ -116,40 +113,15 @@ class RestoreIT {
     awaitNoProblems(cluster);
   }
 
-  /** A rehearsal's download reports the time of the backup. */
-  private static void waitForBackup(MinioServer server, ClusterNode node, Instant requiredTime) {
-    Map<String, String> rehearsal =
-        Map.of(
-            "ONELOG_OBJECT_STORE_READ_ONLY",
-            "true",
-            "ONELOG_DATA_DIR",
-            ROOT.resolve("rehearsal").toString());
-    await("a backup after " + requiredTime)
-        .atMost(LocalCluster.TIMEOUT)
-        .until(() -> parseRestoredTime(runRestore(server, node, rehearsal)).isAfter(requiredTime));
-  }
+  private static void deleteAndRestoreStream(
+      LocalCluster cluster, TieredTopic topic, Instant requiredTime) throws Exception {
+    runCommand(cluster, "stream delete history --yes");
 
-  private static Instant parseRestoredTime(Program.Result result) {
-    Matcher time = RESTORED_TIME.matcher(result.output());
-    assertThat(result.exitCode() == 0 && time.find()).as("%s", result).isTrue();
-    return Instant.parse(time.group(1));
-  }
+    assertThat(RestoreCommand.findTime(runCommand(cluster, "stream restore history")))
+        .isAfter(requiredTime);
 
-  private static Program.Result runRestore(
-      MinioServer server, ClusterNode node, Map<String, String> variables, String... options)
-      throws Exception {
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                System.getProperty("onelog.launcher"),
-                "restore",
-                "--config=" + node.getConfigFile()));
-    command.addAll(List.of(options));
-    Map<String, String> environment = new HashMap<>(server.getNodeEnvironment());
-    environment.putAll(variables);
-    try (Program program = new Program(command, environment)) {
-      return program.awaitExit();
-    }
+    cluster.awaitRecovery();
+    topic.verifyRecords(0);
   }
 
   private static String runCommand(LocalCluster cluster, String arguments) throws Exception {

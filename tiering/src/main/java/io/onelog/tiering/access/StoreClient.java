@@ -6,14 +6,21 @@ import io.onelog.core.disk.IoExecutor;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.core.object.ObjectStore;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** The writes and deletions of one loop, with the checks that each needs. */
+/** The requests of one loop, with the checks that each needs. */
 public final class StoreClient {
+  /** Checks and decodes an object. */
+  @FunctionalInterface
+  public interface Decoder<T> {
+    T decode(byte[] bytes) throws IOException;
+  }
+
   private final EventLoop loop;
   private final ObjectStore store;
   private final StoreMonitor monitor;
@@ -87,6 +94,43 @@ public final class StoreClient {
       Consumer<IOException> onFailure) {
     store.listKeys(
         prefix, afterKey, ObjectStore.MAX_KEY_COUNT, loop::execute, onSuccess, onFailure);
+  }
+
+  /** Lists every key under {@code prefix}. */
+  public void listAllKeys(
+      String prefix, Consumer<List<String>> onSuccess, Consumer<IOException> onFailure) {
+    listRemainingKeys(prefix, new ArrayList<>(), onSuccess, onFailure);
+  }
+
+  private void listRemainingKeys(
+      String prefix,
+      List<String> keys,
+      Consumer<List<String>> onSuccess,
+      Consumer<IOException> onFailure) {
+    listKeys(
+        prefix,
+        keys.isEmpty() ? "" : keys.getLast(),
+        page -> {
+          keys.addAll(page);
+          if (page.size() < ObjectStore.MAX_KEY_COUNT) {
+            onSuccess.accept(keys);
+          } else {
+            listRemainingKeys(prefix, keys, onSuccess, onFailure);
+          }
+        },
+        onFailure);
+  }
+
+  /** Reads a whole object, and decodes it away from the loop. */
+  public <T> void readObject(
+      String key, Decoder<T> decoder, Consumer<T> onSuccess, Consumer<IOException> onFailure) {
+    store.getObject(
+        key,
+        0,
+        ObjectStore.TO_END,
+        loop::execute,
+        bytes -> compute(() -> decoder.decode(bytes), onSuccess, onFailure),
+        onFailure);
   }
 
   /** Gives {@code onSuccess} the first key that {@link #listKeys} would list, or null. */

@@ -1,6 +1,5 @@
 package io.onelog.tiering.backup;
 
-import io.onelog.core.ShardId;
 import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.DecodeException;
 import io.onelog.core.codec.RecordCodec;
@@ -9,13 +8,15 @@ import io.onelog.core.codec.TypeId;
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.metadata.RestorePoint;
+import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.consensus.ChecksumFrame;
+import io.onelog.metadata.state.ControllerBackup;
 import io.onelog.storage.EpochStart;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The contents of the objects under {@link BackupKeys}, and of their downloaded copies. */
+/** The contents of the objects under {@link BackupKeys}, and of the plan of a restore. */
 @Since(ClusterVersion.V3)
 public sealed interface BackupObject {
   RecordCodec<BackupObject> CODEC = RecordCodec.of(BackupObject.class);
@@ -27,31 +28,30 @@ public sealed interface BackupObject {
   /**
    * Completes a shard's backup.
    *
-   * @param timeMillis the backup has everything that was committed at this wall-clock time
-   * @param startOffset the base offset of entry {@code firstIndex}
-   * @param partCount the objects that hold the entries up to {@code snapshotIndex}
+   * @param timeMillis the backup has everything that was committed at this cluster time
+   * @param stream without its shards, of which there are {@code shardCount}
    */
   @TypeId(1854)
-  record ShardHead(
-      ShardId logId,
-      long timeMillis,
+  record ShardHead(long timeMillis, StreamInfo stream, int shardCount, LogExtent log)
+      implements BackupObject {}
+
+  /**
+   * The entries in a shard's backup.
+   *
+   * @param startOffset the base offset of entry {@code firstIndex}
+   * @param firstReadableOffset a lower position is out of range
+   * @param partCount the objects that hold the entries up to {@code snapshotIndex}
+   */
+  record LogExtent(
       long firstIndex,
       long startOffset,
+      long firstReadableOffset,
       long snapshotIndex,
       long endOffset,
       List<EpochStart> epochHistory,
-      int partCount)
-      implements BackupObject {
-    ShardHead withTime(long newTimeMillis) {
-      return new ShardHead(
-          logId,
-          newTimeMillis,
-          firstIndex,
-          startOffset,
-          snapshotIndex,
-          endOffset,
-          epochHistory,
-          partCount);
+      int partCount) {
+    public int getLastEpoch() {
+      return epochHistory.getLast().epoch();
     }
   }
 
@@ -62,12 +62,20 @@ public sealed interface BackupObject {
 
   /** The arguments of a {@link ControllerBackup}. Only a data directory holds it. */
   @TypeId(1856)
-  record RestorePlan(byte[] snapshot, int skipCount, RestorePoint point) implements BackupObject {}
+  record RestorePlan(byte[] snapshot, int skipCount, RestorePoint point) implements BackupObject {
+    public ControllerBackup toBackup() {
+      return new ControllerBackup(snapshot, skipCount, point);
+    }
+  }
 
   default byte[] encode() {
     WireWriter output = new WireWriter().setClusterVersion(ClusterVersion.V3);
     CODEC.write(output, this);
     return ChecksumFrame.wrap(output.toByteArray()).array();
+  }
+
+  static boolean isIntact(byte[] bytes) {
+    return ChecksumFrame.unwrap(bytes) != null;
   }
 
   /** Decodes {@code bytes}, which are null if the file or key {@code name} is missing. */

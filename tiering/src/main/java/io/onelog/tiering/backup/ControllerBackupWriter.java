@@ -1,6 +1,8 @@
 package io.onelog.tiering.backup;
 
 import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.Command;
+import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.state.ControllerStateMachine;
 import io.onelog.tiering.access.StoreClient;
 import io.onelog.tiering.layout.BackupKeys;
@@ -18,11 +20,12 @@ import org.slf4j.LoggerFactory;
  */
 public final class ControllerBackupWriter {
   private static final Logger LOGGER = LoggerFactory.getLogger(ControllerBackupWriter.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final int LASTING_FAILURE_COUNT = 3;
 
   private final EventLoop loop;
   private final StoreClient client;
-  private final int nodeId;
+  private final MetadataClient metadata;
   private final Duration interval;
   private final Supplier<@Nullable ControllerStateMachine> states;
 
@@ -35,12 +38,12 @@ public final class ControllerBackupWriter {
   public ControllerBackupWriter(
       EventLoop loop,
       StoreClient client,
-      int nodeId,
+      MetadataClient metadata,
       Duration interval,
       Supplier<@Nullable ControllerStateMachine> states) {
     this.loop = loop;
     this.client = client;
-    this.nodeId = nodeId;
+    this.metadata = metadata;
     this.interval = interval;
     this.states = states;
   }
@@ -61,15 +64,37 @@ public final class ControllerBackupWriter {
       return;
     }
     isWriting = true;
+    long timeMillis = loop.getClock().getEarliestMillis();
+    metadata.submit(
+        new Command.Barrier(),
+        result -> {
+          if (result.isOk()) {
+            writeBackupOnceApplied(metadata.getReceivedVersion(), startNanos, timeMillis);
+          } else {
+            isWriting = false;
+          }
+        });
+  }
+
+  /** The state at {@code version} has everything that was committed at {@code timeMillis}. */
+  private void writeBackupOnceApplied(long version, long startNanos, long timeMillis) {
+    ControllerStateMachine state = states.get();
+    if (state == null || !client.getMonitor().mayUpload()) {
+      isWriting = false;
+      return;
+    }
+    if (state.getVersion() < version) {
+      loop.schedule(POLL_INTERVAL, () -> writeBackupOnceApplied(version, startNanos, timeMillis));
+      return;
+    }
     int generation = client.getMonitor().getOwnerGeneration();
-    long timeMillis = loop.getClock().getTimeMillis();
     String key =
         BackupKeys.formatControllerKey(
             generation,
             state.getMetadata().getIdentifierSkips().size(),
             state.getVersion(),
             timeMillis,
-            nodeId);
+            metadata.getNodeId());
     Supplier<byte[]> encoder = state.captureSnapshot();
     Runnable deleteEarlierBackups =
         () ->

@@ -3,6 +3,7 @@ package io.onelog.tiering.backup;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.remote.ReplicaImage;
 import io.onelog.replication.remote.UploadableLog;
 import io.onelog.storage.Entry;
@@ -28,7 +29,7 @@ public final class ShardBackupWriter {
   private final ShardDirectory directory;
   private final LongSupplier sequences;
 
-  private BackupObject.@Nullable ShardHead lastHead;
+  private BackupObject.@Nullable LogExtent lastExtent;
   private String lastPrefix = "";
   private long remoteStartOffset;
 
@@ -36,6 +37,9 @@ public final class ShardBackupWriter {
   private long requiredIndex;
 
   private long requiredAtMillis;
+
+  /** As it was before {@link #requiredIndex} was read. */
+  private @Nullable StreamInfo stream;
 
   /** {@code sequences} ascends during the epoch of {@code log}. */
   public ShardBackupWriter(
@@ -57,10 +61,11 @@ public final class ShardBackupWriter {
   }
 
   /** Asks for a current snapshot, and returns whether {@link #writeBackup} may follow. */
-  public boolean prepareBackup() {
+  public boolean prepareBackup(StreamInfo currentStream) {
     if (requiredIndex == 0) {
+      stream = currentStream;
       requiredIndex = log.getCommitIndex();
-      requiredAtMillis = loop.getClock().getTimeMillis();
+      requiredAtMillis = loop.getClock().getEarliestMillis();
     }
     if (log.getSnapshotIndex() < requiredIndex) {
       log.requestSnapshot();
@@ -71,18 +76,24 @@ public final class ShardBackupWriter {
 
   /** {@code onEnded} gets false if the disk could not supply the log, or the leadership ended. */
   public void writeBackup(Consumer<Boolean> onEnded, Consumer<IOException> onFailure) {
-    Attempt attempt = new Attempt(requiredAtMillis, onEnded, onFailure);
-    boolean isUnchanged = lastHead != null && lastHead.snapshotIndex() >= requiredIndex;
+    Attempt attempt = new Attempt(requireNonNull(stream), requiredAtMillis, onEnded, onFailure);
+    boolean isUnchanged = lastExtent != null && lastExtent.snapshotIndex() >= requiredIndex;
     requiredIndex = 0;
-    if (isUnchanged) {
-      attempt.writeHead(
-          lastPrefix, requireNonNull(lastHead).withTime(requiredAtMillis), remoteStartOffset);
-    } else {
-      log.readImage(attempt::writeSnapshot);
-    }
+    // A deposed leader would give the current time to a log that lacks later commits.
+    log.confirmLeadership(
+        isConfirmed -> {
+          if (!isConfirmed) {
+            loop.execute(() -> onEnded.accept(false));
+          } else if (isUnchanged) {
+            attempt.writeHead(lastPrefix, requireNonNull(lastExtent), remoteStartOffset);
+          } else {
+            log.readImage(attempt::writeSnapshot);
+          }
+        });
   }
 
   private final class Attempt {
+    private final StreamInfo stream;
     private final long timeMillis;
     private final Consumer<Boolean> onEnded;
     private final Consumer<IOException> onFailure;
@@ -96,7 +107,12 @@ public final class ShardBackupWriter {
     private long startOffset;
     private int partCount;
 
-    Attempt(long timeMillis, Consumer<Boolean> onEnded, Consumer<IOException> onFailure) {
+    Attempt(
+        StreamInfo stream,
+        long timeMillis,
+        Consumer<Boolean> onEnded,
+        Consumer<IOException> onFailure) {
+      this.stream = stream;
       this.timeMillis = timeMillis;
       this.onEnded = onEnded;
       this.onFailure = onFailure;
@@ -122,16 +138,15 @@ public final class ShardBackupWriter {
       } else {
         writeHead(
             prefix,
-            new BackupObject.ShardHead(
-                directory.shardId().toLogId(directory.logGeneration()),
-                timeMillis,
+            new BackupObject.LogExtent(
                 image.firstIndex(),
                 startOffset,
+                image.findFirstReadableOffset(startOffset),
                 image.snapshot().index(),
                 image.endOffset(),
                 image.epochHistory(),
                 partCount),
-            image.remoteStartOffset());
+            image.remoteIndex().startOffset());
       }
     }
 
@@ -157,13 +172,14 @@ public final class ShardBackupWriter {
           () -> copyEntries(image, nextIndex));
     }
 
-    void writeHead(String backupPrefix, BackupObject.ShardHead head, long newRemoteStartOffset) {
-      String key = backupPrefix + BackupKeys.formatHeadName(head.timeMillis());
+    void writeHead(String backupPrefix, BackupObject.LogExtent extent, long newRemoteStartOffset) {
+      String key = backupPrefix + BackupKeys.formatHeadName(timeMillis);
       writeObject(
           key,
-          head,
+          new BackupObject.ShardHead(
+              timeMillis, stream.withShards(List.of()), stream.getShardCount(), extent),
           () -> {
-            lastHead = head;
+            lastExtent = extent;
             lastPrefix = backupPrefix;
             remoteStartOffset = newRemoteStartOffset;
             deleteEarlierBackups(key);

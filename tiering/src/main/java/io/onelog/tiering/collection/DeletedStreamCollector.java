@@ -15,7 +15,6 @@ import io.onelog.tiering.layout.StoreKeys;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -53,6 +52,7 @@ public final class DeletedStreamCollector {
     List<NodeInfo> nodes = metadata.getLiveNodes(NodeRole.STORAGE);
     if (!isCollecting
         && client.getMonitor().mayDelete()
+        && view.isUpToDate()
         && metadata.getDeletedStreamCount() > 0
         && !nodes.isEmpty()
         && nodes.getFirst().id() == nodeId) {
@@ -89,7 +89,11 @@ public final class DeletedStreamCollector {
     Runnable nextStep = () -> visitNextStream(prefix, prefix + stream.group(1) + "~");
     ClusterMetadata metadata = view.getMetadata();
     int streamId = Math.clamp(Long.parseLong(stream.group(2)), 0, Integer.MAX_VALUE);
-    if (metadata.isStreamDeleted(streamId)
+    if (metadata.getStreamByUuid(UUID.fromString(stream.group(3))) != null
+        && prefix.equals(StoreKeys.DELETIONS_PREFIX)) {
+      // The stream has been restored.
+      deleteDirectory(prefix + stream.group(1), nextStep);
+    } else if (metadata.isStreamDeleted(streamId)
         && !StreamKind.isReservedId(streamId)
         && !metadata.isStreamIdSkipped(streamId)
         && metadata.getStoredStream(streamId) == null
@@ -109,10 +113,14 @@ public final class DeletedStreamCollector {
           ClusterClock clock = loop.getClock();
           long expiredMillis = clock.getRetentionReference().subtractAge(retention.toMillis());
           if (markerKeys.isEmpty() && clock.hasBounds()) {
-            String markerKey = markerPrefix + formatTime(clock.getLatestElapsedMillis());
+            String markerKey =
+                StoreKeys.formatDeletionKey(directoryName, clock.getLatestElapsedMillis());
             client.putVerifiedObject(markerKey, List.of(), onDone, this::onFailure);
           } else if (!markerKeys.isEmpty()
-              && markerKeys.getLast().compareTo(markerPrefix + formatTime(expiredMillis)) < 0) {
+              && markerKeys
+                      .getLast()
+                      .compareTo(StoreKeys.formatDeletionKey(directoryName, expiredMillis))
+                  < 0) {
             Runnable deleteMarkers =
                 () -> client.deleteObjects(markerKeys, onDone, this::onFailure);
             deleteDirectory(
@@ -124,10 +132,6 @@ public final class DeletedStreamCollector {
           }
         },
         this::onFailure);
-  }
-
-  private static String formatTime(long elapsedMillis) {
-    return String.format(Locale.ROOT, "%019d", Math.max(0, elapsedMillis));
   }
 
   private void deleteDirectory(String prefix, Runnable onDone) {

@@ -1,6 +1,11 @@
 package io.onelog.tiering.layout;
 
+import io.onelog.core.ShardId;
 import java.util.Locale;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The keys of backups. A later backup has a greater key, and no key is written twice.
@@ -19,6 +24,11 @@ public final class BackupKeys {
   public static final String SHARDS_PREFIX = "backups/";
   public static final String SNAPSHOT_NAME = "snapshot";
   public static final String HEAD_NAME = "head";
+
+  private static final Pattern SHARD_KEY =
+      Pattern.compile(
+          SHARDS_PREFIX
+              + "(\\d{1,10})-([0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12})/(\\d{1,9})-(\\d{1,9})/.+");
 
   private BackupKeys() {}
 
@@ -58,5 +68,27 @@ public final class BackupKeys {
 
   public static String formatHeadName(long timeMillis) {
     return String.format(Locale.ROOT, "%s-%019d", HEAD_NAME, timeMillis);
+  }
+
+  public static boolean isHeadKey(String key) {
+    return key.contains("/" + HEAD_NAME);
+  }
+
+  /** Returns {@code key} up to its last slash. For a head, that is the prefix of its backup. */
+  public static String getParentPrefix(String key) {
+    return key.substring(0, key.lastIndexOf('/') + 1);
+  }
+
+  /** Returns the shard of a key under {@link #SHARDS_PREFIX}, or null if it has another form. */
+  public static @Nullable ShardDirectory parseDirectory(String key) {
+    Matcher parts = SHARD_KEY.matcher(key);
+    return parts.matches()
+        ? new ShardDirectory(
+            new ShardId(
+                Math.clamp(Long.parseLong(parts.group(1)), 0, Integer.MAX_VALUE),
+                Integer.parseInt(parts.group(3))),
+            UUID.fromString(parts.group(2)),
+            Integer.parseInt(parts.group(4)))
+        : null;
   }
 }

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * streams/ID-UUID/SHARD-GENERATION/END_OFFSET-BASE_OFFSET-LAST_INDEX-LAST_EPOCH-WRITER_EPOCH-SEQUENCE.range
  * streams/ID-UUID/SHARD-GENERATION/END_OFFSET-BASE_OFFSET-LAST_INDEX-LAST_EPOCH-WRITER_EPOCH-SEQUENCE.manifest
  * </pre>
+ *
+ * @param shardId has the stream's {@linkplain StreamInfo#getOriginalId original id}
  */
 public record ShardDirectory(ShardId shardId, UUID streamUuid, int logGeneration) {
   public static final String STREAMS_PREFIX = "streams/";
@@ -26,19 +28,19 @@ public record ShardDirectory(ShardId shardId, UUID streamUuid, int logGeneration
     ShardInfo shard = stream == null ? null : stream.getShard(shardId.index());
     return stream == null || shard == null
         ? null
-        : new ShardDirectory(shardId, stream.uuid(), shard.logGeneration());
+        : new ShardDirectory(
+            new ShardId(stream.getOriginalId(), shardId.index()),
+            stream.uuid(),
+            shard.logGeneration());
+  }
+
+  /** Returns {@code ID-UUID/}. */
+  public String getStreamDirectory() {
+    return shardId.streamId() + "-" + streamUuid + "/";
   }
 
   public String getPrefix() {
-    return STREAMS_PREFIX
-        + shardId.streamId()
-        + "-"
-        + streamUuid
-        + "/"
-        + shardId.index()
-        + "-"
-        + logGeneration
-        + "/";
+    return STREAMS_PREFIX + getStreamDirectory() + shardId.index() + "-" + logGeneration + "/";
   }
 
   /** Returns a lower bound of the keys of the objects that end at or after {@code endOffset}. */

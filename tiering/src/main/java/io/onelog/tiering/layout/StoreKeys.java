@@ -29,6 +29,16 @@ public final class StoreKeys {
   }
 
   public static String formatNodeKey(String clusterId, int nodeId) {
-    return "nodes/" + clusterId + "/" + nodeId;
+    return formatNodesPrefix(clusterId) + nodeId;
+  }
+
+  public static String formatNodesPrefix(String clusterId) {
+    return "nodes/" + clusterId + "/";
+  }
+
+  /** {@code streamDirectory} is {@code ID-UUID/}. Later markers have greater keys. */
+  public static String formatDeletionKey(String streamDirectory, long elapsedMillis) {
+    return String.format(
+        Locale.ROOT, "%s%s%019d", DELETIONS_PREFIX, streamDirectory, Math.max(0, elapsedMillis));
   }
 }

@@ -1,141 +1,222 @@
 package io.onelog.tiering.restore;
 
 import static io.onelog.core.Invariants.checkInvariant;
+import static java.util.Objects.requireNonNull;
 
-import io.onelog.core.disk.FileSystem;
-import io.onelog.core.disk.IoExecutor;
+import io.onelog.core.ShardId;
 import io.onelog.core.loop.EventLoop;
-import io.onelog.storage.LogStore;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.MetadataView;
+import io.onelog.metadata.RestorePoint;
+import io.onelog.replication.remote.BackupLoader;
 import io.onelog.storage.ShardLog;
 import io.onelog.storage.Snapshot;
 import io.onelog.storage.WriteCallback;
+import io.onelog.tiering.access.StoreClient;
 import io.onelog.tiering.backup.BackupObject;
 import io.onelog.tiering.layout.BackupKeys;
+import io.onelog.tiering.layout.ShardDirectory;
+import io.onelog.tiering.layout.StoreKeys;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Iterator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Turns the downloaded backups of one loop's shards into logs, before the node joins a cluster. A
- * shard that a crash interrupts is loaded again from its beginning. A failure stops the node.
+ * Turns the latest backups of one loop's restored shards into logs. The snapshot is written first,
+ * so a log is complete once it reaches its snapshot. Any other is loaded again from its beginning.
  */
-public final class LogLoader {
+public final class LogLoader implements BackupLoader {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogLoader.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+  private static final Duration WARNING_INTERVAL = Duration.ofMinutes(1);
 
   private final EventLoop loop;
-  private final LogStore store;
-  private final FileSystem fileSystem;
-  private final IoExecutor executor;
-  private final Iterator<BackupObject.ShardHead> heads;
-  private final Runnable onLoaded;
+  private final StoreClient client;
+  private final MetadataView view;
+  private final Runnable syncLogs;
+  private long nextWarningNanos = Long.MIN_VALUE;
 
-  public LogLoader(
-      EventLoop loop,
-      LogStore store,
-      FileSystem fileSystem,
-      IoExecutor executor,
-      List<BackupObject.ShardHead> heads,
-      Runnable onLoaded) {
+  public LogLoader(EventLoop loop, StoreClient client, MetadataView view, Runnable syncLogs) {
     this.loop = loop;
-    this.store = store;
-    this.fileSystem = fileSystem;
-    this.executor = executor;
-    this.heads = heads.iterator();
-    this.onLoaded = onLoaded;
+    this.client = client;
+    this.view = view;
+    this.syncLogs = syncLogs;
   }
 
-  /** Loads the remaining shards, and then runs {@code onLoaded}. */
-  public void loadLogs() {
-    if (!heads.hasNext()) {
-      onLoaded.run();
-      return;
+  @Override
+  public void loadBackup(
+      ShardId shardId, ShardLog log, BooleanSupplier isNeeded, Consumer<Boolean> onEnded) {
+    Load load = new Load(log, isNeeded, onEnded);
+    loop.execute(
+        () ->
+            load.continueWith(
+                () ->
+                    load.start(requireNonNull(ShardDirectory.find(view.getMetadata(), shardId)))));
+  }
+
+  private final class Load {
+    private final ShardLog log;
+    private final BooleanSupplier isNeeded;
+    private final Consumer<Boolean> onEnded;
+    private String prefix = "";
+
+    Load(ShardLog log, BooleanSupplier isNeeded, Consumer<Boolean> onEnded) {
+      this.log = log;
+      this.isNeeded = isNeeded;
+      this.onEnded = onEnded;
     }
-    BackupObject.ShardHead head = heads.next();
-    ShardLog log = store.openLog(head.logId());
-    readPart(
-        head,
-        BackupKeys.SNAPSHOT_NAME,
-        state ->
-            log.writeSnapshot(
-                new Snapshot(head.snapshotIndex(), state),
-                isWritten -> {
-                  if (!isWritten) {
-                    throw createWriteFailure(head);
-                  }
-                  log.reset(head.firstIndex(), head.startOffset(), head.epochHistory());
-                  store.sync();
-                  appendPart(head, log, 0);
-                }));
-  }
 
-  private void appendPart(BackupObject.ShardHead head, ShardLog log, int partIndex) {
-    if (partIndex == head.partCount()) {
-      checkInvariant(
-          log.getLastIndex() == head.snapshotIndex() && log.getEndOffset() == head.endOffset(),
-          "lastIndex=%d and endOffset=%d do not match %s",
-          log.getLastIndex(),
-          log.getEndOffset(),
-          head);
-      log.setCommitPoint(head.snapshotIndex(), head.endOffset());
-      store.sync();
-      deleteHeadOnceDurable(head, log);
-      return;
+    void continueWith(Runnable step) {
+      if (isNeeded.getAsBoolean()) {
+        step.run();
+      } else {
+        onEnded.accept(false);
+      }
     }
-    WriteCallback callback =
-        new WriteCallback() {
-          @Override
-          public void onAppended(ByteBuffer entries) {
-            loop.execute(() -> appendPart(head, log, partIndex + 1));
-          }
 
-          @Override
-          public void onRejected() {
-            throw createWriteFailure(head);
-          }
-        };
-    readPart(
-        head,
-        BackupKeys.formatEntriesName(partIndex),
-        entries -> log.appendBulk(ByteBuffer.wrap(entries), callback));
-  }
-
-  private void deleteHeadOnceDurable(BackupObject.ShardHead head, ShardLog log) {
-    if (log.getDurableIndex() < head.snapshotIndex()) {
-      loop.schedule(POLL_INTERVAL, () -> deleteHeadOnceDurable(head, log));
-      return;
+    void start(ShardDirectory directory) {
+      if (log.getSnapshotIndex() > 0 && log.getLastIndex() >= log.getSnapshotIndex()) {
+        finishOnceDurable();
+      } else {
+        client.listAllKeys(
+            BackupKeys.formatShardPrefix(directory), this::readLatestHead, this::fail);
+      }
     }
-    runTask(
-        () -> {
-          fileSystem.delete(RestoreFiles.formatPath(head.logId(), BackupKeys.HEAD_NAME));
-          fileSystem.syncDirectory(RestoreFiles.DIRECTORY);
-          return head;
-        },
-        _ -> loadLogs());
-  }
 
-  private void readPart(BackupObject.ShardHead head, String name, Consumer<byte[]> callback) {
-    String path = RestoreFiles.formatPath(head.logId(), name);
-    runTask(
-        () -> RestoreFiles.readObject(fileSystem, BackupObject.Part.class, path).bytes(), callback);
-  }
+    private void readLatestHead(List<String> keys) {
+      new HeadSearch(
+              client,
+              keys.stream().filter(BackupKeys::isHeadKey).toList(),
+              result -> {
+                if (result == null) {
+                  confirmAbsence();
+                } else {
+                  prefix = BackupKeys.getParentPrefix(result.key());
+                  loadSnapshot(result.head().log());
+                }
+              },
+              this::fail)
+          .start();
+    }
 
-  private <T> void runTask(IoExecutor.Task<T> task, Consumer<T> callback) {
-    executor.submit(
-        task,
-        loop::execute,
-        callback,
-        failure -> {
-          throw new UncheckedIOException("cannot load the downloaded backup", failure);
-        });
-  }
+    /** Another store, or the empty mount point of a directory, would lack every backup. */
+    private void confirmAbsence() {
+      ClusterMetadata metadata = view.getMetadata();
+      RestorePoint point = metadata.getRestorePoint();
+      String nodesPrefix =
+          StoreKeys.formatNodesPrefix(
+              point == null ? metadata.getClusterId() : point.sourceClusterId());
+      client.listFirstKey(
+          nodesPrefix,
+          "",
+          key ->
+              continueWith(
+                  () -> {
+                    if (key == null) {
+                      fail(
+                          new IOException(
+                              "the store has no key under "
+                                  + nodesPrefix
+                                  + ", so it is not the cluster's store"));
+                    } else if (log.getSnapshotIndex() > 0) {
+                      fail(new IOException("the backup that was being loaded is gone"));
+                    } else {
+                      LOGGER.warn("shardId={} has no backup, and starts empty", log.getShardId());
+                      onEnded.accept(true);
+                    }
+                  }),
+          this::fail);
+    }
 
-  private static UncheckedIOException createWriteFailure(BackupObject.ShardHead head) {
-    return new UncheckedIOException(
-        new IOException(
-            "cannot write the restored log of logId=" + head.logId() + "; is the disk full?"));
+    private void loadSnapshot(BackupObject.LogExtent extent) {
+      readObject(
+          BackupObject.Part.class,
+          prefix + BackupKeys.SNAPSHOT_NAME,
+          part ->
+              log.writeSnapshot(
+                  new Snapshot(extent.snapshotIndex(), part.bytes()),
+                  isWritten ->
+                      continueWith(
+                          () -> {
+                            if (isWritten) {
+                              log.reset(
+                                  extent.firstIndex(), extent.startOffset(), extent.epochHistory());
+                              syncLogs.run();
+                              loadEntries(extent, 0);
+                            } else {
+                              failWrite();
+                            }
+                          })));
+    }
+
+    private void loadEntries(BackupObject.LogExtent extent, int partIndex) {
+      if (partIndex == extent.partCount()) {
+        checkInvariant(
+            log.getLastIndex() == extent.snapshotIndex()
+                && log.getEndOffset() == extent.endOffset(),
+            "lastIndex=%d and endOffset=%d do not match %s",
+            log.getLastIndex(),
+            log.getEndOffset(),
+            extent);
+        finishOnceDurable();
+        return;
+      }
+      WriteCallback callback =
+          new WriteCallback() {
+            @Override
+            public void onAppended(ByteBuffer entries) {
+              loop.execute(() -> continueWith(() -> loadEntries(extent, partIndex + 1)));
+            }
+
+            @Override
+            public void onRejected() {
+              failWrite();
+            }
+          };
+      readObject(
+          BackupObject.Part.class,
+          prefix + BackupKeys.formatEntriesName(partIndex),
+          part -> log.appendBulk(ByteBuffer.wrap(part.bytes()), callback));
+    }
+
+    private void finishOnceDurable() {
+      if (log.getDurableIndex() < log.getLastIndex()) {
+        loop.schedule(POLL_INTERVAL, () -> continueWith(this::finishOnceDurable));
+        return;
+      }
+      if (log.getCommitIndex() < log.getLastIndex()) {
+        log.setCommitPoint(log.getLastIndex(), log.getEndOffset());
+      }
+      onEnded.accept(true);
+    }
+
+    private <T extends BackupObject> void readObject(
+        Class<T> type, String key, Consumer<T> callback) {
+      client.readObject(
+          key,
+          bytes -> BackupObject.decode(type, key, bytes),
+          object -> continueWith(() -> callback.accept(object)),
+          this::fail);
+    }
+
+    private void failWrite() {
+      fail(new IOException("the log store has refused a write; is the disk full?"));
+    }
+
+    private void fail(IOException cause) {
+      if (loop.getMonotonicNanos() >= nextWarningNanos) {
+        nextWarningNanos = loop.getMonotonicNanos() + WARNING_INTERVAL.toNanos();
+        LOGGER.warn(
+            "Cannot load the backup of shardId={}, which will be repeated: {}",
+            log.getShardId(),
+            cause.toString());
+      }
+      onEnded.accept(false);
+    }
   }
 }

@@ -1,6 +1,4 @@
-/**
- * The download of a backup into a data directory, and the loading of its logs at the next start.
- */
+/** The restore of a cluster or of a deleted stream from the backups in the store. */
 @NullMarked
 package io.onelog.tiering.restore;
 

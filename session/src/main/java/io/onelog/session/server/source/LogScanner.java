@@ -189,7 +189,8 @@ final class LogScanner {
       Runnable onLoaded,
       Consumer<@Nullable MessagePage> callback) {
     VisibleRecords records = VisibleRecords.ofOriginals(replica);
-    long startOffset = Math.max(fromOffset, records.getStartOffset());
+    long startOffset =
+        Math.max(Math.max(fromOffset, findDeliveryStartOffset(replica)), records.getStartOffset());
     if (records.prefetchRecords(startOffset, maxReplyBytes, onLoaded) != PrefetchStatus.READY) {
       callback.accept(null);
       return;
@@ -197,6 +198,11 @@ final class LogScanner {
     Selection range =
         Selection.ofRange(fromOffset, endOffset, KeyFilter.ALL_KEYS, Integer.MAX_VALUE);
     startScan(replica, range, selector, CandidateFinder.ALL_OFFSETS, budget, callback);
+  }
+
+  private long findDeliveryStartOffset(Replica replica) {
+    StreamInfo stream = metadataView.getMetadata().getStream(replica.getShardId().streamId());
+    return stream == null ? 0 : stream.getDeliveryStartOffset(replica.getShardId().index());
   }
 
   private static long findListedOffset(long[] offsets, long fromOffset, long endOffset) {
@@ -232,9 +238,10 @@ final class LogScanner {
       return;
     }
     VisibleRecords records = VisibleRecords.ofOriginals(replica);
-    long startOffset =
-        Math.clamp(records.getStartOffset(), selection.fromOffset(), selection.endOffset());
-    skippedRecords.increment((double) (startOffset - selection.fromOffset()));
+    long firstOffset =
+        Math.clamp(findDeliveryStartOffset(replica), selection.fromOffset(), selection.endOffset());
+    long startOffset = Math.clamp(records.getStartOffset(), firstOffset, selection.endOffset());
+    skippedRecords.increment((double) (startOffset - firstOffset));
     long skipEndOffset =
         Math.clamp(
             Math.min(records.getEndOffset(), startOffset + MAX_SKIPPED_RECORDS),

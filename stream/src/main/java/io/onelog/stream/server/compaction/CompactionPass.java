@@ -134,10 +134,11 @@ final class CompactionPass {
     now = environment.loop().getClock().getRetentionReference();
     recentOffset = log.findOffsetAppendedSince(now.subtractAge(plan.getAges().retentionMs()));
     previous = plan.previous().chunkIndex();
+    long firstNewOffset = Math.min(replica.skipRestoreGap(previous.endOffset()), endOffset - 1);
     superseded =
         new SupersededRecords(
-            previous.endOffset(),
-            Math.toIntExact(endOffset - previous.endOffset()),
+            firstNewOffset,
+            Math.toIntExact(endOffset - firstNewOffset),
             config.maxKeyBytes(),
             environment.loop().getRandom().nextLong());
   }

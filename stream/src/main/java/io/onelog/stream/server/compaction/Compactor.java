@@ -85,7 +85,7 @@ public final class Compactor {
     long endOffset =
         Math.min(
             findEndOffset(replica, log, previous, stream.cleanup()),
-            previous.endOffset() + maxRecordCount);
+            replica.skipRestoreGap(previous.endOffset()) + maxRecordCount);
     // A deletion up to the end of the latest index may be under way.
     if (endOffset <= previous.endOffset()
         || endOffset < log.getState().getLatestIndex().endOffset()) {

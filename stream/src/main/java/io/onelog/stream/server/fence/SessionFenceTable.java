@@ -11,6 +11,9 @@ import io.onelog.stream.server.state.LongRowTable;
 import io.onelog.stream.server.state.SnapshotEncoder;
 import io.onelog.stream.server.state.StateChanges;
 import io.onelog.stream.server.state.StatePart;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -146,6 +149,27 @@ public final class SessionFenceTable implements StatePart {
   public int countHeldPacketIds(long sessionId) {
     long packetIds = getPacketIds(sessionId);
     return (int) (packetIds / ONE_IN_SET) + ((char) packetIds == NO_PACKET_ID ? 0 : 1);
+  }
+
+  /** Returns the ascending packet ids of each session that holds any. */
+  public SortedMap<Long, int[]> listHeldPacketIds() {
+    SortedMap<Long, int[]> packetIds = new TreeMap<>();
+    for (long sessionId : rows.copyKeys()) {
+      if (countHeldPacketIds(sessionId) > 0) {
+        Long2LongHashMap set = setsBySessionId.get(sessionId);
+        packetIds.put(
+            sessionId,
+            IntStream.concat(
+                    IntStream.of((char) getPacketIds(sessionId)),
+                    set == null
+                        ? IntStream.empty()
+                        : set.keySet().stream().mapToInt(Long::intValue))
+                .filter(packetId -> packetId != NO_PACKET_ID)
+                .sorted()
+                .toArray());
+      }
+    }
+    return packetIds;
   }
 
   /** Scans the sessions only if the one that the last scan found has released its packet ids. */

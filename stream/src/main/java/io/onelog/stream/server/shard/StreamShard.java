@@ -222,6 +222,7 @@ final class StreamShard
       state = state.reduceIfSealed(template);
     }
     EntryAppender appender = new EntryAppender(context, replica, state, this::getConfig);
+    RestoredStateCleaner.discardStaleState(context, replica, state, appender);
     commitRetainedChanges();
     RetainedQuota quota =
         new RetainedQuota(

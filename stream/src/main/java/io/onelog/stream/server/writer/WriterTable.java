@@ -48,6 +48,11 @@ public final class WriterTable implements StatePart {
     return rows.copyKeys().length == 0;
   }
 
+  /** Returns the ids of all writers, in ascending order. */
+  public long[] listWriterIds() {
+    return Arrays.stream(rows.copyKeys()).sorted().toArray();
+  }
+
   public long getEpoch(int row) {
     return rows.getValue(row, EPOCH);
   }
@@ -105,7 +110,7 @@ public final class WriterTable implements StatePart {
 
   @Override
   public void addToSnapshot(SnapshotEncoder snapshot, WireWriter log) {
-    for (long writerId : Arrays.stream(rows.copyKeys()).sorted().toArray()) {
+    for (long writerId : listWriterIds()) {
       int row = findRow(writerId);
       writeWriter(writerId, getEpoch(row), getEndSequence(row), getRejections(row), log);
     }

@@ -1,0 +1,91 @@
+package io.onelog.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import io.onelog.core.ShardId;
+import io.onelog.simulation.client.kafka.ScriptedKafkaClient;
+import io.onelog.simulation.cluster.ClusterShape;
+import io.onelog.tiering.layout.BackupKeys;
+import io.onelog.tiering.layout.ShardDirectory;
+import java.time.Duration;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.apache.kafka.common.TopicPartition;
+
+/** A source cluster with an object store, and the steps of the tests of restores. */
+abstract class RestoreFixture extends TieringFixture {
+  static final String TOPIC = "archive";
+  static final TopicPartition PARTITION = new TopicPartition(TOPIC, 0);
+  static final int RECORD_COUNT = 200;
+  static final Duration BACKUP_DELAY = Duration.ofSeconds(4);
+
+  RestoreFixture() {
+    super(addSessionShard(ClusterShape.createFixedShape()));
+  }
+
+  /** With two session shards, the nodes have no heap limit. */
+  static ClusterShape addSessionShard(ClusterShape shape) {
+    return new ClusterShape(
+        shape.nodeRoles(), shape.shardCount(), 2, shape.rackCount(), shape.tuning());
+  }
+
+  static RestoredCluster restoreCluster(RestoredCluster restored) {
+    restored.prepareVoters(false);
+    restored.startNodes();
+    restored.waitForPreferredLeaders();
+    return restored;
+  }
+
+  /** Returns a running cluster with everything that the source has committed so far. */
+  RestoredCluster backUpAndRestore() {
+    scenario.simulator.runFor(BACKUP_DELAY);
+    return restoreCluster(new RestoredCluster(cluster));
+  }
+
+  static long appendValue(ScriptedKafkaClient client, TopicPartition partition, String value) {
+    return client.appendRecord(partition, client.createRecord("key", value));
+  }
+
+  void createTopic(Map<String, String> settings) {
+    kafka.createTopic(TOPIC, 0, settings);
+    scenario.simulator.runFor(Duration.ofSeconds(1));
+  }
+
+  void createEvictedTopic() {
+    createTopic(Map.of("local.retention.ms", "0"));
+    appendRecords();
+    ShardId archiveId = cluster.getShardId(PARTITION);
+    runUntil(
+        () ->
+            requireNonNull(scenario.getLeader(archiveId).getReplica(archiveId))
+                    .getLocalStartOffset()
+                > RECORD_COUNT / 2);
+  }
+
+  void appendRecords() {
+    for (int number = 0; number < RECORD_COUNT; number++) {
+      appendValue(kafka, PARTITION, (number + " ").repeat(200));
+      scenario.simulator.runFor(Duration.ofMillis(10));
+    }
+  }
+
+  String getBackupPrefix() {
+    return BackupKeys.formatShardPrefix(
+        requireNonNull(ShardDirectory.find(cluster.getMetadata(), cluster.getShardId(PARTITION))));
+  }
+
+  /**
+   * Replaces the objects of {@code restored} under {@code keyPrefix} by those of {@code objects}.
+   */
+  static void replaceObjects(
+      RestoredCluster restored, String keyPrefix, NavigableMap<String, byte[]> objects) {
+    restored.store.getObjects().subMap(keyPrefix, keyPrefix + "~").clear();
+    restored.store.getObjects().putAll(objects.subMap(keyPrefix, keyPrefix + "~"));
+  }
+
+  NavigableMap<String, byte[]> backUpAndCopyObjects() {
+    scenario.simulator.runFor(BACKUP_DELAY);
+    return new TreeMap<>(store.getObjects());
+  }
+}

@@ -1,0 +1,206 @@
+package io.onelog.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.metadata.Command;
+import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.security.device.PasswordDigester;
+import io.onelog.session.CredentialChange;
+import io.onelog.session.CredentialOutcome;
+import io.onelog.simulation.client.mqtt.ScriptedDevice;
+import io.onelog.simulation.cluster.ClusterShape;
+import io.onelog.simulation.cluster.SimulatedNode;
+import io.onelog.tiering.layout.BackupKeys;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Sessions and streams agree after a restore, whichever of their backups is the newer one. */
+@Execution(ExecutionMode.CONCURRENT)
+class SessionRestoreTest extends RestoreFixture {
+  private static final String ORDERS = "$streams/" + TOPIC + "/meter/orders";
+  private static final String SESSION_BACKUPS =
+      BackupKeys.SHARDS_PREFIX + StreamInfo.SESSION_STREAM_ID + "-";
+
+  @ParameterizedTest
+  @CsvSource({"meter,true", "meter,false", "+,true", "+,false"})
+  void shouldDeliverEveryRestoredAndNewMessageToOfflineSession(
+      String keyLevel, boolean areSessionsOlder) {
+    createTopic(Map.of());
+    ScriptedDevice meter = connectDevice("meter");
+    meter.subscribe("$streams/" + TOPIC + "/" + keyLevel + "/orders");
+    meter.disconnect(false);
+    ScriptedDevice dispatcher = connectDevice("dispatcher");
+    dispatcher.publish(ORDERS, "first", false);
+    NavigableMap<String, byte[]> earlierObjects = backUpAndCopyObjects();
+    dispatcher.publish(ORDERS, "second", false);
+
+    RestoredCluster restored = restoreWithOlderPart(earlierObjects, areSessionsOlder);
+    connectDevice(restored, "dispatcher").publish(ORDERS, "new", false);
+    ScriptedDevice resumed = connectDevice(restored, "meter");
+
+    assertThat(resumed.isSessionPresent()).isTrue();
+    restored.simulator.runUntil(() -> resumed.getPayloads().contains("new"), TIMEOUT);
+    assertThat(resumed.getPayloads())
+        .isEqualTo(areSessionsOlder ? List.of("first", "second", "new") : List.of("first", "new"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void shouldStoreQos2PublishesOfSessionThatOnlyOneBackupKnowsAsOpen(boolean areSessionsOlder) {
+    createTopic(Map.of());
+    ScriptedDevice meter = connectDevice("meter");
+    NavigableMap<String, byte[]> earlierObjects = backUpAndCopyObjects();
+    meter.startExchange(ORDERS, "same", 1, false);
+
+    RestoredCluster restored = restoreWithOlderPart(earlierObjects, areSessionsOlder);
+    // The source may have released the packet id after its backup. A shard that lacks the session
+    // closes its first connection.
+    assertThat(connectDevice(restored, "meter").startExchange(ORDERS, "same", 1, false))
+        .isEqualTo(areSessionsOlder ? 0 : ScriptedDevice.CLOSED);
+    ScriptedDevice resumed = connectDevice(restored, "meter");
+
+    assertThat(resumed.startExchange(ORDERS, "same", 1, true)).isZero();
+    assertThat(resumed.finishExchange(1)).isZero();
+    assertThat(restored.kafka.readAllValues(PARTITION, 0).values())
+        .hasSize(areSessionsOlder ? 2 : 1);
+  }
+
+  @Test
+  void shouldRestoreRetainedMessagesFromEvictedRecords() {
+    createTopic(Map.of("local.retention.ms", "0"));
+    ScriptedDevice dispatcher = connectDevice("dispatcher");
+    dispatcher.publish(ORDERS, "large ".repeat(2_000), true);
+    dispatcher.publish("unmatched/topic", "small", true);
+    appendRecords();
+
+    RestoredCluster restored = backUpAndRestore();
+    ScriptedDevice reader = connectDevice(restored, "reader");
+    reader.subscribe(ORDERS);
+    reader.subscribe("unmatched/#");
+
+    restored.simulator.runUntil(() -> reader.getPayloads().size() == 2, TIMEOUT);
+    assertThat(reader.getPayloads()).containsExactlyInAnyOrder("large ".repeat(2_000), "small");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"controller", "parent", "child"})
+  void shouldKeepRetainedMessagesOfSplitThatOneBackupPredates(String olderPart) {
+    createTopic(Map.of());
+    ScriptedDevice dispatcher = connectDevice("dispatcher");
+    List<String> keys = IntStream.range(0, 12).mapToObj(number -> "meter" + number).toList();
+    keys.forEach(key -> dispatcher.publish("$streams/" + TOPIC + "/" + key, key, true));
+    NavigableMap<String, byte[]> earlierObjects = backUpAndCopyObjects();
+    cluster
+        .getNodes()
+        .getFirst()
+        .submitCommand(new Command.AddShards(TOPIC, 2, false, List.of()), _ -> {});
+    runUntil(
+        () ->
+            requireNonNull(cluster.getMetadata().getStreamByName(TOPIC))
+                    .getRouting()
+                    .getSettledShardCount()
+                == 2);
+    scenario.simulator.runFor(BACKUP_DELAY);
+    RestoredCluster restored = new RestoredCluster(cluster);
+    replaceObjects(
+        restored,
+        switch (olderPart) {
+          case "controller" -> BackupKeys.CONTROLLER_PREFIX;
+          case "parent" -> getBackupPrefix();
+          default -> getBackupPrefix().replace("/0-0/", "/1-0/");
+        },
+        earlierObjects);
+
+    restoreCluster(restored).simulator.runFor(BACKUP_DELAY);
+    ScriptedDevice reader = connectDevice(restored, "reader");
+    reader.subscribe("$streams/" + TOPIC + "/#");
+    restored.simulator.runFor(BACKUP_DELAY);
+
+    assertThat(reader.getPayloads()).containsExactlyInAnyOrderElementsOf(keys);
+  }
+
+  @Test
+  void shouldRestorePasswordsAndRevocations() {
+    applyChange(
+        CredentialChange.ofPassword(
+            "meter",
+            PasswordDigester.WITHOUT_PEPPER.digestPassword("meter", "meter".getBytes(UTF_8))));
+    applyChange(
+        CredentialChange.ofPassword(
+            "stolen",
+            PasswordDigester.WITHOUT_PEPPER.digestPassword("stolen", "stolen".getBytes(UTF_8))));
+    applyChange(CredentialChange.of(CredentialChange.Kind.REVOKE, "stolen"));
+    scenario.simulator.runFor(BACKUP_DELAY);
+    RestoredCluster restored = new RestoredCluster(cluster);
+    restored.cluster.enableAuthenticatingListeners();
+
+    restoreCluster(restored);
+
+    assertThat(
+            restored
+                .openDevice(SimulatedNode.AUTHENTICATING_MQTT_PORT)
+                .connect("meter", false, null))
+        .isZero();
+    for (String clientId : List.of("stolen", "unknown")) {
+      assertThat(
+              restored
+                  .openDevice(SimulatedNode.AUTHENTICATING_MQTT_PORT)
+                  .connect(clientId, false, null))
+          .isGreaterThanOrEqualTo(0x80);
+    }
+  }
+
+  private RestoredCluster restoreWithOlderPart(
+      NavigableMap<String, byte[]> earlierObjects, boolean areSessionsOlder) {
+    scenario.simulator.runFor(BACKUP_DELAY);
+    RestoredCluster restored = new RestoredCluster(cluster);
+    replaceObjects(
+        restored, areSessionsOlder ? SESSION_BACKUPS : getBackupPrefix(), earlierObjects);
+    return restoreCluster(restored);
+  }
+
+  private void applyChange(CredentialChange change) {
+    List<@Nullable CredentialOutcome> outcomes = new ArrayList<>();
+    SimulatedNode node = cluster.getNodes().getFirst();
+    node.getProcess()
+        .execute(
+            () ->
+                requireNonNull(node.getNode())
+                    .getCredentialClient()
+                    .applyChanges(List.of(change), TIMEOUT, outcomes::add));
+    runUntil(() -> !outcomes.isEmpty());
+    assertThat(outcomes).doesNotContainNull();
+  }
+
+  private ScriptedDevice connectDevice(String clientId) {
+    ScriptedDevice device =
+        new ScriptedDevice(
+            scenario.simulator,
+            cluster
+                .getNodes(NodeRole.GATEWAY)
+                .getFirst()
+                .getHost()
+                .getAddress(ClusterShape.MQTT_PORT));
+    assertThat(device.connect(clientId, false, null)).isZero();
+    return device;
+  }
+
+  private static ScriptedDevice connectDevice(RestoredCluster restored, String clientId) {
+    ScriptedDevice device = restored.openDevice(ClusterShape.MQTT_PORT);
+    assertThat(device.connect(clientId, false, null)).isZero();
+    return device;
+  }
+}

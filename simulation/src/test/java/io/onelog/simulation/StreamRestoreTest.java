@@ -1,0 +1,115 @@
+package io.onelog.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.metadata.CommandResult;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.simulation.cluster.SimulatedCluster;
+import io.onelog.simulation.cluster.SimulatedLimits;
+import io.onelog.tiering.layout.StoreKeys;
+import io.onelog.tiering.restore.StreamRestorer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/**
+ * Which deleted stream is restored, and for how long. {@link StreamRestoreScenario} checks what it
+ * holds.
+ */
+@Execution(ExecutionMode.CONCURRENT)
+class StreamRestoreTest extends RestoreFixture {
+  @Test
+  void shouldSelectOneOfTwoStreamsAndPassOffsetsOfBoth() {
+    createEvictedTopic();
+    StreamInfo first = requireNonNull(cluster.getMetadata().getStreamByName(TOPIC));
+    NavigableMap<Long, String> expected = kafka.readAllValues(PARTITION, 0);
+    kafka.commitOffset(TOPIC, 7);
+    backUpAndDeleteTopic();
+    createTopic(Map.of());
+    long position = appendValue(kafka, PARTITION, "of the second stream") + 1;
+    assertThat(restoreStream(-1).status()).isEqualTo(CommandResult.Status.ALREADY_EXISTS);
+    backUpAndDeleteTopic();
+    assertThat(restoreStream(-1).message()).contains("several", "id " + first.id() + " as of");
+
+    assertThat(restoreStream(first.id()).status()).isEqualTo(CommandResult.Status.OK);
+
+    assertThat(kafka.readAllValues(PARTITION, 0)).isEqualTo(expected);
+    assertThat(cluster.getMetadata().getStreamByName(TOPIC))
+        .usingRecursiveComparison()
+        .ignoringFields("id", "shards", "gaps", "inheritedProducerIdLimit")
+        .isEqualTo(first);
+    scenario.simulation.recover();
+    appendValue(kafka, PARTITION, "new");
+    assertThat(kafka.readAllValues(PARTITION, position).values()).containsExactly("new");
+  }
+
+  @Test
+  void shouldKeepRestoredStreamInBackupsAndForWholeRetentionAfterNextDeletion() {
+    createEvictedTopic();
+    NavigableMap<Long, String> expected = kafka.readAllValues(PARTITION, 0);
+    for (int round = 0; round < 3; round++) {
+      backUpAndDeleteTopic();
+      scenario.simulator.runFor(SimulatedLimits.DELETED_STREAM_RETENTION.minusSeconds(1));
+
+      assertThat(restoreStream(-1).status()).isEqualTo(CommandResult.Status.OK);
+      assertThat(kafka.readAllValues(PARTITION, 0)).isEqualTo(expected);
+    }
+
+    assertThat(backUpAndRestore().kafka.readAllValues(PARTITION, 0)).isEqualTo(expected);
+  }
+
+  @Test
+  void shouldRefuseRestoreBeforeFirstObjectIsCollected() {
+    createEvictedTopic();
+    String backupPrefix = getBackupPrefix();
+    backUpAndDeleteTopic();
+    runUntil(
+        () ->
+            store.getObjects().keySet().stream()
+                .anyMatch(key -> key.startsWith(StoreKeys.DELETIONS_PREFIX)));
+
+    scenario.simulator.runFor(SimulatedLimits.DELETED_STREAM_RETENTION.plusMillis(500));
+
+    assertThat(restoreStream(-1).status()).isEqualTo(CommandResult.Status.NOT_FOUND);
+    assertThat(store.getObjects().keySet()).anyMatch(key -> key.startsWith(backupPrefix));
+    runUntil(
+        () -> store.getObjects().keySet().stream().noneMatch(key -> key.startsWith(backupPrefix)));
+  }
+
+  @Test
+  void shouldRestoreStreamThatWasDeletedBeforeClusterWasLost() {
+    createEvictedTopic();
+    NavigableMap<Long, String> expected = kafka.readAllValues(PARTITION, 0);
+    backUpAndDeleteTopic();
+    scenario.simulator.runFor(Duration.ofSeconds(2));
+    RestoredCluster restored = restoreCluster(new RestoredCluster(cluster));
+    assertThat(restored.cluster.getMetadata().getStreamByName(TOPIC)).isNull();
+
+    restored.simulator.runFor(Duration.ofSeconds(2));
+    assertThat(restoreStream(restored.cluster, -1).status()).isEqualTo(CommandResult.Status.OK);
+
+    assertThat(restored.kafka.readAllValues(PARTITION, 0)).isEqualTo(expected);
+  }
+
+  private void backUpAndDeleteTopic() {
+    scenario.simulator.runFor(Duration.ofSeconds(2));
+    kafka.deleteTopic(TOPIC);
+  }
+
+  private CommandResult restoreStream(int streamId) {
+    return restoreStream(cluster, streamId);
+  }
+
+  private static CommandResult restoreStream(SimulatedCluster target, int streamId) {
+    List<StreamRestorer.Outcome> outcomes = new ArrayList<>();
+    target.getNodes().getFirst().restoreStream(TOPIC, streamId, outcomes::add);
+    target.getSimulator().runUntil(() -> !outcomes.isEmpty(), TIMEOUT);
+    return outcomes.getFirst().result();
+  }
+}
