@@ -103,7 +103,7 @@ final class CommitLatency {
     double seconds = (nowNanos - windowStartNanos) / 1e9;
     double latencyNanos = (double) Math.max(syncMean.getAndReset(), replicatedMean.getAndReset());
     double limitNanos = Math.max((double) thresholdNanos, MAX_INFLATION * baselineNanos);
-    if (pacers.stream().allMatch(pacer -> pacer.isIdle(seconds))) {
+    if (latencyNanos > 0 && pacers.stream().allMatch(pacer -> pacer.isIdle(seconds))) {
       // One pause of this process or a peer must not count as the usual latency.
       baselineNanos += (Math.min(latencyNanos, 2 * limitNanos) - baselineNanos) / BASELINE_WINDOWS;
     }

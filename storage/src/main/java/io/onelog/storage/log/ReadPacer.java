@@ -17,8 +17,11 @@ final class ReadPacer {
   /** Applies while the latency is below half its limit. */
   private static final double FAST_INCREASE_FACTOR = 1.5;
 
-  /** The limit stays this near to the use, so that it binds when the demand returns. */
-  private static final int MAX_LIMIT_PER_USE = 2;
+  /**
+   * The limit stays this near to the use, so that it binds when the demand returns. A reader that
+   * alternates between reads and transfers pauses for the inverse of this share of its time.
+   */
+  private static final int MAX_LIMIT_PER_USE = 8;
 
   /** Reads may run this far ahead of the limit, so that an occasional one never pauses. */
   private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -57,14 +60,15 @@ final class ReadPacer {
    * @param latencyRatio the window's mean commit latency divided by its limit
    */
   void adjustRate(double seconds, long liveBytes, double latencyRatio) {
-    double factor = DECREASE_FACTOR;
+    double usedBytesPerSecond = windowBytes / seconds;
+    double target = DECREASE_FACTOR * Math.min(bytesPerSecond, 2 * usedBytesPerSecond);
     if (latencyRatio <= 1) {
-      factor = latencyRatio < 0.5 ? FAST_INCREASE_FACTOR : INCREASE_FACTOR;
+      target = bytesPerSecond * (latencyRatio < 0.5 ? FAST_INCREASE_FACTOR : INCREASE_FACTOR);
     }
     double floorBytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, floorFactor * liveBytes / seconds);
     double ceiling =
-        Math.max(MAX_LIMIT_PER_USE * windowBytes / seconds, DECREASE_FACTOR * bytesPerSecond);
-    bytesPerSecond = Math.max(floorBytesPerSecond, Math.min(factor * bytesPerSecond, ceiling));
+        Math.max(MAX_LIMIT_PER_USE * usedBytesPerSecond, DECREASE_FACTOR * bytesPerSecond);
+    bytesPerSecond = Math.max(floorBytesPerSecond, Math.min(target, ceiling));
     windowBytes = 0;
   }
 }

@@ -13,6 +13,7 @@ class ReadPacerTest {
   private static final long WINDOW_NANOS = 100_000_000;
   private static final double WINDOW_SECONDS = 0.1;
   private static final double DISK_BYTES_PER_SECOND = 2e9;
+  private static final double NETWORK_BYTES_PER_SECOND = 100e6;
 
   private final ReadPacer pacer = new ReadPacer(2);
   private long nowNanos;
@@ -75,6 +76,41 @@ class ReadPacerTest {
 
     assertThat(readForWindows(1, 0, 0.1))
         .isCloseTo(ReadPacer.MIN_BYTES_PER_SECOND, withPercentage(10));
+  }
+
+  /** A consumer has one Fetch in flight, so nothing is read while its response travels. */
+  @Test
+  void shouldLeaveMostOfNetworkRateToReaderThatAlternatesWithTransfers() {
+    assertThat(fetchForWindows(100, 0.7)).isGreaterThan(0.75 * NETWORK_BYTES_PER_SECOND);
+  }
+
+  @Test
+  void shouldSlowAlternatingReaderWithinThreeSlowWindows() {
+    double fastBytesPerSecond = fetchForWindows(100, 0.7);
+
+    fetchForWindows(3, 3);
+
+    assertThat(fetchForWindows(1, 3)).isLessThan(fastBytesPerSecond / 2);
+  }
+
+  /** Reads and transfers responses in turn, and returns the rate of the last window. */
+  private double fetchForWindows(int windowCount, double latencyRatio) {
+    int responseBytes = 8 << 20;
+    double bytesPerSecond = 0;
+    for (int window = 0; window < windowCount; window++) {
+      long startNanos = nowNanos;
+      long byteCount = 0;
+      for (; nowNanos < startNanos + WINDOW_NANOS; byteCount += responseBytes) {
+        for (int read = 0; read < responseBytes / READ_BYTES; read++) {
+          nowNanos += pacer.recordRead(nowNanos, READ_BYTES).toNanos();
+        }
+        nowNanos += (long) (responseBytes * 1e9 / NETWORK_BYTES_PER_SECOND);
+      }
+      double seconds = (nowNanos - startNanos) / 1e9;
+      pacer.adjustRate(seconds, 0, latencyRatio);
+      bytesPerSecond = byteCount / seconds;
+    }
+    return bytesPerSecond;
   }
 
   /** Reads as fast as the pacer and the disk allow, and returns the rate of the last window. */
