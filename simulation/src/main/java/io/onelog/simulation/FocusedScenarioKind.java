@@ -31,6 +31,7 @@ record FocusedScenarioKind(
           new FocusedScenarioKind(ClusterShape::drawShape, LostTimelineScenario::new),
           new FocusedScenarioKind(ClusterShape::drawShape, SparkplugOrderScenario::new),
           new FocusedScenarioKind(ClusterShape::drawShape, GrowthScenario::new),
+          new FocusedScenarioKind(TransactionLossScenario::drawShape, TransactionLossScenario::new),
           new FocusedScenarioKind(
               _ -> ClusterShape.createFixedShape().withObjectStore(), StreamRestoreScenario::new));
 

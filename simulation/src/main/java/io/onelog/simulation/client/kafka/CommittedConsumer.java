@@ -6,31 +6,14 @@ import io.onelog.simulation.client.ClientContext;
 import io.onelog.simulation.cluster.Draws;
 import io.onelog.simulation.history.TransactionEvent;
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.PriorityQueue;
-import java.util.Queue;
-import java.util.Set;
-import java.util.TreeMap;
-import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
-import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.ControlRecordType;
-import org.apache.kafka.common.record.internal.EndTransactionMarker;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.Record;
-import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Follows one partition with {@code read_committed}, filters aborted batches as the Java consumer
- * does, and sometimes starts again at an earlier offset.
+ * Follows one partition with {@code read_committed}, and sometimes starts again at an earlier
+ * offset.
  */
 public final class CommittedConsumer implements Client {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
@@ -91,23 +74,10 @@ public final class CommittedConsumer implements Client {
       shouldRewind = false;
       position = context.getRandom().nextLong(position + 1);
     }
-    var query =
-        new FetchRequestData.FetchPartition()
-            .setPartition(partition.partition())
-            .setFetchOffset(position)
-            .setPartitionMaxBytes(maxBytes);
     brokers.sendRequest(
         preferredNodeId == ShardInfo.NO_NODE ? leader.nodeId() : preferredNodeId,
-        new FetchRequestData()
-            .setIsolationLevel(IsolationLevel.READ_COMMITTED.id())
-            .setRackId(context.location().getClientRack())
-            .setMaxWaitMs(500)
-            .setMinBytes(1)
-            .setTopics(
-                List.of(
-                    new FetchRequestData.FetchTopic()
-                        .setTopic(partition.topic())
-                        .setPartitions(List.of(query)))),
+        TransactionRequests.createFetch(partition, position, maxBytes)
+            .setRackId(context.location().getClientRack()),
         12,
         FetchResponseData.class,
         response -> handleResult(response.responses().getFirst().partitions().getFirst()),
@@ -134,37 +104,18 @@ public final class CommittedConsumer implements Client {
   }
 
   private void consumeRecords(FetchResponseData.PartitionData result) {
-    Queue<AbortedTransaction> listed =
-        new PriorityQueue<>(Comparator.comparingLong(AbortedTransaction::firstOffset));
-    listed.addAll(result.abortedTransactions());
-    Set<Long> abortedProducerIds = new HashSet<>();
-    Map<Long, String> values = new TreeMap<>();
-    long startOffset = position;
-    for (RecordBatch batch : ((MemoryRecords) result.records()).batches()) {
-      batch.ensureValid();
-      while (!listed.isEmpty() && listed.element().firstOffset() <= batch.lastOffset()) {
-        abortedProducerIds.add(listed.remove().producerId());
-      }
-      for (Record record : batch) {
-        if (batch.isControlBatch()) {
-          EndTransactionMarker marker = EndTransactionMarker.deserialize(record);
-          if (marker.controlType() == ControlRecordType.ABORT) {
-            abortedProducerIds.remove(batch.producerId());
-          }
-          if (marker.coordinatorEpoch() < 0) {
-            context.recordEvent(
-                new TransactionEvent.OrphanAborted(partition.partition(), record.offset()));
-          }
-        } else if (record.offset() >= startOffset
-            && !(batch.isTransactional() && abortedProducerIds.contains(batch.producerId()))) {
-          values.put(record.offset(), Utils.utf8(record.value()));
-        }
-      }
-      position = Math.max(position, batch.nextOffset());
+    CommittedPage page = CommittedPage.filterRecords(result, position);
+    for (long offset : page.orphanMarkerOffsets()) {
+      context.recordEvent(new TransactionEvent.OrphanAborted(partition.partition(), offset));
     }
     context.recordEvent(
         new TransactionEvent.RangeRead(
-            context.name(), partition.partition(), startOffset, position, values));
+            context.name(),
+            partition.partition(),
+            position,
+            page.nextOffset(),
+            page.valuesByOffset()));
+    position = page.nextOffset();
   }
 
   private void retryFetch() {

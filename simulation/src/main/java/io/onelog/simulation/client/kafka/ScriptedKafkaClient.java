@@ -25,6 +25,8 @@ import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.CreatePartitionsResponseData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
@@ -123,6 +125,19 @@ public final class ScriptedKafkaClient {
     request.topics().add(topic);
     CreateTopicsResponseData response = callController(request, 7);
     assertSuccess(response.topics().iterator().next().errorCode());
+  }
+
+  public void addPartitions(String name, int partitionCount) {
+    var request = new CreatePartitionsRequestData().setTimeoutMs(TIMEOUT_MS);
+    request
+        .topics()
+        .add(
+            new CreatePartitionsRequestData.CreatePartitionsTopic()
+                .setName(name)
+                .setCount(partitionCount)
+                .setAssignments(null));
+    CreatePartitionsResponseData response = callController(request, 3);
+    assertSuccess(response.results().getFirst().errorCode());
   }
 
   public void deleteTopic(String name) {
@@ -397,7 +412,7 @@ public final class ScriptedKafkaClient {
     return brokerIds.contains(controllerId) ? controllerId : brokerIds.getFirst();
   }
 
-  private <T extends ApiMessage> T call(int nodeId, ApiMessage request, int version) {
+  <T extends ApiMessage> T call(int nodeId, ApiMessage request, int version) {
     return this.<T>tryCall(nodeId, request, version).orElseThrow();
   }
 
@@ -416,7 +431,7 @@ public final class ScriptedKafkaClient {
     return outcomes.getFirst();
   }
 
-  private static void assertSuccess(short errorCode) {
+  static void assertSuccess(short errorCode) {
     if (errorCode != Errors.NONE.code()) {
       throw new Violation("protocol", "a scripted request got " + Errors.forCode(errorCode));
     }

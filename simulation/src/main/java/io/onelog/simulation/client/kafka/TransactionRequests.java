@@ -4,11 +4,13 @@ import io.onelog.simulation.history.TransactionEvent;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.EndTxnRequestData;
+import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -92,5 +94,22 @@ final class TransactionRequests {
         .setProducerId(producer.producerId())
         .setProducerEpoch(producer.epoch())
         .setCommitted(isCommit);
+  }
+
+  static FetchRequestData createFetch(TopicPartition partition, long offset, int maxBytes) {
+    var query =
+        new FetchRequestData.FetchPartition()
+            .setPartition(partition.partition())
+            .setFetchOffset(offset)
+            .setPartitionMaxBytes(maxBytes);
+    return new FetchRequestData()
+        .setIsolationLevel(IsolationLevel.READ_COMMITTED.id())
+        .setMaxWaitMs(500)
+        .setMinBytes(1)
+        .setTopics(
+            List.of(
+                new FetchRequestData.FetchTopic()
+                    .setTopic(partition.topic())
+                    .setPartitions(List.of(query))));
   }
 }

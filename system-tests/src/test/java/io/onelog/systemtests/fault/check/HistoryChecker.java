@@ -27,6 +27,7 @@ public final class HistoryChecker {
             new StoppedGroupChecker(violations)::checkEntry,
             new ConnectionOrderChecker(violations)::checkEntry,
             new CredentialChecker(violations)::checkEntry,
+            new TransactionChecker(entries, violations)::checkEntry,
             new EventChecker(entries, log, violations)::checkEntry,
             new AvailabilityChecker(violations)::checkEntry);
     checkers.forEach(entries::forEach);

@@ -60,6 +60,11 @@ class HistoryCheckerTest {
               new Connected(DEVICE, 0, false),
               new Subscribed(DEVICE, COMMAND_0.series()),
               new Assigned("a", GROUP),
+              new Event.CommitRequested("t0", 1),
+              new Event.TransactionCommitted("t0"),
+              new Event.CommitRequested("t1", 2),
+              new Event.TransactionRead(Event.FINAL_READER, "t0", 0),
+              new Event.StableScanEnded(Event.FINAL_READER, COMMANDS, 2, 2),
               new Sent(READING_0, false),
               new Sent(READING_1, false),
               new Sent(COMMAND_0, false),
@@ -226,6 +231,14 @@ class HistoryCheckerTest {
           insertBefore(new LoadStopped(), new LoginAnswered(DEVICE, 2, 0, true));
       case P6_CONNECTION_GETS_NO_DUPLICATE ->
           insertBefore(new FaultEnded(), new Delivered(DEVICE, COMMAND_1, 1));
+      case TRANSACTIONS_ONLY_COMMITTED_RECORDS_ARE_READ ->
+          events.add(new Event.TransactionRead("live", "t2", 0));
+      case TRANSACTIONS_ARE_READ_WHOLE_AND_ONCE ->
+          events.add(new Event.TransactionRead(Event.FINAL_READER, "t1", 1));
+      case TRANSACTIONS_ACKNOWLEDGED_COMMIT_IS_READ ->
+          events.add(new Event.TransactionCommitted("t1"));
+      case TRANSACTIONS_END ->
+          events.add(new Event.StableScanEnded(Event.FINAL_READER, READINGS, 1, 2));
       case EVENTS_OUTCOMES_MATCH_DELIVERIES ->
           events.add(new OutcomeRead(DEVICE, "delivered", COMMANDS, 1));
       case EVENTS_PRESENCE_MATCHES_CONNECTIONS ->

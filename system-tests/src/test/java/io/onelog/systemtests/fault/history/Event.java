@@ -114,6 +114,22 @@ public sealed interface Event {
   /** The cluster did not make progress or recover within the timeout, or a node exited. */
   record Stalled(String description) implements Event {}
 
+  /** A producer is about to commit {@code transaction}. Its records are numbered from 0. */
+  record CommitRequested(String transaction, int recordCount) implements Event {}
+
+  /** The transactional producer has failed, and starts again. */
+  record TransactionFailed(String description) implements Event {}
+
+  /** The commit of {@code transaction} is acknowledged. */
+  record TransactionCommitted(String transaction) implements Event {}
+
+  /** A {@code read_committed} consumer has received a record of {@code transaction}. */
+  record TransactionRead(String reader, String transaction, int recordIndex) implements Event {}
+
+  /** {@code reader} has read a shard of transactions up to its last stable offset. */
+  record StableScanEnded(String reader, TopicPartition shard, long position, long highWatermark)
+      implements Event {}
+
   /** The writers have stopped. Everything acknowledged so far must reach every reader. */
   record LoadStopped() implements Event {}
 }

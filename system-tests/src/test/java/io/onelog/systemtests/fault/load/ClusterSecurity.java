@@ -61,6 +61,9 @@ public final class ClusterSecurity {
             "read stream *",
             "write stream " + Load.COMMANDS,
             "manage stream " + AbandoningProbe.STREAM,
+            "write transaction *",
+            "write stream " + TransactionProbe.STREAM,
+            "manage stream " + TransactionProbe.STREAM,
             "write stream " + StoppedGroupProbe.STREAM,
             "manage stream " + StoppedGroupProbe.STREAM)) {
       String[] words = rule.split(" ", -1);

@@ -33,6 +33,22 @@ record KafkaSettings(String bootstrapServers, ClusterSecurity security, ClientTi
         new ByteArraySerializer());
   }
 
+  /**
+   * Creates a producer whose every call ends within about {@code timeout}, like its transactions.
+   */
+  KafkaProducer<String, byte[]> createTransactionalProducer(
+      String transactionalId, Duration timeout) {
+    Map<String, Object> properties =
+        createProperties(
+            "PLAIN",
+            Map.of("transactional.id", transactionalId, "max.block.ms", timeout.toMillis()));
+    int timeoutMs = (int) timeout.toMillis();
+    properties.put("transaction.timeout.ms", timeoutMs);
+    properties.put("delivery.timeout.ms", timeoutMs);
+    properties.put("request.timeout.ms", (int) REQUEST_TIMEOUT.toMillis());
+    return new KafkaProducer<>(properties, new StringSerializer(), new ByteArraySerializer());
+  }
+
   /** Creates a consumer that throws where another would reset its position. */
   KafkaConsumer<String, byte[]> createConsumer(Map<String, Object> overrides) {
     Map<String, Object> properties =

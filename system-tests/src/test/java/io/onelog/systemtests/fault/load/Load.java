@@ -42,8 +42,9 @@ import org.apache.kafka.common.TopicPartition;
 /**
  * The clients of a fault test: devices, an idempotent producer of their commands, a consumer group
  * with fixed members, a group whose member keeps restarting, a {@link StoppedGroupProbe}, an {@link
- * AbandoningProbe}, and queries for the latest and the committed offsets. A secured cluster also
- * gets a {@link CredentialProbe}. The streams must be empty at the start.
+ * AbandoningProbe}, a {@link TransactionProbe}, and queries for the latest and the committed
+ * offsets. A secured cluster also gets a {@link CredentialProbe}. The streams must be empty at the
+ * start.
  */
 public final class Load implements AutoCloseable {
   public static final String READINGS = "readings";
@@ -83,6 +84,7 @@ public final class Load implements AutoCloseable {
   private final List<Thread> threads = new ArrayList<>();
   private List<HostPort> gateways;
   private AbandoningProbe abandoningProbe;
+  private TransactionProbe transactionProbe;
   private int offsetQueryCount;
   private volatile boolean isWriting = true;
   private volatile boolean isRunning = true;
@@ -113,6 +115,10 @@ public final class Load implements AutoCloseable {
     startLoop(QUERY_INTERVAL, stoppedGroup::runCycle, stoppedGroup::close);
     abandoningProbe = new AbandoningProbe(gateways, security, settings, history, seed);
     startLoop(READING_INTERVAL, abandoningProbe::runCycle, () -> {});
+    transactionProbe = new TransactionProbe(settings, history, seed);
+    startLoop(
+        COMMAND_INTERVAL, transactionProbe::runProducerCycle, transactionProbe::closeProducer);
+    startLoop(Duration.ZERO, transactionProbe::runConsumerCycle, transactionProbe::closeConsumer);
     Random random = new Random(seed);
     for (int index = 0; index < deviceCount; index++) {
       LoadDevice device =
@@ -157,6 +163,7 @@ public final class Load implements AutoCloseable {
 
   /** Stops the writers and waits until every reader has received what they sent. */
   public void drain() {
+    transactionProbe.awaitCommit();
     isWriting = false;
     history.record(new LoadStopped());
     progress.awaitObservers(0);
@@ -172,6 +179,9 @@ public final class Load implements AutoCloseable {
   /** Reads the streams from offset 0 to their current end. */
   public void scanLog(String reader) {
     abandoningProbe.scanLog(reader);
+    if (!isRunning) {
+      transactionProbe.scanLog(reader);
+    }
     try (KafkaConsumer<String, byte[]> consumer =
         settings.createConsumer(Map.of("max.poll.records", 100_000))) {
       consumer.assign(shards);

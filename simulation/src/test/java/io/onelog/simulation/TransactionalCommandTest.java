@@ -1,0 +1,137 @@
+package io.onelog.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.simulation.client.kafka.ScriptedKafkaClient;
+import io.onelog.simulation.client.kafka.ScriptedTransactions;
+import io.onelog.simulation.client.mqtt.ScriptedDevice;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What devices get from transactions, and when. */
+@Execution(ExecutionMode.CONCURRENT)
+class TransactionalCommandTest {
+  private static final String TOPIC = "orders";
+  private static final TopicPartition PARTITION = new TopicPartition(TOPIC, 0);
+  private static final Duration COMMAND_DEADLINE = Duration.ofMillis(200);
+
+  private final ScriptedScenario scenario = new ScriptedScenario();
+  private final ScriptedTransactions producer =
+      new ScriptedTransactions(scenario.cluster, scenario.kafka, PARTITION, "dispatcher");
+
+  @BeforeEach
+  void createTopic() {
+    scenario.kafka.createTopic(TOPIC, 0, Map.of("mqtt.topic.template", "orders/{key}"));
+    scenario.simulation.recover();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void shouldHoldBackOnlyMatchingSubscriberAndKeepItsOrder(boolean isCommit) {
+    ScriptedDevice matching = subscribeDevice("a", "orders/a");
+    ScriptedDevice other = subscribeDevice("b", "orders/b");
+    appendCommand("a", "before");
+    producer.appendRecord("a", "transactional");
+    appendCommand("a", "after");
+    appendCommand("b", "unrelated");
+    scenario.simulator.runFor(COMMAND_DEADLINE);
+    assertThat(other.getPayloads()).containsExactly("unrelated");
+
+    ScriptedDevice late = subscribeDevice("c", "orders/+");
+    appendCommand("c", "late");
+    assertThat(scenario.collectPayloads(late)).containsExactly("late");
+    assertThat(matching.getPayloads()).containsExactly("before");
+
+    producer.endTransaction(isCommit);
+    scenario.simulator.runFor(COMMAND_DEADLINE);
+    assertThat(matching.getPayloads())
+        .isEqualTo(
+            isCommit ? List.of("before", "transactional", "after") : List.of("before", "after"));
+  }
+
+  @Test
+  void shouldBroadcastOnlyCommittedRecordsToConnectedAndOfflineDevices() {
+    List<ScriptedDevice> devices =
+        IntStream.range(0, 24)
+            .mapToObj(index -> subscribeDevice("d" + index, "orders/all"))
+            .toList();
+    devices.subList(0, 4).forEach(device -> device.disconnect(false));
+
+    writeAbortedAndCommitted("all");
+
+    for (int index = 0; index < devices.size(); index++) {
+      ScriptedDevice device =
+          index < 4
+              ? scenario.resumeSession(ScriptedScenario.GATEWAY_ID, "d" + index)
+              : devices.get(index);
+      scenario.simulator.runFor(COMMAND_DEADLINE);
+      assertThat(device.getPayloads()).as("device %d", index).containsExactly("committed");
+    }
+  }
+
+  @Test
+  void shouldGiveSharedSubscriptionOnlyCommittedRecords() {
+    ScriptedDevice first = subscribeDevice("first", "$share/workers/orders/+");
+    ScriptedDevice second = subscribeDevice("second", "$share/workers/orders/+");
+
+    writeAbortedAndCommitted("job");
+
+    assertThat(
+            Stream.of(first, second).flatMap(device -> scenario.collectPayloads(device).stream()))
+        .containsExactly("committed");
+  }
+
+  @Test
+  void shouldKeepOpenTransactionInParentWhenStreamGrows() {
+    ScriptedKafkaClient kafka = scenario.kafka;
+    kafka.createTopic("invoices", 0, Map.of());
+    scenario.simulation.recover();
+    ScriptedTransactions billing =
+        new ScriptedTransactions(
+            scenario.cluster, kafka, new TopicPartition("invoices", 0), "billing");
+    billing.appendRecord("a", "first");
+
+    kafka.addPartitions("invoices", 4);
+    scenario.simulation.recover();
+    billing.appendRecord("b", "second");
+    billing.endTransaction(true);
+    ScriptedTransactions child =
+        new ScriptedTransactions(
+            scenario.cluster, kafka, new TopicPartition("invoices", 3), "child");
+    long childOffset = child.appendRecord("c", "aborted");
+    child.endTransaction(false);
+    child.appendRecord("c", "third");
+    child.endTransaction(true);
+
+    assertThat(billing.readCommittedValues(0)).containsExactly("first", "second");
+    assertThat(child.readCommittedValues(childOffset)).containsExactly("third");
+  }
+
+  private void writeAbortedAndCommitted(String key) {
+    for (String value : List.of("aborted", "committed")) {
+      producer.appendRecord(key, value);
+      scenario.simulator.runFor(Duration.ofSeconds(2));
+      producer.endTransaction(value.equals("committed"));
+    }
+  }
+
+  private ScriptedDevice subscribeDevice(String clientId, String filter) {
+    ScriptedDevice device = scenario.resumeSession(ScriptedScenario.GATEWAY_ID, clientId);
+    assertThat(device.subscribe(filter)).isEqualTo(2);
+    return device;
+  }
+
+  private void appendCommand(String key, String value) {
+    scenario.kafka.appendRecord(PARTITION, scenario.kafka.createRecord(key, value));
+  }
+}
