@@ -279,8 +279,8 @@ final class TransactionChecker extends Checker {
         new Query.ReadRecords(
             stream.id(), Map.of(index, ReadPosition.ofOffset(offset)), null, null, 100, null),
         result -> {
-          if (result instanceof QueryResult.Records page
-              && page.nextOffsets().get(index) instanceof ReadPosition next) {
+          if (result instanceof QueryResult.Records page && page.nextOffsets().containsKey(index)) {
+            ReadPosition next = requireNonNull(page.nextOffsets().get(index));
             Map<Long, String> values = new TreeMap<>();
             page.records()
                 .forEach(

@@ -7,7 +7,7 @@ import java.util.Map;
  * run, and each of its records has that name, a slash and a number as its value.
  */
 public sealed interface TransactionEvent extends Event.Transactional {
-  String TOPIC = "orders";
+  String TOPIC = "transactional";
   int PARTITION_COUNT = 2;
 
   /** The key whose records a device gets. */

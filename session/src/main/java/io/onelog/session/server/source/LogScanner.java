@@ -260,9 +260,9 @@ final class LogScanner {
             readOffset,
             callback);
     for (long offset : selection.offsets()) {
-      if (offset < startOffset
-          && ShardTransactions.fromReplica(replica) instanceof ShardTransactions transactions
-          && transactions.mayBeUncommitted(offset)) {
+      ShardTransactions transactions =
+          offset < startOffset ? ShardTransactions.fromReplica(replica) : null;
+      if (transactions != null && transactions.mayBeUncommitted(offset)) {
         scan.messages.add(SourceMessage.ofUnknownOutcome(offset));
       }
     }
