@@ -52,6 +52,11 @@ final class OutputStaging {
     this.bufferAddress = Buffer.memoryAddress(buffer);
   }
 
+  /** Returns scratch space for one system call. */
+  IovArray getVector() {
+    return vector;
+  }
+
   /** Returns the room that is left, after flushing every connection if there is none. */
   int makeRoom() {
     if (!buffer.hasRemaining()) {

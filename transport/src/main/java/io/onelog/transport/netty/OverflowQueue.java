@@ -3,6 +3,7 @@ package io.onelog.transport.netty;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.unix.IovArray;
 import io.netty.channel.unix.Socket;
 import io.onelog.core.net.OutputBufferPool;
 import java.io.IOException;
@@ -65,18 +66,34 @@ final class OverflowQueue {
     capacity += chunk.bytes().capacity();
   }
 
-  /** Sends as much as the kernel takes. */
-  void send(Socket socket) throws IOException {
+  /** Sends as much as the kernel takes, with {@code vector} as scratch space. */
+  void send(Socket socket, IovArray vector) throws IOException {
     while (!chunks.isEmpty()) {
-      ByteBuf chunk = chunks.getFirst().bytes();
-      ByteBuffer bytes = chunk.nioBuffer();
-      int sentBytes = socket.send(bytes, bytes.position(), bytes.limit());
-      size -= sentBytes;
-      if (chunk.skipBytes(sentBytes).isReadable()) {
+      vector.clear();
+      for (Chunk chunk : chunks) {
+        ByteBuf bytes = chunk.bytes();
+        if (!vector.add(bytes, bytes.readerIndex(), bytes.readableBytes())) {
+          break;
+        }
+      }
+      long sentBytes = socket.writevAddresses(vector.memoryAddress(0), vector.count());
+      removeBytes(sentBytes);
+      if (sentBytes < vector.size()) {
         return;
       }
-      capacity -= chunk.capacity();
-      chunks.removeFirst().release();
+    }
+  }
+
+  private void removeBytes(long byteCount) {
+    size -= byteCount;
+    for (long remainingBytes = byteCount; remainingBytes > 0; ) {
+      ByteBuf chunk = chunks.getFirst().bytes();
+      int length = (int) Math.min(remainingBytes, chunk.readableBytes());
+      remainingBytes -= length;
+      if (!chunk.skipBytes(length).isReadable()) {
+        capacity -= chunk.capacity();
+        chunks.removeFirst().release();
+      }
     }
   }
 

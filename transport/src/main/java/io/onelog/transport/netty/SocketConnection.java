@@ -117,7 +117,14 @@ final class SocketConnection extends SocketHandle implements Connection {
     } else {
       overflow = new OverflowQueue();
       overflow.appendLease(lease);
-      trySendOverflow(overflow);
+      // The rest of the response joins the queue first, and all of it takes one system call.
+      loop.execute(this::sendTransferredBytes);
+    }
+  }
+
+  private void sendTransferredBytes() {
+    if (overflow != null) {
+      sendOverflow(overflow);
       updateInterest();
     }
   }
@@ -271,7 +278,7 @@ final class SocketConnection extends SocketHandle implements Connection {
   /** Returns whether {@code queue} has been sent or discarded. It calls no handler. */
   private boolean trySendOverflow(OverflowQueue queue) {
     try {
-      queue.send(socket);
+      queue.send(socket, staging.getVector());
     } catch (IOException | NotYetConnectedException _) {
       failOutput();
     }
