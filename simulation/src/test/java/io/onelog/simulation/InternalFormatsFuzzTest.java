@@ -24,6 +24,7 @@ import io.onelog.replication.protocol.EntryCheckRequest;
 import io.onelog.replication.protocol.EntryCheckResponse;
 import io.onelog.replication.protocol.RepairRequest;
 import io.onelog.replication.protocol.RepairResponse;
+import io.onelog.replication.protocol.RoleQuery;
 import io.onelog.replication.protocol.SnapshotChunk;
 import io.onelog.session.protocol.ChannelHeartbeat;
 import io.onelog.session.protocol.GatewayFrame;
@@ -94,6 +95,8 @@ class InternalFormatsFuzzTest {
             AppendFrame.class,
             EntryCheckRequest.class,
             EntryCheckResponse.class,
+            RoleQuery.class,
+            RoleQuery.Reply.class,
             RepairRequest.class,
             RepairResponse.class,
             SnapshotChunk.class,

@@ -8,6 +8,7 @@ import io.onelog.core.LoopCounter;
 import io.onelog.core.ShardId;
 import io.onelog.core.Stage;
 import io.onelog.core.StageSampler;
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.VersionGate;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.ClusterMetadata;
@@ -53,6 +54,7 @@ public final class ReplicationContext {
   private @Nullable RemoteStore remoteStore;
   private long tickNanos;
   private long linkStateVersion;
+  private long roleVersion = 1;
   private boolean isStopping;
 
   public ReplicationContext(
@@ -181,6 +183,16 @@ public final class ReplicationContext {
 
   public void advanceLinkStateVersion() {
     linkStateVersion++;
+  }
+
+  /** See {@link io.onelog.replication.protocol.AckFrame#roleVersion}. */
+  public long getRoleVersion() {
+    return versionGate.isActive(ClusterVersion.V3) ? roleVersion : 0;
+  }
+
+  /** Must precede a replica's vote or damage report, if it has followed a leader. */
+  public void advanceRoleVersion() {
+    roleVersion++;
   }
 
   public void advanceTick() {

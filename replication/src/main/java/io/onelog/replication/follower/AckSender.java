@@ -20,6 +20,7 @@ public final class AckSender {
     final int nodeId;
     final List<Ack> acks = new ArrayList<>();
     WriteCapacity reportedCapacity = WriteCapacity.NORMAL;
+    long roleVersion;
     long reportedWritableBytes;
     boolean hasDeclinedLeadership;
     int reportedDisconnectedNodeCount;
@@ -39,7 +40,11 @@ public final class AckSender {
   }
 
   public void enqueueAck(int leaderId, Ack ack) {
-    getOutbox(leaderId).acks.add(ack);
+    Outbox outbox = getOutbox(leaderId);
+    if (outbox.acks.isEmpty()) {
+      outbox.roleVersion = context.getRoleVersion();
+    }
+    outbox.acks.add(ack);
     scheduleFlush();
   }
 
@@ -73,7 +78,8 @@ public final class AckSender {
                 writableBytes,
                 declinesLeadership,
                 disconnectedNodeCount,
-                outbox.acks));
+                outbox.acks,
+                outbox.roleVersion));
         outbox.acks.clear();
       }
     }

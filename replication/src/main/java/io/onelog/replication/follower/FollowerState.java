@@ -144,6 +144,7 @@ public final class FollowerState {
 
   /** Ends the epoch. Nothing is acknowledged afterwards, which makes a later vote final. */
   public void close() {
+    context.advanceRoleVersion();
     closed = true;
   }
 

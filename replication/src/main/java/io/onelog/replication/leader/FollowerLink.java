@@ -6,6 +6,7 @@ import io.onelog.replication.context.ReplicationEvent;
 import io.onelog.replication.log.EpochHistories;
 import io.onelog.replication.protocol.Ack;
 import io.onelog.replication.protocol.Append;
+import io.onelog.replication.protocol.RoleQuery;
 import io.onelog.replication.protocol.SnapshotChunk.LogOrigin;
 import io.onelog.storage.Entry;
 import io.onelog.storage.ShardLog;
@@ -55,6 +56,10 @@ final class FollowerLink {
   private long minimumRound;
   private long sentRound;
   private long confirmedRound;
+
+  /** The {@link PeerChannel#getRoleVersion} that came with the last acknowledgment. */
+  private long roleVersion;
+
   private long sentCommitIndex;
   private long waitingSinceNanos;
   private long unresponsiveSinceNanos;
@@ -225,6 +230,38 @@ final class FollowerLink {
     channel.requestSend();
   }
 
+  /** Asks the follower to confirm {@code round}. An idle one needs no append of its own. */
+  void requestConfirmation(long round) {
+    if (mode == Mode.STREAMING
+        && !pending
+        && roleVersion != 0
+        && roleVersion == channel.getRoleVersion()) {
+      sentRound = round;
+      channel.queryRole(this, round);
+    } else {
+      requestAppend();
+    }
+  }
+
+  /** {@code reply} answers a query that was sent after the start of {@code round}. */
+  void onRoleReply(long round, RoleQuery.Reply reply) {
+    if (mode != Mode.STREAMING || round <= confirmedRound) {
+      return;
+    }
+    if (round >= minimumRound
+        && reply.incarnation() == incarnation
+        && reply.roleVersion() == roleVersion) {
+      confirmedRound = round;
+      if (durableIndex == nextIndex - 1) {
+        waitingSinceNanos = context.getTickNanos();
+      }
+      leaderState.completeConfirmations();
+    } else {
+      sentRound = confirmedRound;
+      requestAppend();
+    }
+  }
+
   void onAck(Ack ack, long senderIncarnation) {
     if (senderIncarnation != incarnation) {
       observeIncarnation(senderIncarnation);
@@ -237,6 +274,7 @@ final class FollowerLink {
     probingSlowly = false;
     waitingSinceNanos = context.getTickNanos();
     confirmedRound = Math.max(confirmedRound, ack.round());
+    roleVersion = channel.getRoleVersion();
     switch (ack.status()) {
       case MATCHED -> onMatched(ack.index(), ack.detail());
       case MISMATCHED -> onMismatched(ack.index(), (int) ack.detail());

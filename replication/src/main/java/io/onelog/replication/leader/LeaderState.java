@@ -254,7 +254,7 @@ public final class LeaderState {
     confirmations.addWaiter(beginRound(), context.getTickNanos(), callback);
     for (FollowerLink link : links) {
       if (link.isResponsive()) {
-        link.requestAppend();
+        link.requestConfirmation(round);
       }
     }
   }
@@ -336,9 +336,7 @@ public final class LeaderState {
     if (uncommittedBytes > 0) {
       commitQuorumIndex();
     }
-    if (!confirmations.isEmpty()) {
-      confirmations.completeUpTo(inSyncSet.findQuorumValue(round, FollowerLink::getConfirmedRound));
-    }
+    completeConfirmations();
     if (leaderTransfer.isHandingOver()) {
       flushStateMachine();
       leaderTransfer.onProgress();
@@ -346,6 +344,12 @@ public final class LeaderState {
     if (writeRefused && isWritable()) {
       writeRefused = false;
       stateMachine.onWritable();
+    }
+  }
+
+  void completeConfirmations() {
+    if (!confirmations.isEmpty()) {
+      confirmations.completeUpTo(inSyncSet.findQuorumValue(round, FollowerLink::getConfirmedRound));
     }
   }
 

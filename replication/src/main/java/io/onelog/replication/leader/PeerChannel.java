@@ -7,6 +7,7 @@ import io.onelog.replication.context.TransferSlots;
 import io.onelog.replication.protocol.AckFrame;
 import io.onelog.replication.protocol.Append;
 import io.onelog.replication.protocol.AppendFrame;
+import io.onelog.replication.protocol.RoleQuery;
 import io.onelog.storage.WriteCapacity;
 import io.onelog.transport.Lane;
 import java.nio.ByteBuffer;
@@ -26,6 +27,8 @@ public final class PeerChannel {
   private final Queue<FollowerLink> pendingLinks = new ArrayDeque<>();
   private final TransferSlots transferSlots;
   private final int windowBytes;
+  private final RoleQueries roleQueries;
+  private long roleVersion;
   private long inFlightBytes;
   private WriteCapacity writeCapacity = WriteCapacity.NORMAL;
   private long writableBytes;
@@ -37,6 +40,7 @@ public final class PeerChannel {
     this.context = context;
     this.nodeId = nodeId;
     this.frame = frame;
+    this.roleQueries = new RoleQueries(context, nodeId);
     this.sendRequester = sendRequester;
     this.transferSlots = context.getSharedState().getTransferSlots(nodeId);
     this.windowBytes = Math.ceilDiv(context.getLimits().peerWindowBytes(), context.getLoopCount());
@@ -44,6 +48,7 @@ public final class PeerChannel {
 
   /** Records what the node's latest acknowledgment frame said about its disk and its links. */
   public void setNodeState(AckFrame ackFrame) {
+    roleVersion = ackFrame.roleVersion();
     writableBytes = ackFrame.writableBytes();
     declinesLeadership = ackFrame.declinesLeadership();
     disconnectedNodeCount = ackFrame.disconnectedNodeCount();
@@ -51,6 +56,21 @@ public final class PeerChannel {
       writeCapacity = ackFrame.writeCapacity();
       context.advanceLinkStateVersion();
     }
+  }
+
+  public void onRoleReply(RoleQuery.Reply reply) {
+    roleQueries.onReply(reply);
+  }
+
+  /** Returns the {@link AckFrame#roleVersion} of the latest frame. */
+  long getRoleVersion() {
+    return roleVersion;
+  }
+
+  /** Requests a round that sends a {@link RoleQuery} on behalf of {@code link}. */
+  void queryRole(FollowerLink link, long round) {
+    roleQueries.addWaiter(link, round);
+    requestSend();
   }
 
   WriteCapacity getWriteCapacity() {
@@ -101,6 +121,7 @@ public final class PeerChannel {
 
   /** Visits each pending link once. A link that has more to send queues itself again. */
   void sendFrames(long roundTime, boolean isPaced) {
+    roleQueries.sendQueryIfDue();
     frame.clear();
     for (int remaining = pendingLinks.size(); remaining > 0; remaining--) {
       pendingLinks.remove().writeAppend(frame);

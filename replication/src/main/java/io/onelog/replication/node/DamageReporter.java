@@ -53,6 +53,7 @@ final class DamageReporter {
       return;
     }
     submitting = true;
+    context.advanceRoleVersion();
     context
         .getMetadataClient()
         .submit(

@@ -15,6 +15,7 @@ import io.onelog.replication.protocol.EntryCheckRequest;
 import io.onelog.replication.protocol.EntryCheckResponse;
 import io.onelog.replication.protocol.RepairRequest;
 import io.onelog.replication.protocol.RepairResponse;
+import io.onelog.replication.protocol.RoleQuery;
 import io.onelog.replication.protocol.SnapshotChunk;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Lane;
@@ -50,6 +51,10 @@ final class MessageRouter implements PeerListener {
     messenger.addListener(this);
     messenger.register(AppendFrame.class, this::onAppendFrame);
     messenger.register(AckFrame.class, this::onAckFrame);
+    messenger.register(RoleQuery.class, this::onRoleQuery);
+    messenger.register(
+        RoleQuery.Reply.class,
+        (sender, reply) -> groupCommit.getChannel(sender.nodeId()).onRoleReply(reply));
     messenger.register(EntryCheckRequest.class, this::onEntryCheckRequest);
     messenger.register(
         SnapshotChunk.class,
@@ -132,6 +137,18 @@ final class MessageRouter implements PeerListener {
       if (replica != null) {
         replica.getRole().onAck(sender.nodeId(), frame.incarnation(), ack);
       }
+    }
+  }
+
+  /** A node that has yet to learn the cluster version has no replica that could confirm. */
+  private void onRoleQuery(Endpoint sender, RoleQuery query) {
+    long roleVersion = context.getRoleVersion();
+    if (roleVersion != 0) {
+      context.send(
+          sender.nodeId(),
+          Lane.LIVE,
+          new RoleQuery.Reply(
+              query.queryId(), context.getMetadataClient().getIncarnation(), roleVersion));
     }
   }
 

@@ -1,5 +1,7 @@
 package io.onelog.replication.protocol;
 
+import io.onelog.core.codec.ClusterVersion;
+import io.onelog.core.codec.Since;
 import io.onelog.core.codec.TypeId;
 import io.onelog.storage.WriteCapacity;
 import io.onelog.transport.Message;
@@ -15,6 +17,8 @@ import java.util.List;
  *     or replaying logs, so that it could not serve as a leader
  * @param disconnectedNodeCount the live gateways and storage nodes that the sender is not connected
  *     to
+ * @param roleVersion rises whenever a replica of the sender's loop stops following its leader. It
+ *     was read before any of {@code acks} was created, and is 0 if it is unknown.
  */
 @TypeId(201)
 public record AckFrame(
@@ -23,5 +27,6 @@ public record AckFrame(
     long writableBytes,
     boolean declinesLeadership,
     int disconnectedNodeCount,
-    List<Ack> acks)
+    List<Ack> acks,
+    @Since(ClusterVersion.V3) long roleVersion)
     implements Message {}
