@@ -197,7 +197,12 @@ public final class SimulatedCluster {
         continue;
       }
       if (node.isStopping() || !node.isReady()) {
-        return "node " + node.getId() + " is not ready; " + describeShards();
+        return "node "
+            + node.getId()
+            + " is not ready ("
+            + node.describeReadiness()
+            + "); "
+            + describeShards();
       }
       ClusterMetadata metadata = node.getMetadata();
       List<ShardId> lagging = new ArrayList<>();

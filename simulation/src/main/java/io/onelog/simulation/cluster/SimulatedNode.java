@@ -177,6 +177,19 @@ public final class SimulatedNode {
         && running.selectUnavailableShards(this::isAvailableForWrites).isEmpty();
   }
 
+  /** Explains why {@link #isReady} is false. */
+  String describeReadiness() {
+    Node running = getNode();
+    return running == null
+        ? "not running"
+        : "hasCurrentMetadata=%s, unavailableShards=%s"
+            .formatted(
+                running.hasCurrentMetadata(),
+                running.selectUnavailableShards(this::isAvailableForWrites).stream()
+                    .map(shardId -> shardId + "=" + getMetadata().getShard(shardId))
+                    .toList());
+  }
+
   private boolean isAvailableForWrites(ShardId shardId) {
     Replica replica = getReplica(shardId);
     return replica != null && replica.isAvailableForWrites();
