@@ -15,10 +15,12 @@ import io.onelog.mqtt.codec.ReasonCode;
 import io.onelog.session.SessionHandle;
 import io.onelog.session.SessionInfo;
 import io.onelog.session.protocol.ClientKeys;
+import io.onelog.stream.client.MoveVerdict;
 import io.onelog.stream.client.PublishListener;
 import io.onelog.stream.client.PublishOutcome;
 import io.onelog.stream.mapping.MessageFingerprint;
 import io.onelog.stream.mapping.Publication;
+import io.onelog.stream.record.Slice;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -326,8 +328,21 @@ final class InboundPublisher implements PublishListener {
   }
 
   @Override
-  public boolean acceptMove(int packetId, ShardId shard) {
-    return getOrCreateQos2().movePacketId(packetId, shard);
+  public MoveVerdict decideMove(ShardId shard, int packetId, @Nullable Slice topic) {
+    if (topic != null && !connection.canPublish(shard.streamId(), topic)) {
+      return MoveVerdict.REFUSE;
+    }
+    if (packetId == NO_PACKET_ID) {
+      return MoveVerdict.FOLLOW;
+    }
+    if (getOrCreateQos2().isShardUsed(shard)) {
+      return getOrCreateQos2().movePacketId(packetId);
+    }
+    if (connection.isClosed() || isDisplaced()) {
+      return MoveVerdict.REFUSE;
+    }
+    getOrCreateQos2().openShardForMove(session, shard);
+    return MoveVerdict.WAIT;
   }
 
   private Publication decodePublication(ByteBuffer packet, int packetBytes) {
@@ -361,7 +376,7 @@ final class InboundPublisher implements PublishListener {
       if (PublishWindow.countSlots(qos, packetBytes) == 0) {
         return WaitReason.NONE;
       }
-      window = new PublishWindow(context, connection, this::completeQos0Publish);
+      window = new PublishWindow(context, connection, this, this::completeQos0Publish);
     }
     if (!window.checkOrAwaitSlots(qos, packetBytes)) {
       return WaitReason.PUBLISH_WINDOW;

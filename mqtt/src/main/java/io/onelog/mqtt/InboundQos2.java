@@ -1,6 +1,8 @@
 package io.onelog.mqtt;
 
 import io.onelog.core.ShardId;
+import io.onelog.session.SessionHandle;
+import io.onelog.stream.client.MoveVerdict;
 import io.onelog.stream.client.PublishListener;
 import io.onelog.stream.client.PublishOutcome;
 import io.onelog.stream.mapping.Publication;
@@ -43,6 +45,7 @@ final class InboundQos2 extends HeldPacketIds {
   private @Nullable ResendProbe resendProbe;
 
   private int moveCount;
+  private @Nullable ShardId moveTarget;
 
   InboundQos2(
       MqttConnection connection,
@@ -67,7 +70,9 @@ final class InboundQos2 extends HeldPacketIds {
   }
 
   void addUsedShard(ShardId shard) {
-    usedShards = addShard(usedShards, shard);
+    if (Arrays.binarySearch(usedShards, shard) < 0) {
+      usedShards = addShard(usedShards, shard);
+    }
     connection.resume(WaitReason.SHARD_OPENING);
   }
 
@@ -124,15 +129,23 @@ final class InboundQos2 extends HeldPacketIds {
         packetId, isShardUncertain ? ANY_USED_SHARD : shard, publication.computeFingerprint());
   }
 
-  /** See {@link PublishListener#acceptMove}. */
-  boolean movePacketId(int packetId, ShardId shard) {
+  /** Opens {@code shard}, unless the last call has asked for that. */
+  void openShardForMove(SessionHandle session, ShardId shard) {
+    if (!shard.equals(moveTarget)) {
+      moveTarget = shard;
+      session.useShard(shard, () -> addUsedShard(shard));
+    }
+  }
+
+  /** Lets the publish with {@code packetId} follow its key to a used shard. */
+  MoveVerdict movePacketId(int packetId) {
     // A release that is queued behind the publish would not follow it.
-    if (findShard(packetId) == null || !isShardUsed(shard)) {
-      return false;
+    if (findShard(packetId) == null) {
+      return MoveVerdict.REFUSE;
     }
     putPacketId(packetId, ANY_USED_SHARD, getFingerprint(packetId));
     moveCount++;
-    return true;
+    return MoveVerdict.FOLLOW;
   }
 
   /**

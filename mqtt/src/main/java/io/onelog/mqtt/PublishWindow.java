@@ -1,8 +1,10 @@
 package io.onelog.mqtt;
 
 import io.onelog.core.ShardId;
+import io.onelog.stream.client.MoveVerdict;
 import io.onelog.stream.client.PublishListener;
 import io.onelog.stream.client.PublishOutcome;
+import io.onelog.stream.record.Slice;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -36,13 +38,32 @@ final class PublishWindow {
 
   private long pacingStartNanos;
 
+  /** Passes outcomes to {@code completion}, and leaves moves to {@code owner}. */
+  private record SlotListener(PublishListener owner, PublishListener completion)
+      implements PublishListener {
+    @Override
+    public void onComplete(int token, PublishOutcome outcome) {
+      completion.onComplete(token, outcome);
+    }
+
+    @Override
+    public MoveVerdict decideMove(ShardId shard, int packetId, @Nullable Slice topic) {
+      return owner.decideMove(shard, packetId, topic);
+    }
+  }
+
   PublishWindow(
-      GatewayContext context, PacketInput connection, Consumer<PublishOutcome> onQos0Outcome) {
+      GatewayContext context,
+      PacketInput connection,
+      PublishListener owner,
+      Consumer<PublishOutcome> onQos0Outcome) {
     this.qos0Listener =
-        (slotCount, outcome) -> {
-          onQos0Outcome.accept(outcome);
-          releaseSlots(slotCount);
-        };
+        new SlotListener(
+            owner,
+            (slotCount, outcome) -> {
+              onQos0Outcome.accept(outcome);
+              releaseSlots(slotCount);
+            });
     this.context = context;
     this.connection = connection;
     this.pacingStartNanos = context.loop.getMonotonicNanos();
@@ -118,18 +139,12 @@ final class PublishWindow {
     if (slotCount == 0) {
       return listener;
     }
-    return new PublishListener() {
-      @Override
-      public void onComplete(int token, PublishOutcome outcome) {
-        listener.onComplete(token, outcome);
-        releaseSlots(slotCount);
-      }
-
-      @Override
-      public boolean acceptMove(int packetId, ShardId shard) {
-        return listener.acceptMove(packetId, shard);
-      }
-    };
+    return new SlotListener(
+        listener,
+        (token, outcome) -> {
+          listener.onComplete(token, outcome);
+          releaseSlots(slotCount);
+        });
   }
 
   private void releaseSlots(int slotCount) {

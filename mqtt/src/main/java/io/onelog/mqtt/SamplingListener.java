@@ -1,8 +1,10 @@
 package io.onelog.mqtt;
 
 import io.onelog.core.ShardId;
+import io.onelog.stream.client.MoveVerdict;
 import io.onelog.stream.client.PublishListener;
 import io.onelog.stream.client.PublishOutcome;
+import io.onelog.stream.record.Slice;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +34,7 @@ record SamplingListener(
   }
 
   @Override
-  public boolean acceptMove(int packetId, ShardId shard) {
-    return delegate.acceptMove(packetId, shard);
+  public MoveVerdict decideMove(ShardId shard, int packetId, @Nullable Slice topic) {
+    return delegate.decideMove(shard, packetId, topic);
   }
 }

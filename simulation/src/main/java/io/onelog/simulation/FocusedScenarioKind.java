@@ -33,7 +33,8 @@ record FocusedScenarioKind(
           new FocusedScenarioKind(ClusterShape::drawShape, GrowthScenario::new),
           new FocusedScenarioKind(TransactionLossScenario::drawShape, TransactionLossScenario::new),
           new FocusedScenarioKind(
-              _ -> ClusterShape.createFixedShape().withObjectStore(), StreamRestoreScenario::new));
+              _ -> ClusterShape.createFixedShape().withObjectStore(), StreamRestoreScenario::new),
+          new FocusedScenarioKind(ClusterShape::drawShape, TopicTakeoverScenario::new));
 
   private static FocusedScenarioKind createSeparated(
       int storageCount, Function<Simulation, FocusedScenario> factory) {

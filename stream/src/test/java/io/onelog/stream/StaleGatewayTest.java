@@ -60,14 +60,16 @@ class StaleGatewayTest {
   }
 
   @Test
-  void shouldAcceptPublishThatWasInFlightDuringCreation() {
+  void shouldMovePublishThatWasInFlightDuringCreation() {
     Publication publication = resolveToCatchAll(BILLING_TOPIC);
-
-    cluster.metadata.executeCommand(SECOND_GATEWAY, CREATE_BILLING);
+    int streamId = (int) cluster.metadata.executeCommand(SECOND_GATEWAY, CREATE_BILLING).value();
 
     assertThat(publish(publication)).isEqualTo(PublishOutcome.COMMITTED);
     cluster.simulator.runFor(Duration.ofSeconds(2));
-    assertThat(publish(publication)).isEqualTo(PublishOutcome.OWNERSHIP_EXPIRED);
+    assertThat(publish(publication)).isEqualTo(PublishOutcome.COMMITTED);
+
+    assertThat(cluster.waitForLeaderReplica(CATCH_ALL_SHARD).getEndOffset()).isZero();
+    assertThat(cluster.waitForLeaderReplica(new ShardId(streamId, 0)).getEndOffset()).isEqualTo(2);
   }
 
   @Test

@@ -33,6 +33,9 @@ final class Channel extends OperationQueue {
 
   private static final int BATCHES_PER_ROUND_TRIP = 4;
 
+  /** A committed result whose first operation cannot follow its key yet. */
+  private record DeferredResult(long endSequence, RejectionList rejections, long sinceNanos) {}
+
   private final WriteDispatcher dispatcher;
   private final Writer writer;
   private final int streamId;
@@ -48,10 +51,7 @@ final class Channel extends OperationQueue {
   /** Null while the shard has no leader. */
   private WriteFrameBatcher.@Nullable Frame leaderFrame;
 
-  /** The committed result whose first operation has moved to a shard that is not known yet. */
-  private @Nullable RejectionList deferredRejections;
-
-  private long deferredEndSequence;
+  private @Nullable DeferredResult deferredResult;
 
   private boolean isMetadataStale = true;
   private int streamShardCount;
@@ -141,8 +141,8 @@ final class Channel extends OperationQueue {
     if (isMetadataStale && !isClosed) {
       applyMetadata(metadata);
     }
-    if (deferredRejections != null && !isClosed) {
-      completeOperations(deferredEndSequence, deferredRejections);
+    if (deferredResult != null && !isClosed) {
+      completeOperations(deferredResult.endSequence(), deferredResult.rejections());
       resumeWaiters();
     }
     if (leaderFrame == null || !maySend()) {
@@ -189,7 +189,7 @@ final class Channel extends OperationQueue {
         && backoffTimer == null
         && !isEmpty()
         && !isBatchTooSmall()
-        && deferredRejections == null
+        && deferredResult == null
         && writer.rerouter.maySend(this);
   }
 
@@ -258,7 +258,8 @@ final class Channel extends OperationQueue {
         endSequence,
         getEndSequence(),
         this);
-    if (endSequence <= Math.max(getFirstSequence(), deferredEndSequence)) {
+    if (endSequence
+        <= (deferredResult == null ? getFirstSequence() : deferredResult.endSequence())) {
       return;
     }
     lastProgressNanos = nowNanos;
@@ -293,20 +294,17 @@ final class Channel extends OperationQueue {
   }
 
   private void completeOperations(long endSequence, RejectionList rejections) {
-    deferredRejections = null;
+    DeferredResult previous = deferredResult;
+    deferredResult = null;
     while (!isClosed && getFirstSequence() < endSequence) {
       PublishOutcome outcome = PublishOutcome.fromStatus(rejections.getStatus(getFirstSequence()));
-      if (outcome == PublishOutcome.KEY_MOVED) {
-        WriteOperation publish = readFirstOperation();
-        Channel target = writer.rerouter.findTarget(this, publish.readRecordKey());
-        if (target == null) {
-          deferredRejections = rejections;
-          deferredEndSequence = endSequence;
-          break;
-        }
-        if (tryMoveFirst(publish, target)) {
-          continue;
-        }
+      MoveVerdict verdict =
+          outcome == PublishOutcome.KEY_MOVED ? tryMoveFirst() : MoveVerdict.REFUSE;
+      if (verdict == MoveVerdict.FOLLOW) {
+        continue;
+      }
+      if (verdict == MoveVerdict.WAIT && tryDeferResult(endSequence, rejections, previous)) {
+        break;
       }
       if (outcome == PublishOutcome.OWNERSHIP_EXPIRED
           || (outcome == PublishOutcome.KEY_MOVED && !writer.isSessionShard())
@@ -327,21 +325,46 @@ final class Channel extends OperationQueue {
   }
 
   /** Moves the oldest operation, unless that would leave a hole in its connection's publishes. */
-  private boolean tryMoveFirst(WriteOperation publish, Channel target) {
-    if ((refusedConnections != null
-            && refusedConnections.containsConnection(publish.getConnectionEpoch()))
-        || (publish.getPacketId() != 0
-            && !getFirstListener().acceptMove(publish.getPacketId(), target.getShard()))) {
+  private MoveVerdict tryMoveFirst() {
+    WriteOperation publish = readFirstOperation();
+    if (refusedConnections != null
+        && refusedConnections.containsConnection(publish.getConnectionEpoch())) {
+      return MoveVerdict.REFUSE;
+    }
+    ChannelRerouter.Move move = writer.rerouter.findMove(this, publish);
+    MoveVerdict verdict =
+        move == null
+            ? MoveVerdict.WAIT
+            : getFirstListener()
+                .decideMove(move.target().getShard(), publish.getPacketId(), move.topic());
+    if (move != null && verdict == MoveVerdict.FOLLOW) {
+      Channel target = move.target();
+      boolean hasOlderAccess = hasPublishesUnderOlderAccess();
+      moveFirstTo(target, move.body(), writer.getVersionGate());
+      target.publishEndSequence = target.getEndSequence();
+      if (hasOlderAccess) {
+        target.onAccessChanged();
+      }
+      target.requestSend();
+      dispatcher.countResend(ResendReason.KEY_MOVED);
+    }
+    return verdict;
+  }
+
+  /**
+   * Returns false once the channel has waited for too long. The publish is then refused, and its
+   * device resends it.
+   */
+  private boolean tryDeferResult(
+      long endSequence, RejectionList rejections, @Nullable DeferredResult previous) {
+    long nowNanos = dispatcher.getLoop().getMonotonicNanos();
+    long sinceNanos = previous == null ? nowNanos : previous.sinceNanos();
+    if (nowNanos - sinceNanos >= getConfig().resendTimeout().toNanos()) {
       return false;
     }
-    boolean hasOlderAccess = hasPublishesUnderOlderAccess();
-    moveFirstTo(target);
-    target.publishEndSequence = target.getEndSequence();
-    if (hasOlderAccess) {
-      target.onAccessChanged();
-    }
-    target.requestSend();
-    dispatcher.countResend(ResendReason.KEY_MOVED);
+    deferredResult = new DeferredResult(endSequence, rejections, sinceNanos);
+    cancelBackoffTimer();
+    backoffTimer = dispatcher.getLoop().schedule(getConfig().minRetryBackoff(), this::endBackoff);
     return true;
   }
 
@@ -395,7 +418,7 @@ final class Channel extends OperationQueue {
   }
 
   private void retryAfterBackoff(ResendReason reason) {
-    if (getSentBytes() == 0) {
+    if (getSentBytes() == 0 || deferredResult != null) {
       return;
     }
     rewind(reason);

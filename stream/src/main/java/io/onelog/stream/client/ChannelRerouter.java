@@ -1,18 +1,34 @@
 package io.onelog.stream.client;
 
+import static io.onelog.core.Invariants.checkInvariant;
+import static io.onelog.core.codec.ClusterVersion.V3;
+import static java.util.Objects.requireNonNull;
+
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.Since;
+import io.onelog.core.codec.WireWriter;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.TopicTemplate;
 import io.onelog.stream.mapping.KeyRouter;
+import io.onelog.stream.mapping.Publication;
+import io.onelog.stream.mapping.RecordDecoder;
+import io.onelog.stream.mapping.RecordEncoder;
+import io.onelog.stream.protocol.WriteOperation;
+import io.onelog.stream.record.BatchWriter;
+import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.record.Slice;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps each key's order in one writer when a stream grows. A channel whose shard has lost keys is
  * <em>draining</em> until it has the outcomes of the publishes that were routed before. Those that
- * the shard refuses move to the channel of the new owner, which takes nothing else meanwhile.
+ * the shard refuses move to the channel of the new owner, which takes nothing else meanwhile. So do
+ * the publishes whose topic a new stream has taken from the catch-all stream.
  */
 final class ChannelRerouter {
   private static final class Drain {
@@ -30,11 +46,21 @@ final class ChannelRerouter {
     }
   }
 
+  /**
+   * Where a refused publish belongs.
+   *
+   * @param topic null unless it moves to another stream
+   * @param body its record in that stream
+   */
+  record Move(Channel target, @Nullable Slice topic, byte @Nullable [] body) {}
+
   private final Writer writer;
+  private final Function<Publication, @Nullable ShardId> resolver;
   private final List<Drain> drains = new ArrayList<>(0);
   private ClusterMetadata image = ClusterMetadata.EMPTY;
 
-  ChannelRerouter(Writer writer) {
+  ChannelRerouter(Writer writer, Function<Publication, @Nullable ShardId> resolver) {
+    this.resolver = resolver;
     this.writer = writer;
   }
 
@@ -84,15 +110,46 @@ final class ChannelRerouter {
   }
 
   /**
-   * Returns the next channel for a publish with {@code key} that {@code source} has refused, or
-   * null while the metadata lacks that move.
+   * Returns the move of a {@code publish} that {@code source} has refused, or null while the
+   * metadata lacks it.
    */
-  @Nullable Channel findTarget(Channel source, Slice key) {
-    ShardId shard = source.getShard();
-    StreamInfo stream = image.getStoredStream(shard.streamId());
-    if (stream == null) {
+  @Nullable Move findMove(Channel source, WriteOperation publish) {
+    StreamInfo stream = image.getStoredStream(source.getShard().streamId());
+    if (stream != null && stream.config().template().isCatchAll()) {
+      return findMoveToStream(stream.id(), publish.getBody());
+    }
+    Channel target =
+        stream == null ? null : findNextChannel(stream, source.getShard(), publish.readRecordKey());
+    return target == null ? null : new Move(target, null, null);
+  }
+
+  /** The connection itself holds its later publishes to the new stream. */
+  @Since(V3)
+  private @Nullable Move findMoveToStream(int catchAllId, Slice body) {
+    if (!writer.getVersionGate().isActive(V3)) {
       return null;
     }
+    BatchWriter batch = new BatchWriter();
+    batch.reset(0, 0);
+    batch.appendRecord(0, body);
+    RecordReader record =
+        new RecordReader((_, _) -> InputStream.nullInputStream()).wrap(batch.finish());
+    checkInvariant(record.next(), "the batch of a refused publish has no record");
+    Publication publication =
+        new Publication()
+            .setMessage(
+                requireNonNull(RecordDecoder.decodeMessage(TopicTemplate.CATCH_ALL, record)));
+    ShardId shard = resolver.apply(publication);
+    if (shard == null || shard.streamId() == catchAllId) {
+      return null;
+    }
+    WireWriter newBody = new WireWriter();
+    new RecordEncoder().writeBody(publication, newBody);
+    return new Move(
+        writer.getOrCreateChannel(shard), publication.getTopic(), newBody.toByteArray());
+  }
+
+  private @Nullable Channel findNextChannel(StreamInfo stream, ShardId shard, Slice key) {
     KeyRouter router = new KeyRouter(stream);
     int keyHash = router.hashKey(key);
     if (!router.hasLostKey(shard.index(), keyHash)) {

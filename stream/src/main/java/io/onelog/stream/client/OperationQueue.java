@@ -2,10 +2,12 @@ package io.onelog.stream.client;
 
 import static io.onelog.stream.client.OperationStore.NO_SLOT;
 
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.stream.protocol.WriteOperation;
 import io.onelog.stream.protocol.WriteOperationType;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The numbered operations of one channel that have no outcome yet: first the sent ones, then the
@@ -39,9 +41,14 @@ class OperationQueue {
     addSlot(store.finishOperation(listener, token));
   }
 
-  /** Makes the oldest operation the newest one of {@code target}, which has the same store. */
-  final void moveFirstTo(OperationQueue target) {
-    target.addSlot(removeFirstSlot());
+  /**
+   * Makes the oldest operation the newest one of {@code target}, which has the same store. Its
+   * record gets {@code newBody}, unless that is null.
+   */
+  final void moveFirstTo(
+      OperationQueue target, byte @Nullable [] newBody, VersionGate versionGate) {
+    int slot = removeFirstSlot();
+    target.addSlot(newBody == null ? slot : store.replaceBody(versionGate, slot, newBody));
   }
 
   private void addSlot(int slot) {

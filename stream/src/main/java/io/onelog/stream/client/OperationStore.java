@@ -1,7 +1,10 @@
 package io.onelog.stream.client;
 
+import static io.onelog.core.codec.ClusterVersion.V3;
 import static java.util.Objects.requireNonNull;
 
+import io.onelog.core.codec.Since;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.stream.protocol.WriteOperation;
@@ -124,6 +127,29 @@ final class OperationStore {
   void completeOperation(int slot, PublishOutcome outcome) {
     PublishListener listener = getListener(slot);
     int token = fields[slot * FIELD_COUNT + TOKEN];
+    freeSlot(slot);
+    listener.onComplete(token, outcome);
+  }
+
+  /**
+   * Replaces the publish in the unlinked {@code slot} by one with {@code body}, and returns its
+   * slot.
+   */
+  @Since(V3)
+  int replaceBody(VersionGate versionGate, int slot, byte[] body) {
+    versionGate.requireActive(V3, "the move of a publish");
+    byte[] header = new byte[getLength(slot) - readOperation(slot).getBody().getLength()];
+    bytes.reserve(0).get(getStart(slot), header);
+    PublishListener listener = getListener(slot);
+    int token = fields[slot * FIELD_COUNT + TOKEN];
+    freeSlot(slot);
+    WireWriter output = startOperation().writeRaw(header);
+    int bodyStart = output.getSize();
+    WriteOperation.finishBody(output.writeRaw(body), bodyStart);
+    return finishOperation(listener, token);
+  }
+
+  private void freeSlot(int slot) {
     listeners[slot] = null;
     freeSlots.pushInt(slot);
     liveBytes -= getLength(slot);
@@ -133,7 +159,6 @@ final class OperationStore {
         shrinkIfEmpty();
       }
     }
-    listener.onComplete(token, outcome);
   }
 
   /** Frees the memory that a burst needed. */

@@ -2,6 +2,8 @@ package io.onelog.stream.client;
 
 import io.onelog.core.Prefetchable;
 import io.onelog.core.ShardId;
+import io.onelog.stream.record.Slice;
+import org.jspecify.annotations.Nullable;
 
 /** Receives the outcomes of writes, on the client's loop. */
 @FunctionalInterface
@@ -13,11 +15,13 @@ public interface PublishListener extends Prefetchable {
   void onComplete(int token, PublishOutcome outcome);
 
   /**
-   * Returns whether the publish with {@code packetId} may follow its key to {@code shard}, which
-   * its session must have open. It is called in place of an outcome, and must not submit. A publish
-   * without a packet id always follows.
+   * Decides on a publish that its shard has refused because it belongs in {@code shard} by now. It
+   * must not submit.
+   *
+   * @param packetId if not 0, the publish can follow only once its session is open in {@code shard}
+   * @param topic null unless {@code shard} is of another stream, whose access rules then apply
    */
-  default boolean acceptMove(int packetId, ShardId shard) {
-    return false;
+  default MoveVerdict decideMove(ShardId shard, int packetId, @Nullable Slice topic) {
+    return packetId == 0 ? MoveVerdict.FOLLOW : MoveVerdict.REFUSE;
   }
 }

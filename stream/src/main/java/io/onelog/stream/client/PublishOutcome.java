@@ -20,8 +20,8 @@ public enum PublishOutcome {
   /** A probe found its packet id held by a committed message. */
   PACKET_ID_HELD,
   /**
-   * Nothing was written, because the key has moved to another shard and the publish could not
-   * follow. See {@link PublishListener#acceptMove}.
+   * Nothing was written, because the key or topic has moved to another shard and the publish could
+   * not follow. See {@link PublishListener#decideMove}.
    */
   KEY_MOVED,
 
@@ -41,7 +41,7 @@ public enum PublishOutcome {
           OWNERSHIP_EXPIRED;
       case RETAINED_QUOTA_EXCEEDED -> RETAINED_QUOTA_EXCEEDED;
       case PACKET_ID_HELD -> PACKET_ID_HELD;
-      case KEY_MOVED -> KEY_MOVED;
+      case KEY_MOVED, TOPIC_MOVED -> KEY_MOVED;
       case STREAM_DELETED -> STREAM_DELETED;
     };
   }

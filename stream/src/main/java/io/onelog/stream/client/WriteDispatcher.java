@@ -8,6 +8,7 @@ import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
 import io.onelog.core.Stage;
 import io.onelog.core.StageSampler;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.loop.CoalescingTimer;
 import io.onelog.core.loop.EventLoop;
@@ -36,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  * batch interval, routes results to their channels, and runs one timer while any channel is active.
  */
 public final class WriteDispatcher {
+  final VersionGate versionGate;
   final StageSampler sendStage;
   final StageSampler roundTripStage;
   final InFlightLimit inFlightLimit = new InFlightLimit();
@@ -70,6 +72,7 @@ public final class WriteDispatcher {
   public WriteDispatcher(
       Environment environment, PublishConfig config, Messenger messenger, MetadataView view) {
     this.loop = environment.loop();
+    versionGate = environment.getVersionGate();
     this.metrics = environment.metrics();
     this.config = config;
     this.view = view;

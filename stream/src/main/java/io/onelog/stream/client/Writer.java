@@ -2,6 +2,7 @@ package io.onelog.stream.client;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.ShardMap;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.stream.protocol.ChannelHeader;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -13,7 +14,7 @@ final class Writer {
   /** The epoch of an endpoint's writer until its node has registered. */
   static final long UNKNOWN_EPOCH = 0;
 
-  final ChannelRerouter rerouter = new ChannelRerouter(this);
+  final ChannelRerouter rerouter;
 
   private final WriteDispatcher dispatcher;
   private final long id;
@@ -29,6 +30,9 @@ final class Writer {
     this.dispatcher = dispatcher;
     this.id = id;
     this.epoch = epoch;
+    rerouter =
+        new ChannelRerouter(
+            this, publication -> dispatcher.getPublishClient().resolve(publication));
   }
 
   long getId() {
@@ -37,6 +41,10 @@ final class Writer {
 
   boolean isSessionShard() {
     return ChannelHeader.isSessionShardWriter(id);
+  }
+
+  VersionGate getVersionGate() {
+    return dispatcher.versionGate;
   }
 
   long getEpoch() {

@@ -37,7 +37,13 @@ public enum OperationStatus {
   STREAM_DELETED(10),
   /** The stream has grown, and the key belongs to another of its shards. */
   @Since(ClusterVersion.V3)
-  KEY_MOVED(11);
+  KEY_MOVED(11),
+  /**
+   * A stream has taken the topic from the catch-all stream. It may give it back, so the writer's
+   * later operations must wait.
+   */
+  @Since(ClusterVersion.V3)
+  TOPIC_MOVED(12);
 
   private static final OperationStatus[] BY_CODE = values();
 

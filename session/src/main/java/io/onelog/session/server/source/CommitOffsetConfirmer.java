@@ -1,6 +1,7 @@
 package io.onelog.session.server.source;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataView;
@@ -75,19 +76,29 @@ public final class CommitOffsetConfirmer {
     ShardInfo shard = metadataView.getMetadata().getShard(query.source());
     if (replica != null && replica.isAvailableForRemovals()) {
       long offset = replica.getCommitOffset();
+      ConfirmedOffsetQuery.Handoff handoff = findHandoff(replica);
       replica.confirmLeadership(
           isConfirmed -> {
             if (isConfirmed) {
               messenger.send(
                   sender,
                   new ConfirmedOffsetQuery.Reply(
-                      query, offset, findFirstInheritingStreamId(replica)));
+                      query, offset, findFirstInheritingStreamId(replica), handoff));
             }
           });
     } else if (query.origin() == null && shard != null && shard.hasLeader()) {
       messenger.send(
           messenger.getShardEndpoint(shard.leaderId(), query.source()), query.withOrigin(sender));
     }
+  }
+
+  private ConfirmedOffsetQuery.@Nullable Handoff findHandoff(Replica leader) {
+    if (!leader.getVersionGate().isActive(ClusterVersion.V3)) {
+      return null;
+    }
+    leader.getStateMachine().flush();
+    return new ConfirmedOffsetQuery.Handoff(
+        metadataView.getMetadata().getNextStreamId(), leader.getEndOffset());
   }
 
   private int findFirstInheritingStreamId(Replica replica) {
@@ -101,7 +112,10 @@ public final class CommitOffsetConfirmer {
       messenger.send(
           query.origin(),
           new ConfirmedOffsetQuery.Reply(
-              query.withOrigin(null), reply.offset(), reply.firstInheritingStreamId()));
+              query.withOrigin(null),
+              reply.offset(),
+              reply.firstInheritingStreamId(),
+              reply.handoff()));
     } else if (query.queryId() < nextQueryId) {
       latestReplies.merge(
           query.source(),

@@ -1,9 +1,12 @@
 package io.onelog.stream.server.shard;
 
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.ProtocolConstant;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.MetadataView;
 import io.onelog.stream.mapping.TopicResolver;
+import io.onelog.stream.protocol.OperationStatus;
 import io.onelog.stream.protocol.ShardBatch;
 import java.time.Duration;
 
@@ -12,9 +15,13 @@ import java.time.Duration;
  * their topic's stream.
  */
 final class MisroutedPublishDetector {
-  /** For this long after a stream's creation, a live gateway's publishes count as in flight. */
+  /**
+   * Before cluster version 3 a publish cannot follow its topic, so a live gateway's are accepted
+   * for this long after a stream's creation.
+   */
   @ProtocolConstant private static final Duration GRACE_PERIOD = Duration.ofSeconds(1);
 
+  private final VersionGate versionGate;
   private final MetadataView view;
   private final TopicResolver resolver;
 
@@ -23,7 +30,9 @@ final class MisroutedPublishDetector {
 
   private int nextStreamId;
 
-  MisroutedPublishDetector(EventLoop loop, MetadataView view, TopicResolver resolver) {
+  MisroutedPublishDetector(
+      EventLoop loop, VersionGate versionGate, MetadataView view, TopicResolver resolver) {
+    this.versionGate = versionGate;
     this.view = view;
     this.resolver = resolver;
     view.addListener(
@@ -36,10 +45,20 @@ final class MisroutedPublishDetector {
         });
   }
 
-  /** Checks the current publish of a gateway's {@code batch} for a catch-all shard. */
-  boolean isMisrouted(ShardBatch batch) {
+  /** Checks the current publish of {@code batch} for a catch-all shard. */
+  OperationStatus checkPublish(ShardBatch batch) {
     int streamId = resolver.findOwnerOfCatchAllKey(batch.readRecordKey());
-    return streamId != TopicResolver.NO_STREAM
-        && (streamId < firstRecentStreamId || !view.getMetadata().isAlive(batch.getWriterNodeId()));
+    if (streamId == TopicResolver.NO_STREAM) {
+      return OperationStatus.ACCEPTED;
+    }
+    if (!batch.isFromSessionShard() && !view.getMetadata().isAlive(batch.getWriterNodeId())) {
+      return OperationStatus.MISROUTED;
+    }
+    if (versionGate.isActive(ClusterVersion.V3)) {
+      return OperationStatus.TOPIC_MOVED;
+    }
+    return streamId < firstRecentStreamId && !batch.isFromSessionShard()
+        ? OperationStatus.MISROUTED
+        : OperationStatus.ACCEPTED;
   }
 }

@@ -90,7 +90,8 @@ public record ProducedBatch(
 
   /**
    * Returns whether the validation may be relied on under {@code current}. A retained record may
-   * belong to another stream or partition in any other image.
+   * belong to another partition in any other image, and any record of the catch-all stream to a new
+   * stream.
    */
   @SuppressWarnings("ReferenceEquality") // All loops of a node share each immutable image.
   boolean isValidatedFor(ClusterMetadata current) {
@@ -100,6 +101,8 @@ public record ProducedBatch(
     StreamInfo stream = current.getStream(shardId.streamId());
     return stream == null
         || (!hasRetainedRecord
+            && (!stream.config().template().isCatchAll()
+                || image.getNextStreamId() == current.getNextStreamId())
             && stream
                 .config()
                 .equals(requireNonNull(image.getStream(shardId.streamId())).config()));

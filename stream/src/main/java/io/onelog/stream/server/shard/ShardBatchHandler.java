@@ -202,10 +202,9 @@ final class ShardBatchHandler {
   private OperationStatus executeOperation(
       WriteOperation operation, EntryBuffer entry, ShardBatch channel) {
     long sessionId = operation.getSessionId();
-    if (operation.getType().isPublish()
-        && growth.hasLostKey(channel)
-        && !isResend(operation, channel)) {
-      return OperationStatus.KEY_MOVED;
+    OperationStatus move = operation.getType().isPublish() ? findMove(channel) : ACCEPTED;
+    if (move != ACCEPTED && !isResend(operation, channel)) {
+      return move;
     }
     switch (operation.getType()) {
       case PUBLISH -> appendUnlessHeld(operation, entry, channel);
@@ -254,6 +253,14 @@ final class ShardBatchHandler {
       case CLOSE_SESSION -> state.getSessions().closeSession(sessionId, entry.changes());
     }
     return ACCEPTED;
+  }
+
+  /** Returns why the current publish of {@code batch} belongs in another shard, if it does. */
+  private OperationStatus findMove(ShardBatch batch) {
+    if (transfers.isCatchAll()) {
+      return context.misroutedPublishes().checkPublish(batch);
+    }
+    return growth.hasLostKey(batch) ? OperationStatus.KEY_MOVED : ACCEPTED;
   }
 
   /** A session shard never reuses the packet id of a will, so that id identifies the message. */
@@ -338,7 +345,8 @@ final class ShardBatchHandler {
    */
   private OperationStatus admitRecord(WriteOperation publish, EntryBuffer entry, ShardBatch batch) {
     if (!isOversized(publish)
-        && (!transfers.isCatchAll() || !context.misroutedPublishes().isMisrouted(batch))) {
+        && (!transfers.isCatchAll()
+            || context.misroutedPublishes().checkPublish(batch) != OperationStatus.MISROUTED)) {
       return ACCEPTED;
     }
     orderGuard.excludeConnection(publish, publish.getConnectionEpoch(), entry.changes());

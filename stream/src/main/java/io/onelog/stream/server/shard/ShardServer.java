@@ -91,7 +91,8 @@ public final class ShardServer {
             new RecordReader(decompressor),
             new BatchWriter(),
             resolver,
-            new MisroutedPublishDetector(environment.loop(), view, resolver),
+            new MisroutedPublishDetector(
+                environment.loop(), environment.getVersionGate(), view, resolver),
             messenger,
             responses,
             compactor,

@@ -1,6 +1,7 @@
 package io.onelog.session.server.shard.delivery;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.ProtocolConstant;
 import io.onelog.session.server.protocol.ConfirmedOffsetQuery;
 import io.onelog.session.server.routing.StreamInterest;
@@ -18,7 +19,10 @@ import org.jspecify.annotations.Nullable;
  * The result is logged, so that a new leader needs no catch-all shard to serve that stream.
  */
 final class TakeoverBoundary {
-  /** Publishes that were in flight at a creation reach the catch-all stream within this time. */
+  /**
+   * Before cluster version 3, a catch-all leader reports no hand-off, and accepts the publishes
+   * that were in flight at a creation. They arrive within this time.
+   */
   @ProtocolConstant private static final Duration IN_FLIGHT_TIME = Duration.ofSeconds(2);
 
   private final SessionShardContext context;
@@ -75,7 +79,7 @@ final class TakeoverBoundary {
     int catchAllId = catchAll.getStreamId();
     if (!catchAll.hasSubscribers(state.getShardIndex()) || nextStreamId == catchAllId + 1) {
       firstUnroutedStreamId = nextStreamId;
-    } else if (cursors.getPositions(catchAllId) != null) {
+    } else if (!reportsHandoffs() && cursors.getPositions(catchAllId) != null) {
       isBarrierPending = true;
       awaitRouting(
           catchAllId,
@@ -101,16 +105,37 @@ final class TakeoverBoundary {
       return;
     }
     nextStep = () -> {};
-    context
-        .loop()
-        .schedule(
-            IN_FLIGHT_TIME,
-            () -> {
-              long minQueryId = context.offsetConfirmer().getNextQueryId();
-              var replies = new ConfirmedOffsetQuery.Reply[catchAll.getShardCount()];
-              nextStep =
-                  () -> collectBounds(catchAll.getStreamId(), nextStreamId, minQueryId, replies);
-            });
+    Runnable startCollection =
+        () -> {
+          long minQueryId = context.offsetConfirmer().getNextQueryId();
+          var replies = new ConfirmedOffsetQuery.Reply[catchAll.getShardCount()];
+          nextStep = () -> collectBounds(catchAll.getStreamId(), nextStreamId, minQueryId, replies);
+        };
+    if (reportsHandoffs()) {
+      startCollection.run();
+      nextStep.run();
+    } else {
+      context.loop().schedule(IN_FLIGHT_TIME, startCollection);
+    }
+  }
+
+  private boolean reportsHandoffs() {
+    return context.versionGate().isActive(ClusterVersion.V3);
+  }
+
+  /**
+   * Returns null if the leader that has sent {@code reply} still accepts topics of those streams.
+   */
+  private ConfirmedOffsetQuery.@Nullable Reply applyHandoff(
+      ConfirmedOffsetQuery.@Nullable Reply reply, int nextStreamId) {
+    if (reply == null || !reportsHandoffs()) {
+      return reply;
+    }
+    ConfirmedOffsetQuery.Handoff handoff = reply.handoff();
+    return handoff == null || handoff.nextStreamId() < nextStreamId
+        ? null
+        : new ConfirmedOffsetQuery.Reply(
+            reply.query(), handoff.endOffset(), reply.firstInheritingStreamId(), handoff);
   }
 
   private void collectBounds(
@@ -121,15 +146,25 @@ final class TakeoverBoundary {
       return;
     }
     boolean isComplete = true;
+    boolean isRoutingBehind = false;
     for (int index = 0; index < replies.length; index++) {
       if (replies[index] == null || positions[index] < replies[index].offset()) {
-        isComplete = false;
-        var reply = context.offsetConfirmer().pollReply(new ShardId(catchAllId, index), minQueryId);
-        // An accepted loss can lower the offset.
+
+        var reply =
+            applyHandoff(
+                context.offsetConfirmer().pollReply(new ShardId(catchAllId, index), minQueryId),
+                nextStreamId);
+        // A failover or an accepted loss can lower the offset.
         if (reply != null && (replies[index] == null || reply.offset() < replies[index].offset())) {
           replies[index] = reply;
         }
       }
+      isComplete &= replies[index] != null && positions[index] >= replies[index].offset();
+      isRoutingBehind |= replies[index] != null && positions[index] < replies[index].offset();
+    }
+    if (isRoutingBehind) {
+      // Otherwise the positions pass records without a subscriber only once a second.
+      context.router().requestBarrier(catchAllId, _ -> {});
     }
     if (isComplete) {
       cursors.checkpointStream(catchAllId);
