@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
-import io.onelog.metadata.NodeBuild;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.StreamKind;
@@ -20,7 +19,7 @@ class EventStreamRulesTest extends StateMachineTestBase {
   void shouldCreateStreamsOutsideSequenceAtFinalization() {
     assertThat(getMetadata().getStreamByName("onelog.presence")).isNull();
 
-    finalizeUpgrade();
+    activateVersion3();
 
     assertThat(getMetadata().getStreamByName("onelog.presence").getKind())
         .isEqualTo(StreamKind.PRESENCE_EVENTS);
@@ -41,7 +40,7 @@ class EventStreamRulesTest extends StateMachineTestBase {
   @Test
   void shouldKeepClientStreamOfSameNameUntilItIsDeleted() {
     createStream("onelog.presence", "none");
-    finalizeUpgrade();
+    activateVersion3();
     assertThat(getMetadata().getStreamByName("onelog.presence").getKind())
         .isEqualTo(StreamKind.CLIENT);
     assertThat(getMetadata().getStream(StreamKind.DELIVERY_EVENTS_ID)).isNotNull();
@@ -54,7 +53,7 @@ class EventStreamRulesTest extends StateMachineTestBase {
 
   @Test
   void shouldRefuseDeletion() {
-    finalizeUpgrade();
+    activateVersion3();
 
     assertThat(
             executeCommand(0, new Command.DeleteStream(StreamKind.PRESENCE_EVENTS_ID, true))
@@ -65,7 +64,7 @@ class EventStreamRulesTest extends StateMachineTestBase {
 
   @Test
   void shouldAcceptTemplateThatStartsWithKey() {
-    finalizeUpgrade();
+    activateVersion3();
 
     assertThat(createStream("status", "{key}/presence/x").isOk()).isTrue();
     assertThat(createStream("own", "$onelog/deliveries/{key}/#").isOk()).isFalse();
@@ -78,7 +77,7 @@ class EventStreamRulesTest extends StateMachineTestBase {
   void shouldAcceptLevelWildcardsFromFinalizationOn() {
     assertThat(createStream("plant", "plant/+/+/{key}/#").status())
         .isEqualTo(CommandResult.Status.VERSION_INACTIVE);
-    finalizeUpgrade();
+    activateVersion3();
 
     int streamId = (int) createStream("plant", "plant/+/+/{key}/#").value();
 
@@ -94,7 +93,7 @@ class EventStreamRulesTest extends StateMachineTestBase {
 
   @Test
   void shouldNotChangePartitioningWithSettings() {
-    finalizeUpgrade();
+    activateVersion3();
     StreamInfo stream = getMetadata().getStreamByName("mqtt");
 
     executeCommand(
@@ -127,13 +126,5 @@ class EventStreamRulesTest extends StateMachineTestBase {
             StreamConfig.createDefault(name).withTemplate(TopicTemplate.parse(template)),
             false,
             List.of()));
-  }
-
-  private void finalizeUpgrade() {
-    List<Integer> nodeIds = List.of(0, 1, 2);
-    nodeIds.forEach(
-        nodeId -> applyRecord(createRegistration(nodeId, 1, new NodeBuild("new", 3, 5000))));
-    executeCommand(0, new Command.FinalizeUpgrade(3));
-    nodeIds.forEach(nodeId -> executeCommand(nodeId, new Command.ReportVersionPrepared(3)));
   }
 }

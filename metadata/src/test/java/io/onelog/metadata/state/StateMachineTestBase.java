@@ -96,4 +96,12 @@ abstract class StateMachineTestBase {
   final ShardInfo getShard() {
     return requireNonNull(stateMachine.getMetadata().getShard(SHARD));
   }
+
+  final void activateVersion3() {
+    List<Integer> nodeIds = List.of(0, 1, 2);
+    nodeIds.forEach(
+        nodeId -> applyRecord(createRegistration(nodeId, 1, new NodeBuild("new", 3, 5000))));
+    executeCommand(0, new Command.FinalizeUpgrade(3));
+    nodeIds.forEach(nodeId -> executeCommand(nodeId, new Command.ReportVersionPrepared(3)));
+  }
 }

@@ -1,0 +1,198 @@
+package io.onelog.metadata.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.core.ShardId;
+import io.onelog.metadata.BaseOffset;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.Command;
+import io.onelog.metadata.CommandResult;
+import io.onelog.metadata.CommandResult.Status;
+import io.onelog.metadata.CommittedOffset;
+import io.onelog.metadata.GroupOrder;
+import io.onelog.metadata.ReadIntent;
+import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.ShardRouting;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.protocol.MetadataDelta;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class GrowthRulesTest extends StateMachineTestBase {
+  private static final String NAME = "readings";
+  private static final String GROUP_ID = "billing";
+  private static final ShardId CHILD = new ShardId(SHARD.streamId(), 3);
+
+  @Test
+  void shouldRefuseBeforeUpgradeIsFinalized() {
+    assertThat(requestShards(6).message()).contains("cluster version 3");
+  }
+
+  @Test
+  void shouldAddAnyCountToUnusedStream() {
+    prepareCluster();
+    commitOffset(SHARD, 7);
+
+    assertThat(decideRequest(4, false, true).isOk()).isTrue();
+
+    assertThat(getStream().getRouting().isSplitting()).isFalse();
+    assertThat(getStream().getBaseOffset(3)).isEqualTo(BaseOffset.ZERO);
+    assertThat(getCommittedOffset(CHILD)).isZero();
+  }
+
+  @Test
+  void shouldNeedMultipleIfPublishOrSubscriptionRacesRequest() {
+    prepareCluster();
+    long requestId = requestShards(4).value();
+    reportUsage(requestId, 0, false, false);
+    reportUsage(requestId, 0, true, false);
+    reportUsage(requestId, 1, false, false);
+    reportUsage(requestId, 2, false, false);
+    assertThat(getStream().growthRequest().result().status()).isEqualTo(Status.INVALID_SHARD_COUNT);
+
+    requestId = requestShards(4).value();
+    reportUsage(requestId, 0, false, false);
+    reportUsage(requestId, 1, false, false);
+    startSubscription();
+    reportUsage(requestId, 2, false, false);
+    assertThat(getStream().growthRequest().result().status()).isEqualTo(Status.INVALID_SHARD_COUNT);
+    assertThat(getStream().getShardCount()).isEqualTo(3);
+  }
+
+  @Test
+  void shouldIgnoreUsageFromEarlierLeaderEpoch() {
+    prepareCluster();
+    long requestId = requestShards(4).value();
+    Command.ShardUsage usage =
+        new Command.ShardUsage(0, getShard().leaderEpoch() - 1, false, false);
+
+    executeCommand(
+        getShard().leaderId(),
+        new Command.ReportShardUsage(SHARD.streamId(), requestId, List.of(usage)));
+
+    assertThat(getStream().growthRequest().unreportedIndexes()).containsExactly(0, 1, 2);
+  }
+
+  @Test
+  void shouldRefuseStreamWithProducersAndSubscribers() {
+    prepareCluster();
+    startSubscription();
+
+    assertThat(decideRequest(6, false, true).status()).isEqualTo(Status.UNSAFE);
+    assertThat(decideRequest(6, true, false).isOk()).isTrue();
+  }
+
+  @Test
+  void shouldMoveKeysOnlyForCurrentLeaderEpoch() {
+    prepareCluster();
+    decideRequest(6, true, false);
+    electLeaders();
+    int leaderEpoch = getShard().leaderEpoch();
+
+    assertThat(completeHandoff(leaderEpoch - 1, 9).status()).isEqualTo(Status.CONFLICT);
+    assertThat(getStream().getRouting().selectShard(3)).isZero();
+    assertThat(requestShards(12).status()).isEqualTo(Status.CONFLICT);
+
+    ClusterMetadata before = stateMachine.getMetadata();
+    assertThat(completeHandoff(leaderEpoch, 9).isOk()).isTrue();
+
+    ShardRouting routing =
+        MetadataDelta.between(before, stateMachine.getMetadata())
+            .applyTo(before, 0)
+            .getStreamByName(NAME)
+            .getRouting();
+    assertThat(IntStream.range(0, 6).map(routing::selectShard)).containsExactly(0, 1, 2, 3, 1, 2);
+    ControllerStateMachine restored = new ControllerStateMachine();
+    restored.restoreSnapshot(stateMachine.captureSnapshot().get());
+    assertThat(restored.getMetadata().getStreamByName(NAME)).isEqualTo(getStream());
+  }
+
+  @Test
+  void shouldHoldGroupInChildUntilItHasCommittedHandoffOffset() {
+    prepareCluster();
+    commitOffset(SHARD, 7);
+    decideRequest(6, true, false);
+    electLeaders();
+    long waitingOffset = getCommittedOffset(CHILD);
+    assertThat(mustWait(waitingOffset)).isTrue();
+
+    completeHandoff(getShard().leaderEpoch(), 9);
+    commitOffset(SHARD, 8);
+    assertThat(mustWait(waitingOffset)).isTrue();
+    assertThat(mustWait(0)).as("a consumer outside the group").isFalse();
+
+    commitOffset(SHARD, 9);
+    assertThat(mustWait(waitingOffset)).isFalse();
+  }
+
+  /** Finalizes the upgrade, and records that no session shard reads a stream. */
+  private void prepareCluster() {
+    activateVersion3();
+    electLeaders();
+    ReadIntent intent = new ReadIntent(0, stateMachine.getMetadata().getNextStreamId(), Set.of());
+    IntStream.range(0, 3)
+        .forEach(index -> executeCommand(0, new Command.ReplaceReadIntent(index, intent)));
+  }
+
+  private void electLeaders() {
+    getStream()
+        .forEachShard(
+            (shardId, shard) ->
+                applyRecord(
+                    new ControllerRecord.ElectLeader(
+                        shardId, shard.leaderEpoch(), shard.getPreferredLeaderId())));
+  }
+
+  private void startSubscription() {
+    executeCommand(0, new Command.ExtendReadIntents(Map.of(1, Set.of(SHARD.streamId()))));
+  }
+
+  private CommandResult requestShards(int shardCount) {
+    return executeCommand(0, new Command.AddShards(NAME, shardCount, false, List.of()));
+  }
+
+  private CommandResult decideRequest(
+      int shardCount, boolean hasDeviceState, boolean hasProducerBatches) {
+    long requestId = requestShards(shardCount).value();
+    IntStream.range(0, 3)
+        .forEach(index -> reportUsage(requestId, index, hasDeviceState, hasProducerBatches));
+    return getStream().growthRequest().result();
+  }
+
+  private void reportUsage(
+      long requestId, int shardIndex, boolean hasDeviceState, boolean hasProducerBatches) {
+    ShardInfo shard = getStream().getShard(shardIndex);
+    Command.ShardUsage usage =
+        new Command.ShardUsage(shardIndex, shard.leaderEpoch(), hasDeviceState, hasProducerBatches);
+    executeCommand(
+        shard.leaderId(),
+        new Command.ReportShardUsage(SHARD.streamId(), requestId, List.of(usage)));
+  }
+
+  private CommandResult completeHandoff(int leaderEpoch, long endOffset) {
+    return executeCommand(
+        getShard().leaderId(), new Command.CompleteHandoff(SHARD, leaderEpoch, 6, endOffset));
+  }
+
+  private void commitOffset(ShardId shardId, long offset) {
+    Command commit =
+        new Command.CommitOffsets(
+            GROUP_ID, -1, Map.of(shardId, new CommittedOffset(offset, -1, "")));
+    assertThat(executeCommand(0, commit).isOk()).isTrue();
+  }
+
+  private long getCommittedOffset(ShardId shardId) {
+    return stateMachine.getGroups().getGroup(GROUP_ID).offsets().get(shardId).offset();
+  }
+
+  private boolean mustWait(long offset) {
+    return GroupOrder.mustWait(stateMachine.getGroups(), getStream(), CHILD.index(), offset);
+  }
+
+  private StreamInfo getStream() {
+    return stateMachine.getMetadata().getStreamByName(NAME);
+  }
+}
