@@ -53,6 +53,14 @@ public record ShardRouting(int shardCount, List<GrowthStep> steps) {
     return isSplitting() ? steps.getLast().previousCount() : shardCount;
   }
 
+  /** Returns the offset of the shard's last completed hand-off, or {@link GrowthStep#PENDING}. */
+  public long findLastHandoffOffset(int shardIndex) {
+    return steps.stream()
+        .filter(step -> step.isSplit() && shardIndex < step.previousCount())
+        .mapToLong(step -> step.handoffOffsets().get(shardIndex))
+        .reduce(GrowthStep.PENDING, Math::max);
+  }
+
   /** Returns null unless a split has added the shard. */
   public @Nullable Parent findParent(int shardIndex) {
     for (GrowthStep step : steps) {

@@ -112,6 +112,8 @@ final class LostOffsetSearch {
             // A client may commit any number, which must not exhaust the shard's offsets.
             .filter(offset -> offset - log.getEndOffset() <= Integer.MAX_VALUE)
             .reduce(sessionEndOffset, Math::max);
+    // The readers of this shard's children wait until they have passed the hand-off here.
+    endOffset = Math.max(endOffset, stream.getRouting().findLastHandoffOffset(shardId.index()));
     if (endOffset > log.getEndOffset()) {
       LOGGER.warn(
           "Skipping the offsets of lost records: shardId={}, firstOffset={}, endOffset={}",

@@ -42,11 +42,7 @@ final class MovedMessageRemover {
   void setRouter(KeyRouter router) {
     int shardIndex = replica.getShardId().index();
     ShardRouting routing = router.getRouting();
-    long handoffOffset =
-        routing.steps().stream()
-            .filter(step -> step.isSplit() && shardIndex < step.previousCount())
-            .mapToLong(step -> step.handoffOffsets().get(shardIndex))
-            .reduce(GrowthStep.PENDING, Math::max);
+    long handoffOffset = routing.findLastHandoffOffset(shardIndex);
     if (handoffOffset != GrowthStep.PENDING && modulus != routing.getModulus(shardIndex)) {
       modulus = routing.getModulus(shardIndex);
       close();
