@@ -27,6 +27,7 @@ final class SilentSitePhase {
   /** Longer than a node keeps an idle connection from another site. */
   private static final Duration SETTLE_TIME = Duration.ofSeconds(4);
 
+  private static final Duration MAX_LAG = Duration.ofSeconds(1);
   private static final Duration LOAD_TIME = Duration.ofSeconds(3);
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(10);
 
@@ -76,8 +77,7 @@ final class SilentSitePhase {
         new StandaloneConsumer(
             consumerContext, listReadPartitions(), Producer.DEFAULT_REQUEST_TIMEOUT);
     produceFor(producer, SETTLE_TIME);
-    Map<TopicPartition, Long> backlogEnds = listEndOffsets();
-    simulation.waitWhileProgressing("site", () -> findLag(consumer, backlogEnds));
+    waitUntilCurrent(consumer);
     produceFor(producer, SETTLE_TIME);
 
     cluster.getNodes().stream()
@@ -109,6 +109,21 @@ final class SilentSitePhase {
 
     simulation.waitUntilResolved("site", () -> producer.findPendingWork(Long.MAX_VALUE));
     producer.getContext().process().crash();
+  }
+
+  /** A new backlog builds up while a slow consumer reads the previous one. */
+  private void waitUntilCurrent(StandaloneConsumer consumer) {
+    long previousNanos = Long.MAX_VALUE;
+    while (true) {
+      long startNanos = simulator.getNowNanos();
+      Map<TopicPartition, Long> backlogEnds = listEndOffsets();
+      simulation.waitWhileProgressing("site", () -> findLag(consumer, backlogEnds));
+      long lagNanos = simulator.getNowNanos() - startNanos;
+      if (lagNanos < MAX_LAG.toNanos() || lagNanos >= previousNanos) {
+        return;
+      }
+      previousNanos = lagNanos;
+    }
   }
 
   /** Retention could overtake a consumer without a group. */

@@ -69,11 +69,12 @@ final class SlowNodePhase {
     simulator
         .getNetwork()
         .setHostDelay(node.getHost().getName(), hasSlowLink ? LINK_DELAY : Duration.ZERO);
-    long deadlineNanos = simulator.getNowNanos() + MAX_DEMOTION_TIME.toNanos();
-    while (simulator.getNowNanos() < deadlineNanos) {
-      runInterval.run();
-    }
+    boolean hasLed = runForDemotionTime(node, runInterval);
     for (int remaining = random.nextInt(1, 40); remaining > 0; remaining--) {
+      // A node that leads nothing is not demoted, so its time starts when a new stream selects it.
+      if (!hasLed && isLeading(node)) {
+        hasLed = runForDemotionTime(node, runInterval);
+      }
       requireNoLeadership(node);
       runInterval.run();
     }
@@ -81,17 +82,44 @@ final class SlowNodePhase {
     waitUntilLeadersReturn();
   }
 
+  /**
+   * Returns whether {@code node} has led anything meanwhile. Its first leadership restarts the
+   * time.
+   */
+  private boolean runForDemotionTime(SimulatedNode node, Runnable runInterval) {
+    boolean hasLed = isLeading(node);
+    long startNanos = simulator.getNowNanos();
+    while (simulator.getNowNanos() - startNanos < MAX_DEMOTION_TIME.toNanos()) {
+      runInterval.run();
+      if (!hasLed && isLeading(node)) {
+        hasLed = true;
+        startNanos = simulator.getNowNanos();
+      }
+    }
+    return hasLed;
+  }
+
+  private boolean isLeading(SimulatedNode node) {
+    return cluster.getMetadata().getControllerId() == node.getId() || countLedShards(node) > 0;
+  }
+
+  private long countLedShards(SimulatedNode node) {
+    return cluster
+        .getMetadata()
+        .streamShards()
+        .filter(shard -> shard.leaderId() == node.getId())
+        .count();
+  }
+
   private void requireNoLeadership(SimulatedNode node) {
     ClusterMetadata metadata = cluster.getMetadata();
-    long leaderCount =
-        metadata.streamShards().filter(shard -> shard.leaderId() == node.getId()).count();
-    if (metadata.getControllerId() == node.getId() || leaderCount > 0) {
+    if (isLeading(node)) {
       throw new Violation(
           CHECKER,
           "%s is slow and still leads: leaderCount=%d, controllerId=%d, demotions=%s"
               .formatted(
                   node,
-                  leaderCount,
+                  countLedShards(node),
                   metadata.getControllerId(),
                   metadata.getMembership().demotions()));
     }
