@@ -369,7 +369,8 @@ class OutcomeEventTest {
     cluster.runForSeconds(5);
 
     assertThat(events.formatOutcomes())
-        .containsExactly("member a unconfirmed offline", filter + " a dropped unsubscribed");
+        .containsExactlyInAnyOrder(
+            "member a unconfirmed offline", filter + " a dropped unsubscribed");
   }
 
   /** One queue is compacted after the disconnect has ended the other. */

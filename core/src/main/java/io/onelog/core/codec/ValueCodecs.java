@@ -158,7 +158,11 @@ final class ValueCodecs {
     @Override
     public Object read(WireReader reader) {
       int count = reader.readLength();
+      if (!isSet && count <= 1) {
+        return count == 0 ? List.of() : List.of(elementCodec.read(reader));
+      }
       List<Object> elements = new ArrayList<>(count);
+
       for (int index = 0; index < count; index++) {
         elements.add(elementCodec.read(reader));
       }

@@ -23,11 +23,12 @@ final class EffectiveHeaders {
   private int originIndex = -1;
   private int nextIndex;
   private @Nullable MqttHeader header;
+  private @Nullable String subtopic;
 
   EffectiveHeaders(TopicTemplate template, RecordReader record) {
     this.record = record;
     String origin = null;
-    String subtopic = null;
+
     record.rewindHeaders();
     for (int index = 0; record.nextHeader(); index++) {
       MqttHeader found = MqttHeader.findByName(record.getHeaderName());
@@ -65,6 +66,22 @@ final class EffectiveHeaders {
       }
     }
     return false;
+  }
+
+  /** Returns the last effective {@code mqtt.topic}. It must precede {@link #nextHeader}. */
+  @Nullable String findSubtopic() {
+    if (subtopic == null || copiedHashes.isEmpty()) {
+      return subtopic;
+    }
+    String effective = null;
+    while (nextHeader()) {
+      if (header == MqttHeader.TOPIC) {
+        effective = record.getHeaderValue().toString();
+      }
+    }
+    record.rewindHeaders();
+    nextIndex = 0;
+    return effective;
   }
 
   /** Returns the current header, or null if it is a user property. */

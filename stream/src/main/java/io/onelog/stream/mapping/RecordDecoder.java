@@ -27,19 +27,16 @@ public final class RecordDecoder {
 
   /** Returns the part of the topic that the record has in a header, if there is one. */
   public static @Nullable String findSubtopic(TopicTemplate template, RecordReader record) {
-    String subtopic = null;
-    EffectiveHeaders headers = new EffectiveHeaders(template, record);
-    while (headers.nextHeader()) {
-      if (headers.getHeader() == MqttHeader.TOPIC) {
-        subtopic = record.getHeaderValue().toString();
-      }
-    }
-    return subtopic;
+    return new EffectiveHeaders(template, record).findSubtopic();
   }
 
   /** Returns the topic, or null if it would be empty or longer than MQTT allows. */
   public static @Nullable String decodeTopic(TopicTemplate template, RecordReader record) {
-    String subtopic = findSubtopic(template, record);
+    return formatTopic(template, record, findSubtopic(template, record));
+  }
+
+  private static @Nullable String formatTopic(
+      TopicTemplate template, RecordReader record, @Nullable String subtopic) {
     String key = KeyEncoding.forTemplate(template).encode(record.getKey());
     String topic = template.formatTopic(key, subtopic);
     boolean fits =
@@ -59,11 +56,11 @@ public final class RecordDecoder {
 
   private static @Nullable MqttMessage decodeMessage(
       TopicTemplate template, RecordReader record, HeaderValues values) {
-    String topic = decodeTopic(template, record);
+    EffectiveHeaders headers = new EffectiveHeaders(template, record);
+    String topic = formatTopic(template, record, headers.findSubtopic());
     if (topic == null) {
       return null;
     }
-    EffectiveHeaders headers = new EffectiveHeaders(template, record);
     while (headers.nextHeader()) {
       values.addHeader(headers.getHeader(), record.getHeaderName(), record.getHeaderValue());
     }

@@ -95,7 +95,7 @@ public final class LogReader {
     this.config = config;
     this.messenger = messenger;
     int loopCount = Math.max(1, messenger.getShardLoopCount());
-    cache = new ReadCache(config.limits().messageCacheBytes() / 2 / loopCount);
+    cache = new ReadCache(config.limits().messageCacheBytes() / 2 / loopCount, index);
     maxReadsInFlight = Math.ceilDiv(config.routing().maxReadsInFlight(), loopCount);
     largeReadPermit = environment.getShared(LargeReadPermit.class, LargeReadPermit::new);
     this.metadataView = metadataView;

@@ -6,6 +6,7 @@ import io.onelog.session.server.protocol.KeyFilter;
 import io.onelog.session.server.protocol.MessagePage;
 import io.onelog.session.server.protocol.Selection;
 import io.onelog.session.server.protocol.SourceMessage;
+import io.onelog.session.server.state.SubscriptionIndex;
 import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -42,10 +43,12 @@ public final class ReadCache {
   /** In order of last use. */
   private final SequencedMap<Key, Value> values = new LinkedHashMap<>(16, 0.75f, true);
 
+  private final SubscriptionIndex index;
   private final long capacityBytes;
   private long sizeBytes;
 
-  ReadCache(long capacityBytes) {
+  ReadCache(long capacityBytes, SubscriptionIndex index) {
+    this.index = index;
     this.capacityBytes = Math.max(MIN_CAPACITY_BYTES, capacityBytes);
   }
 
@@ -90,7 +93,12 @@ public final class ReadCache {
 
   void putPage(ShardId source, Selection selection, MessagePage page) {
     if (selection.offsets().length > 0) {
-      page.messages().forEach(message -> putMessage(source, message));
+      for (SourceMessage message : page.messages()) {
+        // The records of a single session are read once, and would only burden the collector.
+        if (index.hasSeveralSubscribers(message.message().topic())) {
+          putMessage(source, message);
+        }
+      }
     } else if (selection.selectsLogMessages()
         && page.nextOffset() > page.fromOffset()
         && page.deletedEndOffset() == 0) {

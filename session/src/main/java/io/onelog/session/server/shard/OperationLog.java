@@ -13,6 +13,7 @@ import io.onelog.replication.Replica;
 import io.onelog.session.server.state.SessionOperation;
 import io.onelog.session.server.state.SessionShardState;
 import io.onelog.storage.Entry;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -41,6 +42,11 @@ public final class OperationLog {
 
   private record Waiter(long index, Runnable action) {}
 
+  /** See {@link #runAfterPeriodicCommit}. */
+  private static final long COMMIT_PERIOD_NANOS =
+      Duration.ofMillis(Long.parseLong(System.getenv().getOrDefault("X_PERIOD", "20"))).toNanos();
+
+  private final EventLoop loop;
   private final Replica replica;
   private final SessionShardState state;
   private final SessionClock clock;
@@ -57,6 +63,7 @@ public final class OperationLog {
 
   private Consumer<SessionOperation> observer = _ -> {};
 
+  private boolean isPeriodicFlushScheduled;
   private boolean closed;
 
   public OperationLog(
@@ -67,6 +74,7 @@ public final class OperationLog {
       int sessionShardCount,
       int maxEntryBytes) {
     targetEntryBytes = Math.min(MAX_TARGET_ENTRY_BYTES, maxEntryBytes / 4);
+    this.loop = loop;
     this.clock = clock;
     idleFlushTickCount =
         Math.clamp(sessionShardCount / IDLE_FLUSHES_PER_TICK, 1, MAX_IDLE_FLUSH_TICK_COUNT);
@@ -162,6 +170,32 @@ public final class OperationLog {
       replica.requestDeferredFlush(Long.MAX_VALUE);
     }
     addWaiter(action);
+  }
+
+  /**
+   * As {@link #runAfterDeferredCommit}, after a wait for the next multiple of 20 ms. An entry costs
+   * as much as several commands, so a busy shard writes one per period. Earlier actions are never
+   * delayed, and a later one that needs a prompt commit ends the wait.
+   */
+  public void runAfterPeriodicCommit(Runnable action) {
+    if (COMMIT_PERIOD_NANOS == 0) {
+      runAfterDeferredCommit(action);
+      return;
+    }
+    if (buffer.getSize() > 0 && !isPeriodicFlushScheduled) {
+      isPeriodicFlushScheduled = true;
+      long delayNanos =
+          COMMIT_PERIOD_NANOS - Math.floorMod(loop.getMonotonicNanos(), COMMIT_PERIOD_NANOS);
+      loop.schedule(Duration.ofNanos(delayNanos), this::requestPeriodicFlush);
+    }
+    addWaiter(action);
+  }
+
+  private void requestPeriodicFlush() {
+    isPeriodicFlushScheduled = false;
+    if (!closed && buffer.getSize() > 0) {
+      replica.requestDeferredFlush(Long.MAX_VALUE);
+    }
   }
 
   private void addWaiter(Runnable action) {

@@ -9,11 +9,13 @@ import io.onelog.core.codec.TypeId;
 /** The content of a {@link SessionOperation.ChangeEvents}. */
 public sealed interface EventChange {
   /**
-   * Adds {@code event} with the next sequence. A {@link OutboxEvent.Gap} ends the queue's open gap.
+   * Adds the {@link EventQueue.Element} with the next sequence. Followers do not decode it.
+   *
+   * @param isGap whether it ends the queue's open gap
    */
   @Since(V3)
   @TypeId(1)
-  record Add(EventQueue.Id queue, OutboxEvent event) implements EventChange {}
+  record Add(EventQueue.Id queue, byte[] element, boolean isGap) implements EventChange {}
 
   /** Removes the oldest {@code count} events. */
   @Since(V3)

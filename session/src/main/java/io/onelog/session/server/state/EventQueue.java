@@ -73,10 +73,14 @@ public final class EventQueue {
   }
 
   @Since(V3)
-  void addElement(Element element, WireWriter scratch) {
+  static byte[] encodeElement(Element element, WireWriter scratch) {
     CODEC.write(scratch.clear().setClusterVersion(V3), element);
-    addBytes(scratch.toByteArray());
-    if (element.event() instanceof OutboxEvent.Gap) {
+    return scratch.toByteArray();
+  }
+
+  void addElement(byte[] element, boolean isGap) {
+    addBytes(element);
+    if (isGap) {
       openGap = null;
     }
   }

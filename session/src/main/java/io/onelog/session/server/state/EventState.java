@@ -44,14 +44,25 @@ public final class EventState {
     return streamsById.keySet().stream().sorted().toList();
   }
 
+  /**
+   * Returns the change that adds {@code event}. It must be applied before the next one is created.
+   */
+  @Since(V3)
+  public EventChange createAddition(EventQueue.Id queueId, OutboxEvent event) {
+    return new EventChange.Add(
+        queueId,
+        EventQueue.encodeElement(new EventQueue.Element(nextSequence, event), scratch),
+        event instanceof OutboxEvent.Gap);
+  }
+
   @Since(V3)
   void apply(EventChange change) {
     switch (change) {
-      case EventChange.Add add ->
-          getQueue(add.queue())
-              .addElement(
-                  new EventQueue.Element(nextSequence++, add.event()),
-                  scratch.setClusterVersion(V3));
+      case EventChange.Add add -> {
+        nextSequence++;
+        getQueue(add.queue()).addElement(add.element(), add.isGap());
+      }
+
       case EventChange.Remove remove -> getQueue(remove.queue()).removeElements(remove.count());
       case EventChange.CountLost lost ->
           getQueue(lost.queue()).countLostEvents(lost.count(), lost.timeMs());

@@ -98,6 +98,16 @@ public final class FilterQueue {
     return subscribers;
   }
 
+  /** Returns whether a record was queued before the connection with {@code connectionEpoch}. */
+  boolean hasRecordBefore(long connectionEpoch) {
+    for (List<QueuedRecord> records : recordsBySource.values()) {
+      if (records.getFirst().connectionEpoch() < connectionEpoch) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   int getSize() {
     return size;
   }

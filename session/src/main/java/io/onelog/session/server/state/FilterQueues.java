@@ -58,6 +58,18 @@ public final class FilterQueues {
     return false;
   }
 
+  /** Returns false if {@code session} has been connected since before all of its queued records. */
+  public static boolean mayHaveStaleRecords(Session session) {
+    for (ActiveSubscription subscription : session.getSubscriptions()) {
+      FilterQueue queue = subscription.findUnreadQueue();
+      if (queue != null
+          && (!session.isConnected() || queue.hasRecordBefore(session.getConnectionEpoch()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /**
    * Returns the lowest offset in {@code source} that is queued for {@code session}, or {@link
    * Long#MAX_VALUE}.

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A session's unfinished deliveries, numbered by a sequence that never restarts. Entries may be
- * completed in any order; the head moves past those that are complete. An empty inbox holds no
- * array.
+ * completed in any order; the head moves past those that are complete. An inbox with at most one
+ * entry holds no array.
  */
 public final class Inbox {
   private static final @Nullable InboxEntry[] NO_ENTRIES = {};
@@ -31,6 +31,9 @@ public final class Inbox {
 
   /** A ring whose length is a power of two, indexed by sequence. Completed entries are null. */
   private @Nullable InboxEntry[] entries = NO_ENTRIES;
+
+  /** The entry of a ring that has only one, which then needs no array. */
+  private @Nullable InboxEntry soleEntry;
 
   /** The entries below the ring, which many later ones have overtaken. Null instead of empty. */
   private @Nullable Overtaken overtaken;
@@ -85,7 +88,10 @@ public final class Inbox {
     if (sequence < ringStartSequence) {
       return overtaken == null ? null : overtaken.entries.get(sequence);
     }
-    return sequence >= getEndSequence() ? null : entries[toSlot(sequence, entries.length)];
+    if (sequence >= getEndSequence()) {
+      return null;
+    }
+    return soleEntry != null ? soleEntry : entries[toSlot(sequence, entries.length)];
   }
 
   /** Returns whether a gateway has reported that it wrote the QoS 2 entry at {@code sequence}. */
@@ -140,8 +146,13 @@ public final class Inbox {
   }
 
   void addEntry(InboxEntry entry) {
-    ensureFreeSlot();
-    entries[toSlot(getEndSequence(), entries.length)] = entry;
+    if (ringSpan == 0) {
+      soleEntry = entry;
+    } else {
+      allocateRing();
+      ensureFreeSlot();
+      entries[toSlot(getEndSequence(), entries.length)] = entry;
+    }
     ringSpan++;
     entryCount++;
     identifierCount += entry.options().subscriptionIds().size();
@@ -180,6 +191,8 @@ public final class Inbox {
     InboxEntry received = new InboxEntry(entry.source(), entry.offset(), entry.options(), true);
     if (overtaken != null && sequence < ringStartSequence) {
       overtaken.entries.put(sequence, received);
+    } else if (soleEntry != null) {
+      soleEntry = received;
     } else {
       entries[toSlot(sequence, entries.length)] = received;
     }
@@ -209,6 +222,12 @@ public final class Inbox {
       overtaken.entries.remove(sequence);
       overtaken.packetIds.remove(PacketIds.toPacketId(sequence));
       overtaken = overtaken.entries.isEmpty() ? null : overtaken;
+      return;
+    }
+    if (soleEntry != null) {
+      soleEntry = null;
+      ringStartSequence++;
+      ringSpan = 0;
       return;
     }
     entries[toSlot(sequence, entries.length)] = null;
@@ -252,7 +271,19 @@ public final class Inbox {
     sentSequences = image.sentSequences().length == 0 ? null : image.sentSequences();
   }
 
+  private void allocateRing() {
+    if (soleEntry != null) {
+      entries = new InboxEntry[2];
+      entries[toSlot(ringStartSequence, entries.length)] = soleEntry;
+      soleEntry = null;
+    }
+  }
+
   private void skipToSequence(long endSequence) {
+    if (endSequence == getEndSequence()) {
+      return;
+    }
+    allocateRing();
     while (ringSpan > 0 && endSequence - ringStartSequence > entries.length) {
       growOrEmptyRing();
     }
@@ -293,6 +324,7 @@ public final class Inbox {
       }
     }
     overtaken = target.entries.isEmpty() ? null : target;
+    soleEntry = null;
     entries = NO_ENTRIES;
   }
 

@@ -19,6 +19,10 @@ public record InboxEntry(
     @AddedIn(formatVersion = 7) long scanOffset) {
   public static final long NOT_SCANNED = 0;
 
+  public InboxEntry {
+    options = options.intern();
+  }
+
   public InboxEntry(ShardId source, long offset, DeliveryOptions options, boolean received) {
     this(source, offset, options, received, NOT_SCANNED);
   }

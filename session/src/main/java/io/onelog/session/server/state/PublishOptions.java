@@ -28,7 +28,7 @@ public record PublishOptions(int qos, boolean retain, long publisherId) {
       List<ActiveSubscription> matches, Function<ActiveSubscription, Subscription> optionsLookup) {
     int deliveryQos = -1;
     boolean keepsRetain = false;
-    List<Integer> identifiers = new ArrayList<>(0);
+    List<Integer> identifiers = List.of();
     for (ActiveSubscription match : matches) {
       Subscription options = optionsLookup.apply(match);
       if (options.noLocal() && isPublishedBy(match.getSession())) {
@@ -37,10 +37,13 @@ public record PublishOptions(int qos, boolean retain, long publisherId) {
       deliveryQos = Math.max(deliveryQos, Math.min(options.qos(), qos));
       keepsRetain |= options.retainAsPublished() && retain;
       if (options.identifier() != 0) {
+        identifiers = identifiers.isEmpty() ? new ArrayList<>() : identifiers;
         identifiers.add(options.identifier());
       }
     }
-    identifiers.sort(null);
+    if (identifiers.size() > 1) {
+      identifiers.sort(null);
+    }
     return deliveryQos < 0
         ? null
         : new DeliveryOptions(deliveryQos, keepsRetain, List.copyOf(identifiers));

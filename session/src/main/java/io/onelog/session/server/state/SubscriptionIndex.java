@@ -76,6 +76,14 @@ public final class SubscriptionIndex {
     return shapeCount;
   }
 
+  /** Returns whether more than one subscription may match {@code topic}. */
+  public boolean hasSeveralSubscribers(String topic) {
+    List<IndexEntry> matches = new ArrayList<>(2);
+    collectMatches(topic, matches);
+    return matches.size() > 1
+        || (matches.size() == 1 && matches.getFirst() instanceof SubscriberSet);
+  }
+
   /**
    * Removes the subscriptions of up to {@code maxCount} sessions of the closed shard {@code
    * shardIndex}, and returns whether none remains.

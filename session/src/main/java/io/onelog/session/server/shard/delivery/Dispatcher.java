@@ -32,6 +32,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Sends committed inbox entries to their connections in order, and records acknowledgments. */
 public final class Dispatcher {
@@ -51,6 +52,8 @@ public final class Dispatcher {
   private final BudgetedJob resumeJob;
   private final SequencedSet<GatewayChannel> resumedChannels = new LinkedHashSet<>();
   private final BacklogReader<Receiver> backlogs;
+  private final RoutingRate routingRate = new RoutingRate();
+  static final boolean X_EARLY = System.getenv("X_EARLY") != null;
 
   public Dispatcher(
       SessionShardContext context,
@@ -103,18 +106,52 @@ public final class Dispatcher {
   /** Takes the {@code message} of the entry that was just added to the inbox. */
   void addRoutedMessage(Receiver receiver, SourceMessage message) {
     long sequence = receiver.session.getInbox().getEndSequence() - 1;
-    cache.offerMessage(receiver, sequence, message);
     context.metrics().commitStage.startStage(receiver, sequence);
-    dispatchAfterCommit(receiver);
+    boolean isKept = cache.reserveMessage(receiver, message);
+    Runnable dispatch = () -> dispatchRoutedMessage(receiver, sequence, isKept ? message : null);
+    long nowNanos = context.loop().getCycleNanos();
+    int entryCount = receiver.session.getInbox().getEntryCount();
+    // The commands of a single busy device must not wait for each other.
+    if (entryCount == 1) {
+      routingRate.countRecord(nowNanos);
+    }
+    boolean isDeferred =
+        routingRate.isHigh(nowNanos)
+            && 2 * entryCount
+                < Math.min(receiver.limits.receiveMaximum(), receiver.limits.qos2Maximum())
+            && !needsPromptCompletion(receiver);
+    if (X_EARLY) {
+      log.runAfterPeriodicCommit(() -> {});
+      dispatch.run();
+      return;
+    }
+    if (isDeferred) {
+      log.runAfterPeriodicCommit(dispatch);
+    } else {
+      log.runAfterCommit(dispatch);
+    }
     LatencySampler latency = context.metrics().deliveryLatency;
     if (latency.selectEvent()) {
       long expiryStartMs = message.expiryStartMs();
-      log.runAfterCommit(
+      log.runAfterPeriodicCommit(
           () ->
               latency.recordLatency(
                   context.loop().getClock().getElapsedMillis() - expiryStartMs,
                   TimeUnit.MILLISECONDS));
     }
+  }
+
+  private void dispatchRoutedMessage(
+      Receiver receiver, long sequence, @Nullable SourceMessage message) {
+    receiver.committedSequence = sequence + 1;
+    context.metrics().commitStage.finishStage(receiver, sequence);
+    if (message == null) {
+      dispatchInbox(receiver);
+      return;
+    }
+    cache.beginHandoff(receiver, sequence, message);
+    dispatchInbox(receiver);
+    cache.endHandoff();
   }
 
   /** Sends the entries that the inbox holds now, once they are committed. */
@@ -206,6 +243,8 @@ public final class Dispatcher {
                 .sendEvent(new SessionEvent.Release(receiver.getConnectionId(), sequence));
     if (needsPromptCompletion(receiver)) {
       log.runAfterCommit(releaseSender);
+    } else if (routingRate.isHigh(context.loop().getCycleNanos())) {
+      log.runAfterPeriodicCommit(releaseSender);
     } else {
       log.runAfterDeferredCommit(releaseSender);
     }

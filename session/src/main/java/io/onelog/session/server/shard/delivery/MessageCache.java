@@ -1,5 +1,7 @@
 package io.onelog.session.server.shard.delivery;
 
+import static java.util.Objects.requireNonNull;
+
 import io.onelog.session.protocol.MessageSizes;
 import io.onelog.session.server.protocol.SourceMessage;
 import java.util.concurrent.atomic.AtomicLong;
@@ -25,6 +27,11 @@ public final class MessageCache {
   private final Capacity capacity;
   private long sizeBytes;
 
+  // The message whose entry has just been committed. It is usually sent before it needs a map.
+  private @Nullable Receiver handoffReceiver;
+  private long handoffSequence;
+  private @Nullable SourceMessage handoffMessage;
+
   public MessageCache(Capacity capacity) {
     this.capacity = capacity;
   }
@@ -36,12 +43,60 @@ public final class MessageCache {
 
   /** Keeps {@code message} for the entry at {@code sequence}, if there is room. */
   void offerMessage(Receiver receiver, long sequence, SourceMessage message) {
-    if (message.hasContent()
-        && MessageSizes.estimateBytes(message.message())
-            <= (capacity.maxBytes - capacity.usedBytes.get()) / 2
-        && (hasFreeCapacity() || (receiver.messages == null && receiver.canSend()))) {
+    if (hasRoom(receiver, message, receiver.messages == null)) {
       putMessage(receiver, sequence, message);
     }
+  }
+
+  /**
+   * Charges the {@code message} of the last inbox entry until {@link #beginHandoff}, and returns
+   * false if there is no room.
+   */
+  boolean reserveMessage(Receiver receiver, SourceMessage message) {
+    boolean hasRoom =
+        hasRoom(
+            receiver,
+            message,
+            receiver.sendSequence + 1 >= receiver.session.getInbox().getEndSequence());
+    if (hasRoom) {
+      addBytes(MessageSizes.estimateBytes(message.message()));
+    }
+    return hasRoom;
+  }
+
+  /**
+   * Makes a reserved {@code message} that of the entry at {@code sequence}. {@link #endHandoff}
+   * must follow in this task.
+   */
+  void beginHandoff(Receiver receiver, long sequence, SourceMessage message) {
+    endHandoff();
+    addBytes(-MessageSizes.estimateBytes(message.message()));
+    handoffReceiver = receiver;
+    handoffSequence = sequence;
+    handoffMessage = message;
+  }
+
+  /** Stores the message of {@link #beginHandoff} if it is still needed. */
+  void endHandoff() {
+    Receiver receiver = handoffReceiver;
+    handoffReceiver = null;
+    if (receiver != null
+        && receiver.isActive()
+        && receiver.session.getInbox().getEntry(handoffSequence) != null) {
+      putMessage(receiver, handoffSequence, requireNonNull(handoffMessage));
+    }
+    handoffMessage = null;
+  }
+
+  private boolean isHandoff(Receiver receiver, long sequence) {
+    return receiver.equals(handoffReceiver) && sequence == handoffSequence;
+  }
+
+  private boolean hasRoom(Receiver receiver, SourceMessage message, boolean isNextToSend) {
+    return message.hasContent()
+        && MessageSizes.estimateBytes(message.message())
+            <= (capacity.maxBytes - capacity.usedBytes.get()) / 2
+        && (hasFreeCapacity() || (isNextToSend && receiver.canSend()));
   }
 
   /** Keeps {@code message} whatever the size of the cache, because it is sent at once. */
@@ -55,10 +110,17 @@ public final class MessageCache {
   }
 
   @Nullable SourceMessage findMessage(Receiver receiver, long sequence) {
+    if (isHandoff(receiver, sequence)) {
+      return handoffMessage;
+    }
     return receiver.messages == null ? null : receiver.messages.get(sequence);
   }
 
   @Nullable SourceMessage takeMessage(Receiver receiver, long sequence) {
+    if (isHandoff(receiver, sequence)) {
+      handoffReceiver = null;
+      return handoffMessage;
+    }
     Long2ObjectHashMap<SourceMessage> messages = receiver.messages;
     SourceMessage message = messages == null ? null : messages.remove(sequence);
     if (messages != null && message != null) {

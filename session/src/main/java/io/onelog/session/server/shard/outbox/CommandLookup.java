@@ -36,7 +36,7 @@ public final class CommandLookup {
   }
 
   public void addKey(CommandCache.Key key) {
-    SourceMessage command = cache.findCommand(key);
+    SourceMessage command = cache.findCommand(key.source(), key.offset());
     if (command == null) {
       unreadOffsets.computeIfAbsent(key.source(), _ -> new TreeSet<>()).add(key.offset());
     } else {
@@ -86,10 +86,15 @@ public final class CommandLookup {
             page -> {
               for (SourceMessage message : page.messages()) {
                 CommandCache.Key key = new CommandCache.Key(source, message.offset());
+<<<<<<< HEAD
                 // An event whose command is in the cache needs no read, and so no check of its
                 // transaction.
                 commands.put(
                     key, message.uncommitted() == null ? cache.putCommand(key, message) : message);
+=======
+                cache.putCommand(source, message);
+commands.put(key, CommandCache.removeContent(message));
+>>>>>>> d0e8ae86 (Make commands cheaper, with switches that compare the designs)
               }
               offsets.headSet(page.nextOffset()).clear();
               if (offsets.isEmpty()) {

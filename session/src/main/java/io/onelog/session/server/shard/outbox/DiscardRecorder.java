@@ -109,6 +109,9 @@ public final class DiscardRecorder {
   }
 
   private void recordStaleRecords(Session session, int dequeueCount) {
+    if (!FilterQueues.mayHaveStaleRecords(session)) {
+      return;
+    }
     for (QueuedDelivery queued : listQueuedDeliveries(session, dequeueCount)) {
       if (queued.isStale()) {
         outcomes.recordUnsent(session, queued.source(), queued.offset(), DeliveryResult.OFFLINE);

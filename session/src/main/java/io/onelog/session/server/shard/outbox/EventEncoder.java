@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.io.SerializedString;
 import io.onelog.core.codec.Since;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.session.SharedFilter;
@@ -23,11 +24,29 @@ import org.jspecify.annotations.Nullable;
  * Encodes events as the records that docs/events.md specifies. Users' programs rely on every name.
  */
 public final class EventEncoder {
-  private static final JsonFactory JSON = new JsonFactory();
+  // The names in every outcome are encoded once.
+  private static final SerializedString OUTCOME = new SerializedString("outcome");
+  private static final SerializedString STREAM = new SerializedString("stream");
+  private static final SerializedString SHARD = new SerializedString("shard");
+  private static final SerializedString OFFSET = new SerializedString("offset");
+  private static final SerializedString CLIENT_ID = new SerializedString("client_id");
+  private static final SerializedString CORRELATION_DATA = new SerializedString("correlation_data");
+  private static final SerializedString PUBLISHED_AT_MS = new SerializedString("published_at_ms");
+  private static final SerializedString EXPIRES_AT_MS = new SerializedString("expires_at_ms");
+  private static final SerializedString TIME_MS = new SerializedString("time_ms");
 
   private final ByteArrayOutputStream value = new ByteArrayOutputStream();
   private final WireWriter body = new WireWriter();
   private final Slice field = new Slice();
+  private final JsonGenerator json;
+
+  public EventEncoder() {
+    try {
+      json = new JsonFactory().createGenerator(value).setRootValueSeparator(null);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
 
   /** Returns the command whose details belong in {@code event}, if there is one. */
   static OutboxEvent.@Nullable CommandReference findCommand(OutboxEvent event) {
@@ -44,17 +63,20 @@ public final class EventEncoder {
       EventQueue.Id queue, OutboxEvent event, OutboxEvent.@Nullable CommandDetails details) {
     value.reset();
     byte[] key;
-    try (JsonGenerator json = JSON.createGenerator(value)) {
+    try {
       json.writeStartObject();
       if (queue == EventQueue.Id.DELIVERIES && event instanceof OutboxEvent.Gap) {
-        json.writeStringField("outcome", "gap");
+        json.writeFieldName(OUTCOME);
+        json.writeString("gap");
       }
       key = writeFields(json, event);
       if (findCommand(event) != null) {
         writeDetails(json, details == null ? new OutboxEvent.CommandDetails(0, 0, null) : details);
       }
-      json.writeNumberField("time_ms", event.timeMs());
+      json.writeFieldName(TIME_MS);
+      json.writeNumber(event.timeMs());
       json.writeEndObject();
+      json.flush();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -124,7 +146,8 @@ public final class EventEncoder {
           case EXPIRED -> mayBeSent ? "unconfirmed" : "expired";
           default -> mayBeSent ? "unconfirmed" : "dropped";
         };
-    json.writeStringField("outcome", outcome);
+    json.writeFieldName(OUTCOME);
+    json.writeString(outcome);
     if (outcome.equals("unconfirmed") || outcome.equals("dropped")) {
       json.writeStringField("reason", formatReason(result));
     }
@@ -151,21 +174,25 @@ public final class EventEncoder {
         clientId.startsWith(SharedFilter.GROUP_ID_PREFIX)
             ? clientId.substring(SharedFilter.GROUP_ID_PREFIX.length())
             : clientId;
-    json.writeStringField("client_id", name);
+    json.writeFieldName(CLIENT_ID);
+    json.writeString(name);
     return name.getBytes(UTF_8);
   }
 
   private static void writeCommand(JsonGenerator json, OutboxEvent.CommandReference command)
       throws IOException {
-    json.writeStringField("stream", command.streamName());
-    json.writeNumberField("shard", command.source().index());
-    json.writeNumberField("offset", command.offset());
+    json.writeFieldName(STREAM);
+    json.writeString(command.streamName());
+    json.writeFieldName(SHARD);
+    json.writeNumber(command.source().index());
+    json.writeFieldName(OFFSET);
+    json.writeNumber(command.offset());
   }
 
   private static void writeDetails(JsonGenerator json, OutboxEvent.CommandDetails details)
       throws IOException {
     byte[] correlationData = details.correlationData();
-    json.writeFieldName("correlation_data");
+    json.writeFieldName(CORRELATION_DATA);
     if (correlationData == null) {
       json.writeNull();
     } else {
@@ -178,16 +205,17 @@ public final class EventEncoder {
       }
       json.writeEndObject();
     }
-    writeOptionalTime(json, "published_at_ms", details.publishedAtMs());
-    writeOptionalTime(json, "expires_at_ms", details.expiresAtMs());
+    writeOptionalTime(json, PUBLISHED_AT_MS, details.publishedAtMs());
+    writeOptionalTime(json, EXPIRES_AT_MS, details.expiresAtMs());
   }
 
-  private static void writeOptionalTime(JsonGenerator json, String name, long timeMs)
+  private static void writeOptionalTime(JsonGenerator json, SerializedString name, long timeMs)
       throws IOException {
+    json.writeFieldName(name);
     if (timeMs == 0) {
-      json.writeNullField(name);
+      json.writeNull();
     } else {
-      json.writeNumberField(name, timeMs);
+      json.writeNumber(timeMs);
     }
   }
 }

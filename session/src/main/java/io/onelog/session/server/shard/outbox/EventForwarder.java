@@ -34,17 +34,8 @@ final class EventForwarder {
   /** Forwarded events are removed with the next event, or else after this many ticks. */
   private static final int MAX_REMOVAL_DELAY_TICKS = 50;
 
-  /** The events of one entry that awaits its commit. */
-  private final class PendingEntry implements Runnable {
-    final long entryIndex = log.getLastIndex();
-    long endIndex;
-
-    @Override
-    public void run() {
-      committedIndex = endIndex;
-      job.scheduleSteps();
-    }
-  }
+  /** Events are committed and forwarded at multiples of this time, so that those of all shards share frames, entries and syncs. */
+private static final long FORWARD_INTERVAL_NANOS = System.getenv("X_NOGRID") != null ? 1 : Duration.ofMillis(40).toNanos();
 
   private final SessionShardContext context;
   private final EventServices services;
@@ -59,7 +50,7 @@ final class EventForwarder {
   private long forwardedIndex;
   private long committedIndex;
 
-  private @Nullable PendingEntry lastEntry;
+  private boolean isCommitScheduled;
   private boolean isReading;
   private @Nullable EventBatch batchInFlight;
 
@@ -94,20 +85,29 @@ final class EventForwarder {
   /** Must precede the first event of this leader. */
   void forwardInheritedEvents() {
     if (committedIndex < queue.getEndIndex()) {
-      PendingEntry inherited = new PendingEntry();
-      inherited.endIndex = queue.getEndIndex();
-      log.runAfterCommit(inherited);
-    }
-  }
+      log.runAfterCommit(createCommitWaiter());
+}
+}
 
-  /** Forwards the event that has just been buffered, once it is committed. */
-  void forwardAfterCommit() {
-    if (lastEntry == null || lastEntry.entryIndex != log.getLastIndex()) {
-      lastEntry = new PendingEntry();
-      log.runAfterDeferredCommit(lastEntry);
-    }
-    lastEntry.endIndex = queue.getEndIndex();
-  }
+/** Forwards the event that has just been buffered, once it is committed. */
+void forwardAfterCommit() {
+if (!isCommitScheduled) {
+isCommitScheduled = true;
+long delayNanos = FORWARD_INTERVAL_NANOS - Math.floorMod(context.loop().getMonotonicNanos(), FORWARD_INTERVAL_NANOS);
+context.loop().schedule(Duration.ofNanos(delayNanos), this::requestCommit);
+}
+}
+
+private void requestCommit() {
+isCommitScheduled = false;
+if (!log.isClosed()) { log.runAfterDeferredCommit(createCommitWaiter()); }
+}
+
+/** Returns the action that forwards the events so far. */
+private Runnable createCommitWaiter() {
+long endIndex = queue.getEndIndex();
+return () -> { committedIndex = endIndex; job.scheduleSteps(); };
+}
 
   long getBacklogCount() {
     return queue.getEndIndex() - forwardedIndex;
@@ -237,9 +237,13 @@ final class EventForwarder {
     if (command == null) {
       return null;
     }
+<<<<<<< HEAD
+=======
+    if (command.details() != null) { return command.details(); }
+SourceMessage message = lookup.findCommand(new CommandCache.Key(command.source(), command.offset()));
+>>>>>>> d0e8ae86 (Make commands cheaper, with switches that compare the designs)
     return message == null
-        ? command.details()
-        : CommandCache.describeCommand(context, command.source(), message);
+        ? null : CommandCache.describeCommand(context, command.source(), message);
   }
 
   private void sendIfDue(EventBatch batch) {

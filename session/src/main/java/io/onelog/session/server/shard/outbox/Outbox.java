@@ -130,7 +130,7 @@ public final class Outbox {
     if (events.getNextSequence() < minSequence) {
       bufferChange(new EventChange.SkipSequences(minSequence));
     }
-    bufferChange(new EventChange.Add(queueId, event));
+    bufferChange(events.createAddition(queueId, event));
     if (queueId != EventQueue.Id.UNMATCHED) {
       getForwarder(queueId).forwardAfterCommit();
     }

@@ -55,8 +55,10 @@ public final class OutcomeRecorder {
 
   /** Keeps what the events of {@code message} repeat of it. */
   public void cacheCommand(ShardId source, SourceMessage message) {
-    if (message.hasContent() && isReported(source, message.offset())) {
-      commands.putCommand(new CommandCache.Key(source, message.offset()), message);
+    if (message.hasContent()
+        && isReported(source, message.offset())
+        && !commands.isLatest(source, message.offset())) {
+      commands.putCommand(source, message);
     }
   }
 
@@ -185,7 +187,7 @@ public final class OutcomeRecorder {
   }
 
   private OutboxEvent.CommandReference createReference(ShardId source, long offset) {
-    SourceMessage command = commands.findCommand(new CommandCache.Key(source, offset));
+    SourceMessage command = commands.findCommand(source, offset);
     byte[] correlationData =
         command == null ? null : command.message().properties().correlationData();
     boolean isStored =

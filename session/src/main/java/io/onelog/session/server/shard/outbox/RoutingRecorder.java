@@ -65,13 +65,22 @@ public final class RoutingRecorder {
     if (interest == null || !outcomes.isReported(source, message.offset())) {
       return false;
     }
+    Slice key = interest.decodeKey(message.message().topic());
+    boolean isHome =
+        Partitioner.selectShard(key, context.router().getSessionShardCount()) == shardIndex;
+    if (isHome
+        && isDirect
+        && matches.size() == 1
+        && matches.getFirst() instanceof ActiveSubscription only
+        && only.getSession().isConnected()) {
+      // The delivery caches the command.
+      return true;
+    }
     int startBytes = log.getBufferedBytes();
     outcomes.cacheCommand(source, message);
-    Slice key = interest.decodeKey(message.message().topic());
     if (matches.isEmpty()) {
       outcomes.recordUnmatched(key.isNull() ? null : key.toByteArray(), source, message.offset());
-    } else if (Partitioner.selectShard(key, context.router().getSessionShardCount())
-        != shardIndex) {
+    } else if (!isHome) {
       outbox.bufferChange(new EventChange.MarkMatched(source, message.offset()));
     }
     List<Long> cursorSessionIds = new ArrayList<>(0);
