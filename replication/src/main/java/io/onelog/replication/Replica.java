@@ -91,6 +91,15 @@ public interface Replica extends RecordSource {
   void requestDeferredFlush(long maxDelayNanos);
 
   /**
+   * As {@link #requestDeferredFlush}, for a shard that has many small writes, none of them urgent.
+   * A busy node waits for up to twice {@link ReplicationConfig#maxFlushDeferral}, whatever other
+   * shards request.
+   */
+  default void requestBulkFlush() {
+    requestDeferredFlush(Long.MAX_VALUE);
+  }
+
+  /**
    * As {@link #requestDeferredFlush}, for writers that do not wait for the commit before their next
    * write. A lightly loaded node defers these too, unless they are rare.
    */

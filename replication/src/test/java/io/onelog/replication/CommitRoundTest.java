@@ -54,6 +54,22 @@ class CommitRoundTest {
   }
 
   @Test
+  void shouldFlushBulkWritesInEverySecondDeferredRoundOfBusyNode() {
+    List<Replica> leaders = cluster.listLeaders(0);
+    Replica bulkLeader = leaders.getFirst();
+    long deferredRoundCount = ReplicationConfig.DEFAULT.maxFlushDeferral().dividedBy(INTERVAL);
+    assertThat(writeFor(60, List.of(bulkLeader), cluster::tryBulkWrite)).isGreaterThan(75);
+    Predicate<Replica> write =
+        leader ->
+            leader.equals(bulkLeader)
+                ? cluster.tryBulkWrite(leader)
+                : cluster.tryDeferrableWrite(leader);
+    writeFor(4 * deferredRoundCount, leaders, write);
+    assertThat(writeFor(20 * deferredRoundCount, leaders, write)).isEqualTo(10);
+    cluster.verifyConvergence();
+  }
+
+  @Test
   void shouldSharePeriodicRoundsAndSyncsAmongLightlyLoadedNodes() {
     cluster.getSimulator().getNetwork().setDelay(INTERVAL.dividedBy(24), INTERVAL.dividedBy(12));
     List<Replica> leaders =

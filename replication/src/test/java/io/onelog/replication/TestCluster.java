@@ -172,6 +172,11 @@ final class TestCluster {
         .tryWrite(nextValue++, () -> replica.requestDeferredFlush(Long.MAX_VALUE));
   }
 
+  boolean tryBulkWrite(Replica replica) {
+    return ((HashingStateMachine) replica.getStateMachine())
+        .tryWrite(nextValue++, replica::requestBulkFlush);
+  }
+
   boolean tryPeriodicWrite(Replica replica) {
     return ((HashingStateMachine) replica.getStateMachine())
         .tryWrite(nextValue++, () -> replica.requestPeriodicFlush(Long.MAX_VALUE));

@@ -6,8 +6,10 @@ import io.onelog.session.protocol.ChannelHeartbeat;
 import io.onelog.session.protocol.GatewayFrame;
 import io.onelog.session.protocol.ShardFrame;
 import io.onelog.session.testing.Device;
+import io.onelog.session.testing.InMemoryEvents;
 import io.onelog.session.testing.SessionCluster;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,6 +79,76 @@ class DeliveryCostTest {
       publishCommands(cluster, qos, 1);
       assertThat(device.payloads).hasSizeGreaterThanOrEqualTo(count - 1);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "2, 1", "1, 10"})
+  void shouldCombineCommandsOfBusyShardOnly(int qos, int intervalMs) {
+    SessionCluster cluster =
+        new SessionCluster(1, SessionConfig.DEFAULT, new SessionCluster.Shape(3, 0, 1, 2));
+    InMemoryEvents events = cluster.enableEvents();
+    List<Device> devices = subscribeDevices(cluster, qos);
+
+    int commandCount = 1_000 / intervalMs;
+    boolean isBusy = intervalMs == 1;
+    int previousCount = 0;
+    for (int number = 0; number < 2 * commandCount; number++) {
+      previousCount =
+          number == commandCount ? cluster.getSessionShard("d1").getEntryCount() : previousCount;
+      cluster.publish("devices/d" + number % devices.size() + "/commands", qos, "command");
+      cluster.getSimulator().runFor(Duration.ofMillis(intervalMs));
+      assertThat(countPayloads(devices)).isGreaterThan(isBusy ? number - 30 : number);
+    }
+
+    if (isBusy) {
+      assertThat(cluster.getSessionShard("d1").getEntryCount() - previousCount)
+          .isLessThan(commandCount / 10);
+    }
+    cluster.getSimulator().runFor(Duration.ofMillis(150));
+    assertThat(events.getDeliveries()).hasSize(2 * commandCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "1, 1", "2, 0", "2, 1"})
+  void shouldDeliverCombinedCommandsOnceThroughFailovers(int qos, int keptCount) {
+    SessionCluster cluster =
+        new SessionCluster(1, SessionConfig.DEFAULT, new SessionCluster.Shape(3, 0, 1, 2));
+    InMemoryEvents events = cluster.enableEvents();
+    List<Device> devices = subscribeDevices(cluster, qos);
+    int roundCount = 20;
+    for (int number = 0; number < roundCount * devices.size(); number++) {
+      cluster.publish(
+          "devices/d" + number % devices.size() + "/commands",
+          qos,
+          Integer.toString(number / devices.size()));
+      cluster.getSimulator().runFor(Duration.ofMillis(1));
+      if (number % 707 == 706) {
+        cluster.failOver(cluster.getSessionShard("d1"), keptCount);
+      }
+    }
+    cluster.runForSeconds(2);
+
+    List<String> expected = IntStream.range(0, roundCount).mapToObj(Integer::toString).toList();
+    assertThat(devices).allSatisfy(device -> assertThat(device.payloads).isEqualTo(expected));
+    assertThat(events.getDeliveries())
+        .hasSize(roundCount * devices.size())
+        .allMatch(event -> event.get("outcome").equals("delivered"))
+        .map(event -> event.get("offset"))
+        .doesNotHaveDuplicates();
+  }
+
+  private static List<Device> subscribeDevices(SessionCluster cluster, int qos) {
+    return IntStream.range(0, 200)
+        .mapToObj(
+            index ->
+                new Device(cluster, "d" + index)
+                    .connect(0)
+                    .subscribe("devices/d" + index + "/commands", qos))
+        .toList();
+  }
+
+  private static int countPayloads(List<Device> devices) {
+    return devices.stream().mapToInt(device -> device.payloads.size()).sum();
   }
 
   private static void publishCommands(SessionCluster cluster, int qos, int commandCount) {

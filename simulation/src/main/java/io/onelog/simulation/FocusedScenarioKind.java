@@ -22,6 +22,7 @@ record FocusedScenarioKind(
           createSeparated(6, ReadIntentScenario::new),
           new FocusedScenarioKind(
               _ -> ClusterShape.createFixedShape(), DeletedCommandScenario::new),
+          new FocusedScenarioKind(_ -> BusyCommandScenario.createShape(), BusyCommandScenario::new),
           new FocusedScenarioKind(ClusterShape::drawShape, UnalteredDeliveryScenario::new),
           new FocusedScenarioKind(ClusterShape::drawShape, ClockStepScenario::new),
           new FocusedScenarioKind(ClusterShape::drawShape, RetainedScanScenario::new),

@@ -29,12 +29,14 @@ public final class GroupCommit {
   private final WireWriter frameWriter = new WireWriter();
   private final FlushQueue promptFlushes;
   private final FlushQueue deferredFlushes;
+  private final FlushQueue bulkFlushes;
 
   /** The leaders whose followers may not have been sent the commit index. */
   private final Queue<LeaderState> propagatingLeaders = new ArrayDeque<>();
 
   private long promptDeadlineNanos = NEVER;
   private long deferredDeadlineNanos = NEVER;
+  private long bulkDeadlineNanos = NEVER;
   private long propagationDeadlineNanos = NEVER;
 
   /** The least number of rounds that any of the {@link #deferredFlushes} may wait. */
@@ -53,6 +55,7 @@ public final class GroupCommit {
     timer = new DeadlineTimer(loop, this::runRound);
     promptFlushes = new FlushQueue(loop, LeaderState::onFlushDue);
     deferredFlushes = new FlushQueue(loop, LeaderState::onDeferredFlushDue);
+    bulkFlushes = new FlushQueue(loop, LeaderState::onBulkFlushDue);
   }
 
   /** Returns the channel to {@code nodeId}, which is created on first use. */
@@ -95,6 +98,14 @@ public final class GroupCommit {
               clock.findRoundStart(deferredFlushes.getFirstRequestNanos(), roundCount),
               findNextRoundStart());
       timer.scheduleBy(deferredDeadlineNanos);
+    }
+  }
+
+  void requestBulkFlush(LeaderState leader, boolean isQueued) {
+    bulkFlushes.addRequest(leader, isQueued);
+    if (bulkDeadlineNanos == NEVER) {
+      bulkDeadlineNanos = clock.findBulkRoundStart(loop.getMonotonicNanos());
+      timer.scheduleBy(bulkDeadlineNanos);
     }
   }
 
@@ -152,6 +163,10 @@ public final class GroupCommit {
       deferredRoundCount = Long.MAX_VALUE;
       tokenCount += deferredFlushes.flushLeaders(nowNanos);
     }
+    if (bulkDeadlineNanos <= nowNanos) {
+      bulkDeadlineNanos = NEVER;
+      tokenCount += bulkFlushes.flushLeaders(nowNanos);
+    }
     clock.takeTokens(nowNanos, tokenCount);
   }
 
@@ -188,6 +203,7 @@ public final class GroupCommit {
       requestRound();
     }
     timer.reset();
+    timer.scheduleBy(bulkDeadlineNanos);
     timer.scheduleBy(
         Math.min(
             Math.min(promptDeadlineNanos, periodicDeadlineNanos),

@@ -71,6 +71,7 @@ public final class LeaderState {
   private boolean ready;
   private boolean flushRequested;
   private boolean deferredFlushRequested;
+  private boolean bulkFlushRequested;
   private boolean writeRefused;
 
   /** Starts to lead in {@code shard.leaderEpoch()}. */
@@ -440,6 +441,19 @@ public final class LeaderState {
 
   void onDeferredFlushDue() {
     deferredFlushRequested = false;
+    flushStateMachine();
+  }
+
+  /** See {@link io.onelog.replication.Replica#requestBulkFlush}. */
+  public void requestBulkFlush() {
+    if (ready) {
+      groupCommit.requestBulkFlush(this, bulkFlushRequested);
+      bulkFlushRequested = true;
+    }
+  }
+
+  void onBulkFlushDue() {
+    bulkFlushRequested = false;
     flushStateMachine();
   }
 

@@ -216,6 +216,14 @@ final class ShardReplica implements Replica {
   }
 
   @Override
+  public void requestBulkFlush() {
+    LeaderState leaderState = role.getLeadership();
+    if (leaderState != null) {
+      leaderState.requestBulkFlush();
+    }
+  }
+
+  @Override
   public void requestDeferredFlush(long maxDelayNanos) {
     LeaderState leaderState = role.getLeadership();
     if (leaderState != null) {

@@ -76,6 +76,14 @@ public final class RoundClock {
         zeroTokensNanos.get(), requestNanos, findPacedRoundStart(requestNanos, roundCount));
   }
 
+  /**
+   * As {@link #findRoundStart}, for a bulk flush. It takes every second round of the longest
+   * deferral.
+   */
+  public long findBulkRoundStart(long requestNanos) {
+    return findRoundStart(requestNanos, 2 * maxDeferredRoundCount);
+  }
+
   /** Returns the start of the next round for work that all loops do about every {@code period}. */
   public long findPeriodicRoundStart(long nowNanos, Duration period) {
     return findPacedRoundStart(nowNanos, Math.max(1, period.toNanos() / intervalNanos));

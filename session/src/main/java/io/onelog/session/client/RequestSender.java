@@ -1,5 +1,6 @@
 package io.onelog.session.client;
 
+import io.onelog.core.loop.AlignedTimer;
 import io.onelog.core.loop.CoalescingTimer;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.session.SessionConfig;
@@ -8,7 +9,6 @@ import io.onelog.session.protocol.GatewayIds;
 import io.onelog.session.protocol.SessionFrameBatcher;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -17,24 +17,27 @@ final class RequestSender {
   /** Deferred requests wait for at most this fraction of a tick. */
   private static final int DEFERRALS_PER_TICK = 2;
 
-  private final EventLoop loop;
   private final SessionFrameBatcher<GatewayFrame.RequestBatch> batcher;
   private final CoalescingTimer flushTimer;
-  private final long deferralNanos;
+  private final AlignedTimer deferralTimer;
 
   // A channel may be listed repeatedly, but at most once for each of its batches.
   private final List<ClientChannel> dueChannels = new ArrayList<>();
   private final List<ClientChannel> deferredChannels = new ArrayList<>();
 
   RequestSender(EventLoop loop, SessionConfig.Timeouts timeouts, Messenger messenger) {
-    this.loop = loop;
+
     long gatewayId =
         GatewayIds.createGatewayId(
             messenger.getLocalEndpoint().nodeId(), loop.getRandom().nextLong());
     batcher = new SessionFrameBatcher<>(messenger, batches -> new GatewayFrame(gatewayId, batches));
     flushTimer =
         new CoalescingTimer(loop, timeouts.batchInterval(), () -> flushChannels(dueChannels));
-    deferralNanos = Math.max(1, timeouts.tickInterval().toNanos() / DEFERRALS_PER_TICK);
+    deferralTimer =
+        new AlignedTimer(
+            loop,
+            timeouts.tickInterval().dividedBy(DEFERRALS_PER_TICK),
+            () -> flushChannels(deferredChannels));
   }
 
   /** Calls {@link ClientChannel#flushBatch} at the end of this loop cycle. */
@@ -45,11 +48,8 @@ final class RequestSender {
 
   /** Calls {@link ClientChannel#flushBatch} at a time that all gateways of the node share. */
   void requestDeferredFlush(ClientChannel channel) {
-    if (deferredChannels.isEmpty()) {
-      loop.schedule(
-          Duration.ofNanos(deferralNanos - Math.floorMod(loop.getMonotonicNanos(), deferralNanos)),
-          () -> flushChannels(deferredChannels));
-    }
+    deferralTimer.requestRun();
+
     deferredChannels.add(channel);
   }
 

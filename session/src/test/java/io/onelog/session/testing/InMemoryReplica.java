@@ -2,6 +2,7 @@ package io.onelog.session.testing;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.VersionGate;
+import io.onelog.core.loop.AlignedTimer;
 import io.onelog.core.time.AppendTime;
 import io.onelog.replication.EntryVisitor;
 import io.onelog.replication.ReadListener;
@@ -29,9 +30,12 @@ final class InMemoryReplica implements Replica {
   private int appliedIndex;
   private boolean leader;
 
+  private final AlignedTimer bulkTimer;
+
   InMemoryReplica(InMemoryShard shard, ShardLoop owner) {
     this.shard = shard;
     this.owner = owner;
+    bulkTimer = new AlignedTimer(owner.loop, Duration.ofMillis(20), this::requestFlush);
     retainedShard = new InMemoryRetainedShard(shard);
     stateMachine = shard.shardId.streamId() == 0 ? owner.service.createStateMachine(this) : null;
     if (stateMachine != null) {
@@ -165,6 +169,12 @@ final class InMemoryReplica implements Replica {
   @Override
   public void requestDeferredFlush(long maxDelayNanos) {
     requestFlush();
+  }
+
+  /** Waits as a busy node does. */
+  @Override
+  public void requestBulkFlush() {
+    bulkTimer.requestRun();
   }
 
   @Override

@@ -13,7 +13,6 @@ import io.onelog.replication.Replica;
 import io.onelog.session.server.state.SessionOperation;
 import io.onelog.session.server.state.SessionShardState;
 import io.onelog.storage.Entry;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -42,11 +41,6 @@ public final class OperationLog {
 
   private record Waiter(long index, Runnable action) {}
 
-  /** See {@link #runAfterPeriodicCommit}. */
-  private static final long COMMIT_PERIOD_NANOS =
-      Duration.ofMillis(Long.parseLong(System.getenv().getOrDefault("X_PERIOD", "20"))).toNanos();
-
-  private final EventLoop loop;
   private final Replica replica;
   private final SessionShardState state;
   private final SessionClock clock;
@@ -55,6 +49,7 @@ public final class OperationLog {
   private final Queue<Waiter> waiters = new ArrayDeque<>();
   private final WorkBudget workBudget;
   private final BudgetedJob waiterJob;
+
   private final int idleFlushTickCount;
   private final int targetEntryBytes;
 
@@ -63,7 +58,6 @@ public final class OperationLog {
 
   private Consumer<SessionOperation> observer = _ -> {};
 
-  private boolean isPeriodicFlushScheduled;
   private boolean closed;
 
   public OperationLog(
@@ -74,7 +68,7 @@ public final class OperationLog {
       int sessionShardCount,
       int maxEntryBytes) {
     targetEntryBytes = Math.min(MAX_TARGET_ENTRY_BYTES, maxEntryBytes / 4);
-    this.loop = loop;
+
     this.clock = clock;
     idleFlushTickCount =
         Math.clamp(sessionShardCount / IDLE_FLUSHES_PER_TICK, 1, MAX_IDLE_FLUSH_TICK_COUNT);
@@ -173,29 +167,14 @@ public final class OperationLog {
   }
 
   /**
-   * As {@link #runAfterDeferredCommit}, after a wait for the next multiple of 20 ms. An entry costs
-   * as much as several commands, so a busy shard writes one per period. Earlier actions are never
-   * delayed, and a later one that needs a prompt commit ends the wait.
+   * As {@link #runAfterCommit}, with a {@link Replica#requestBulkFlush}. A later, more urgent
+   * action ends the wait.
    */
-  public void runAfterPeriodicCommit(Runnable action) {
-    if (COMMIT_PERIOD_NANOS == 0) {
-      runAfterDeferredCommit(action);
-      return;
-    }
-    if (buffer.getSize() > 0 && !isPeriodicFlushScheduled) {
-      isPeriodicFlushScheduled = true;
-      long delayNanos =
-          COMMIT_PERIOD_NANOS - Math.floorMod(loop.getMonotonicNanos(), COMMIT_PERIOD_NANOS);
-      loop.schedule(Duration.ofNanos(delayNanos), this::requestPeriodicFlush);
+  public void runAfterBulkCommit(Runnable action) {
+    if (buffer.getSize() > 0) {
+      replica.requestBulkFlush();
     }
     addWaiter(action);
-  }
-
-  private void requestPeriodicFlush() {
-    isPeriodicFlushScheduled = false;
-    if (!closed && buffer.getSize() > 0) {
-      replica.requestDeferredFlush(Long.MAX_VALUE);
-    }
   }
 
   private void addWaiter(Runnable action) {

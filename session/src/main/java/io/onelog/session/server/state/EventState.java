@@ -51,7 +51,8 @@ public final class EventState {
   public EventChange createAddition(EventQueue.Id queueId, OutboxEvent event) {
     return new EventChange.Add(
         queueId,
-        EventQueue.encodeElement(new EventQueue.Element(nextSequence, event), scratch),
+        EventQueue.encodeElement(
+            new EventQueue.Element(nextSequence, event), scratch.setClusterVersion(V3)),
         event instanceof OutboxEvent.Gap);
   }
 

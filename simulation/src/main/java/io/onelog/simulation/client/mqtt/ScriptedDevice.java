@@ -110,6 +110,11 @@ public final class ScriptedDevice implements ConnectionHandler {
         .write(encodePublish(topic, payload, 0b10 | Packets.RETAIN_FLAG, nextPacketId++));
   }
 
+  /** As {@link #sendRetained}, for a message that is not retained. */
+  public void publishWithoutWaiting(String topic, String payload) {
+    requireNonNull(socket).write(encodePublish(topic, payload, 0b10, nextPacketId++));
+  }
+
   /** Sends the PUBLISH of a QoS 2 exchange. */
   public int startExchange(String topic, String payload, int packetId, boolean isResent) {
     return sendPublish(topic, payload, isResent ? 0b1100 : 0b100, packetId);

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Merges a leader's accepted requests into one entry per group commit, and holds their replies. */
 final class EntryAppender {
+  /** The delay that stands for a {@link Replica#requestBulkFlush}. */
+  static final long BULK_DELAY = Long.MIN_VALUE;
+
   /** Bounds the work of a read of one copy, unless that is larger. */
   private static final int MAX_COPY_ENTRY_BYTES = 64 << 10;
 
@@ -86,7 +89,9 @@ final class EntryAppender {
     if (openEntry != null && !format.equals(config.get().batches())) {
       flush();
     }
-    if (isPeriodic) {
+    if (maxDelayNanos == BULK_DELAY) {
+      replica.requestBulkFlush();
+    } else if (isPeriodic) {
       replica.requestPeriodicFlush(maxDelayNanos);
     } else {
       replica.requestDeferredFlush(maxDelayNanos);
@@ -113,6 +118,10 @@ final class EntryAppender {
         false,
         context.loop().getClock().getStepOffsetMillis(),
         expiryStart == ExpiryStart.APPEND);
+  }
+
+  boolean hasOpenEntry() {
+    return openEntry != null;
   }
 
   /** An entry has one {@link AppendTime}, so records that need another one start a new entry. */

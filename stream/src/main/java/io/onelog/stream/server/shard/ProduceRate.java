@@ -4,7 +4,7 @@ import java.time.Duration;
 
 /**
  * Measures the bytes that Kafka producers send to one shard, and derives how long their flush may
- * wait. A shard with little traffic, such as one of commands, is flushed in the next round.
+ * wait. A shard with little traffic is flushed in the next round.
  */
 final class ProduceRate {
   private static final long WINDOW_NANOS = Duration.ofMillis(100).toNanos();
@@ -13,7 +13,6 @@ final class ProduceRate {
   /** Half a megabyte per second. */
   private static final long MAX_NANOS_PER_BULK_BYTE = 2_000;
 
-  static final int X = System.getenv("X_PRODUCE") == null ? 1 : 100;
   private long windowStartNanos;
   private long windowBytes;
   private long flushDelayNanos;
@@ -22,10 +21,7 @@ final class ProduceRate {
   long recordBatch(int sizeBytes, long nowNanos) {
     long elapsedNanos = nowNanos - windowStartNanos;
     if (elapsedNanos >= WINDOW_NANOS) {
-      flushDelayNanos =
-          windowBytes * MAX_NANOS_PER_BULK_BYTE * X >= elapsedNanos
-              ? (X > 1 ? 10_000_000 : MAX_DELAY_NANOS)
-              : 0;
+      flushDelayNanos = windowBytes * MAX_NANOS_PER_BULK_BYTE >= elapsedNanos ? MAX_DELAY_NANOS : 0;
       windowStartNanos = nowNanos;
       windowBytes = 0;
     }

@@ -7,6 +7,7 @@ import io.onelog.core.codec.Since;
 import io.onelog.metadata.BatchConfig;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.replication.BulkWriteDetector;
 import io.onelog.replication.Replica;
 import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.record.InvalidBatchException;
@@ -35,6 +36,7 @@ final class ProducerBatchHandler {
   private final ProducerAdmission producerAdmission;
   private final FirstSequenceGate firstSequences = new FirstSequenceGate();
   private final ProduceRate rate = new ProduceRate();
+  private final BulkWriteDetector bulkWrites = new BulkWriteDetector();
   private final ProducerClock clock;
   private final TransactionGate transactionGate;
   private final long epochStartOffset;
@@ -294,6 +296,20 @@ final class ProducerBatchHandler {
         : result -> context.loop().schedule(delay, () -> callback.onComplete(result));
   }
 
+  /** Counts the batch in {@code source}, and returns how long its flush may wait. */
+  private long computeFlushDelay(ByteBuffer source) {
+    long nowNanos = context.loop().getCycleNanos();
+    long delayNanos = rate.recordBatch(source.remaining(), nowNanos);
+    // A producer that waits for each single record never makes the rate high.
+    bulkWrites.countWrites(batch.getRecordCount() - (appender.hasOpenEntry() ? 0 : 1), nowNanos);
+    if (batch.isTransactional() || !bulkWrites.isRateHigh(nowNanos)) {
+      return delayNanos;
+    }
+    StreamInfo stream = context.view().getMetadata().getStream(replica.getShardId().streamId());
+    // The deliveries of a busy stream of commands wait for bulk flushes too.
+    return stream != null && stream.areEventsEnabled() ? EntryAppender.BULK_DELAY : delayNanos;
+  }
+
   private void appendBatch(
       ByteBuffer source, ProducedBatch produced, long nowMillis, ProduceCallback callback) {
     long sentMaxTimestamp = produced.maxTimestamp();
@@ -316,8 +332,8 @@ final class ProducerBatchHandler {
       // See OpenTransaction#firstOffset.
       appender.flushRecords();
     }
-    long delayNanos = rate.recordBatch(source.remaining(), context.loop().getCycleNanos());
-    EntryBuffer entry = appender.getEntryForBatch(delayNanos, produced.expiryStart());
+    EntryBuffer entry =
+        appender.getEntryForBatch(computeFlushDelay(source), produced.expiryStart());
     long baseOffset = entry.batches().getEndOffset();
     long appendTimeMillis = batch.hasLogAppendTime() ? maxTimestamp : RecordBatch.NO_TIMESTAMP;
     if (produced.hasRetainedRecord()) {

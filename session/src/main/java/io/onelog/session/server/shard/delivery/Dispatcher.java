@@ -3,6 +3,7 @@ package io.onelog.session.server.shard.delivery;
 import io.onelog.core.LatencySampler;
 import io.onelog.core.loop.BudgetedJob;
 import io.onelog.core.time.AgeReference;
+import io.onelog.replication.BulkWriteDetector;
 import io.onelog.replication.Replica;
 import io.onelog.session.Delivery;
 import io.onelog.session.protocol.DeliveryDeadline;
@@ -52,8 +53,7 @@ public final class Dispatcher {
   private final BudgetedJob resumeJob;
   private final SequencedSet<GatewayChannel> resumedChannels = new LinkedHashSet<>();
   private final BacklogReader<Receiver> backlogs;
-  private final RoutingRate routingRate = new RoutingRate();
-  static final boolean X_EARLY = System.getenv("X_EARLY") != null;
+  private final BulkWriteDetector bulkWrites = new BulkWriteDetector();
 
   public Dispatcher(
       SessionShardContext context,
@@ -109,36 +109,37 @@ public final class Dispatcher {
     context.metrics().commitStage.startStage(receiver, sequence);
     boolean isKept = cache.reserveMessage(receiver, message);
     Runnable dispatch = () -> dispatchRoutedMessage(receiver, sequence, isKept ? message : null);
-    long nowNanos = context.loop().getCycleNanos();
-    int entryCount = receiver.session.getInbox().getEntryCount();
-    // The commands of a single busy device must not wait for each other.
-    if (entryCount == 1) {
-      routingRate.countRecord(nowNanos);
-    }
-    boolean isDeferred =
-        routingRate.isHigh(nowNanos)
-            && 2 * entryCount
-                < Math.min(receiver.limits.receiveMaximum(), receiver.limits.qos2Maximum())
-            && !needsPromptCompletion(receiver);
-    if (X_EARLY) {
-      log.runAfterPeriodicCommit(() -> {});
-      dispatch.run();
-      return;
-    }
-    if (isDeferred) {
-      log.runAfterPeriodicCommit(dispatch);
+    if (mayWaitForBulkCommit(receiver, sequence)) {
+      log.runAfterBulkCommit(dispatch);
     } else {
       log.runAfterCommit(dispatch);
     }
+
     LatencySampler latency = context.metrics().deliveryLatency;
     if (latency.selectEvent()) {
       long expiryStartMs = message.expiryStartMs();
-      log.runAfterPeriodicCommit(
+      log.runAfterBulkCommit(
           () ->
               latency.recordLatency(
                   context.loop().getClock().getElapsedMillis() - expiryStartMs,
                   TimeUnit.MILLISECONDS));
     }
+  }
+
+  /** Counts the entry at {@code sequence}, and returns whether its commit may wait for others. */
+  private boolean mayWaitForBulkCommit(Receiver receiver, long sequence) {
+    long nowNanos = context.loop().getCycleNanos();
+    Inbox inbox = receiver.session.getInbox();
+    int entryCount = inbox.getEntryCount();
+    boolean isQos2 = Objects.requireNonNull(inbox.getEntry(sequence)).options().qos() == 2;
+    // The commands of a single busy device do not make the rate high.
+    if (entryCount == 1) {
+      bulkWrites.countWrites(1, nowNanos);
+    }
+    return bulkWrites.isRateHigh(nowNanos)
+        && 2 * entryCount
+            < (isQos2 ? receiver.limits.qos2Maximum() : receiver.limits.receiveMaximum())
+        && !needsPromptCompletion(receiver);
   }
 
   private void dispatchRoutedMessage(
@@ -243,8 +244,8 @@ public final class Dispatcher {
                 .sendEvent(new SessionEvent.Release(receiver.getConnectionId(), sequence));
     if (needsPromptCompletion(receiver)) {
       log.runAfterCommit(releaseSender);
-    } else if (routingRate.isHigh(context.loop().getCycleNanos())) {
-      log.runAfterPeriodicCommit(releaseSender);
+    } else if (bulkWrites.isRateHigh(context.loop().getCycleNanos())) {
+      log.runAfterBulkCommit(releaseSender);
     } else {
       log.runAfterDeferredCommit(releaseSender);
     }

@@ -86,16 +86,16 @@ public final class CommandLookup {
             page -> {
               for (SourceMessage message : page.messages()) {
                 CommandCache.Key key = new CommandCache.Key(source, message.offset());
-<<<<<<< HEAD
                 // An event whose command is in the cache needs no read, and so no check of its
                 // transaction.
-                commands.put(
-                    key, message.uncommitted() == null ? cache.putCommand(key, message) : message);
-=======
-                cache.putCommand(source, message);
-commands.put(key, CommandCache.removeContent(message));
->>>>>>> d0e8ae86 (Make commands cheaper, with switches that compare the designs)
+                if (message.uncommitted() == null) {
+                  cache.putCommand(source, message);
+                  commands.put(key, CommandCache.removeContent(message));
+                } else {
+                  commands.put(key, message);
+                }
               }
+
               offsets.headSet(page.nextOffset()).clear();
               if (offsets.isEmpty()) {
                 unreadOffsets.remove(source);

@@ -1,6 +1,7 @@
 package io.onelog.session.server.shard.outbox;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.loop.AlignedTimer;
 import io.onelog.core.loop.BudgetedJob;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
@@ -34,8 +35,11 @@ final class EventForwarder {
   /** Forwarded events are removed with the next event, or else after this many ticks. */
   private static final int MAX_REMOVAL_DELAY_TICKS = 50;
 
-  /** Events are committed and forwarded at multiples of this time, so that those of all shards share frames, entries and syncs. */
-private static final long FORWARD_INTERVAL_NANOS = System.getenv("X_NOGRID") != null ? 1 : Duration.ofMillis(40).toNanos();
+  /**
+   * Events are committed and forwarded at multiples of this time, so that those of all shards share
+   * frames, entries and syncs.
+   */
+  private static final Duration FORWARD_PERIOD = Duration.ofMillis(40);
 
   private final SessionShardContext context;
   private final EventServices services;
@@ -45,12 +49,12 @@ private static final long FORWARD_INTERVAL_NANOS = System.getenv("X_NOGRID") != 
   private final EventQueue queue;
   private final int streamId;
   private final BudgetedJob job;
+  private final AlignedTimer commitTimer;
 
   // Indexes in the queue.
   private long forwardedIndex;
   private long committedIndex;
 
-  private boolean isCommitScheduled;
   private boolean isReading;
   private @Nullable EventBatch batchInFlight;
 
@@ -80,34 +84,36 @@ private static final long FORWARD_INTERVAL_NANOS = System.getenv("X_NOGRID") != 
     forwardedIndex = queue.getStartIndex();
     committedIndex = forwardedIndex;
     job = new BudgetedJob(context.loop(), this::startBatch);
+    commitTimer = new AlignedTimer(context.loop(), FORWARD_PERIOD, this::requestCommit);
   }
 
   /** Must precede the first event of this leader. */
   void forwardInheritedEvents() {
     if (committedIndex < queue.getEndIndex()) {
       log.runAfterCommit(createCommitWaiter());
-}
-}
+    }
+  }
 
-/** Forwards the event that has just been buffered, once it is committed. */
-void forwardAfterCommit() {
-if (!isCommitScheduled) {
-isCommitScheduled = true;
-long delayNanos = FORWARD_INTERVAL_NANOS - Math.floorMod(context.loop().getMonotonicNanos(), FORWARD_INTERVAL_NANOS);
-context.loop().schedule(Duration.ofNanos(delayNanos), this::requestCommit);
-}
-}
+  /** Forwards the event that has just been buffered, once it is committed. */
+  void forwardAfterCommit() {
+    commitTimer.requestRun();
+  }
 
-private void requestCommit() {
-isCommitScheduled = false;
-if (!log.isClosed()) { log.runAfterDeferredCommit(createCommitWaiter()); }
-}
+  private void requestCommit() {
 
-/** Returns the action that forwards the events so far. */
-private Runnable createCommitWaiter() {
-long endIndex = queue.getEndIndex();
-return () -> { committedIndex = endIndex; job.scheduleSteps(); };
-}
+    if (!log.isClosed()) {
+      log.runAfterBulkCommit(createCommitWaiter());
+    }
+  }
+
+  /** Returns the action that forwards the events so far. */
+  private Runnable createCommitWaiter() {
+    long endIndex = queue.getEndIndex();
+    return () -> {
+      committedIndex = endIndex;
+      job.scheduleSteps();
+    };
+  }
 
   long getBacklogCount() {
     return queue.getEndIndex() - forwardedIndex;
@@ -187,7 +193,7 @@ return () -> { committedIndex = endIndex; job.scheduleSteps(); };
       OutboxEvent event = element.event();
       OutboxEvent.CommandReference command = EventEncoder.findCommand(event);
       SourceMessage message =
-          command == null
+          command == null || command.details() != null
               ? null
               : lookup.findCommand(new CommandCache.Key(command.source(), command.offset()));
       if (command != null && message != null && message.isUndecided()) {
@@ -237,13 +243,9 @@ return () -> { committedIndex = endIndex; job.scheduleSteps(); };
     if (command == null) {
       return null;
     }
-<<<<<<< HEAD
-=======
-    if (command.details() != null) { return command.details(); }
-SourceMessage message = lookup.findCommand(new CommandCache.Key(command.source(), command.offset()));
->>>>>>> d0e8ae86 (Make commands cheaper, with switches that compare the designs)
     return message == null
-        ? null : CommandCache.describeCommand(context, command.source(), message);
+        ? command.details()
+        : CommandCache.describeCommand(context, command.source(), message);
   }
 
   private void sendIfDue(EventBatch batch) {
