@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * What a ClientHello says that BoringSSL does not act on.
@@ -14,9 +16,11 @@ import java.nio.ByteBuffer;
  * @param isChromiumWebSocket whether it has GREASE, Encrypted Client Hello, and ALPN with only
  *     {@code http/1.1}. Chromium cancels a WebSocket whose server asks for a certificate. ALPN
  *     alone would also match libraries that log in with one.
+ * @param groupNames see {@link KeyExchangeGroups#selectGroups}
  */
-record ClientHello(int maxRecordBytes, boolean isChromiumWebSocket) {
-  static final ClientHello DEFAULT = new ClientHello(TlsSession.MAX_PLAINTEXT_BYTES, false);
+record ClientHello(int maxRecordBytes, boolean isChromiumWebSocket, List<String> groupNames) {
+  static final ClientHello DEFAULT =
+      new ClientHello(TlsSession.MAX_PLAINTEXT_BYTES, false, KeyExchangeGroups.ALL_NAMES);
 
   /** The record header, the handshake header, the version and the random. */
   private static final int SESSION_ID_OFFSET = 5 + 4 + 2 + 32;
@@ -29,6 +33,9 @@ record ClientHello(int maxRecordBytes, boolean isChromiumWebSocket) {
 
   private static final int MIN_RECORD_SIZE_LIMIT = 64;
 
+  private static final int SUPPORTED_GROUPS = 10;
+  private static final int KEY_SHARE = 51;
+  private static final int MAX_GROUP_COUNT = 64;
   private static final int ALPN = 16;
   private static final byte[] ALPN_HTTP_1_1 = "\0\011\010http/1.1".getBytes(US_ASCII);
   private static final int ENCRYPTED_CLIENT_HELLO = 0xFE0D;
@@ -59,19 +66,40 @@ record ClientHello(int maxRecordBytes, boolean isChromiumWebSocket) {
     boolean hasGrease = false;
     boolean hasEncryptedHello = false;
     boolean offersOnlyHttp = false;
+    List<Integer> supportedCodes = List.of();
+    List<Integer> keyShareCodes = List.of();
     while (extensions.hasRemaining()) {
       int type = extensions.getChar();
       ByteBuffer value = readSlice(extensions, extensions.getChar());
       hasGrease |= (type & GREASE_MASK) == GREASE_BITS;
       hasEncryptedHello |= type == ENCRYPTED_CLIENT_HELLO;
       offersOnlyHttp |= type == ALPN && value.equals(ByteBuffer.wrap(ALPN_HTTP_1_1));
-      if (type == MAX_FRAGMENT_LENGTH) {
-        maxBytes = Math.min(maxBytes, 256 << Math.clamp(value.get(), 1, 4));
-      } else if (type == RECORD_SIZE_LIMIT) {
-        maxBytes = Math.min(maxBytes, Math.max(MIN_RECORD_SIZE_LIMIT, value.getChar()) - 1);
+      switch (type) {
+        case MAX_FRAGMENT_LENGTH ->
+            maxBytes = Math.min(maxBytes, 256 << Math.clamp(value.get(), 1, 4));
+        case RECORD_SIZE_LIMIT ->
+            maxBytes = Math.min(maxBytes, Math.max(MIN_RECORD_SIZE_LIMIT, value.getChar()) - 1);
+        case SUPPORTED_GROUPS -> supportedCodes = readGroupCodes(value, false);
+        case KEY_SHARE -> keyShareCodes = readGroupCodes(value, true);
+        default -> {}
       }
     }
-    return new ClientHello(maxBytes, hasGrease && hasEncryptedHello && offersOnlyHttp);
+    return new ClientHello(
+        maxBytes,
+        hasGrease && hasEncryptedHello && offersOnlyHttp,
+        KeyExchangeGroups.selectGroups(supportedCodes, keyShareCodes));
+  }
+
+  private static List<Integer> readGroupCodes(ByteBuffer extension, boolean hasKeys) {
+    ByteBuffer entries = readSlice(extension, extension.getChar());
+    List<Integer> codes = new ArrayList<>();
+    while (entries.hasRemaining() && codes.size() < MAX_GROUP_COUNT) {
+      codes.add((int) entries.getChar());
+      if (hasKeys) {
+        readSlice(entries, entries.getChar());
+      }
+    }
+    return codes;
   }
 
   private static ByteBuffer readSlice(ByteBuffer input, int length) {

@@ -73,6 +73,7 @@ public final class JdkTls {
                   .collect(Collectors.toSet()),
               null);
       parameters.setRevocationEnabled(false);
+      parameters.setSigProvider(EcdsaProvider.getRegisteredName());
       parameters.setDate(date == null ? null : Date.from(date));
       TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
       factory.init(new CertPathTrustManagerParameters(parameters));

@@ -1,5 +1,6 @@
 package io.onelog.transport.tls;
 
+import static io.onelog.core.Invariants.checkInvariant;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.internal.tcnative.CertificateVerifier;
@@ -88,8 +89,11 @@ final class NativeContext {
     if (ticketKeys != null) {
       SSLContext.clearOptions(contextAddress, SSL.SSL_OP_NO_TICKET);
     }
-    // The library's default list changes between its versions.
-    SSLContext.setCurvesList(contextAddress, "X25519MLKEM768", "X25519", "P-256", "P-384", "P-521");
+    checkInvariant(
+        SSLContext.setCurvesList(
+            contextAddress, KeyExchangeGroups.ALL_NAMES.toArray(String[]::new)),
+        "BoringSSL rejects groups=%s",
+        KeyExchangeGroups.ALL_NAMES);
     SSLContext.setSessionIdContext(contextAddress, "onelog".getBytes(US_ASCII));
     SSLContext.setSessionCacheTimeout(contextAddress, TicketKeys.TICKET_LIFETIME.toSeconds());
     SSLContext.setNumTickets(contextAddress, 1);

@@ -92,6 +92,9 @@ final class TlsSession {
     if (maxRecordBytes == 0) {
       ClientHello hello = isServer ? ClientHello.parse(records) : ClientHello.DEFAULT;
       maxRecordBytes = hello.maxRecordBytes();
+      if (!hello.groupNames().equals(KeyExchangeGroups.ALL_NAMES)) {
+        SSL.setCurvesList(ssl, hello.groupNames().toArray(String[]::new));
+      }
       if (hello.isChromiumWebSocket()) {
         context.omitOptionalCertificateRequest(ssl);
       }

@@ -484,6 +484,16 @@ class TlsListenerTest {
     assertThat(fetchCertificate(address)).isEqualTo(previous);
   }
 
+  /** The key exchange is restricted to another group than that of the certificate. */
+  @Test
+  void shouldAcceptClientCertificateWithP384Key() throws Exception {
+    HostPort address = listenWithIdentityReply(ClientCertificates.OPTIONAL);
+    CertifiedKey identity = ExternalPki.issueCertificate("secp384r1", Kind.DEVICE, "d");
+
+    assertThat(fetchReply(createClient(identity), address, TLS_1_3)).isEqualTo("DEVICE d");
+    assertThat(fetchReply(createClient(identity), address, TLS_1_2)).isEqualTo("DEVICE d");
+  }
+
   @Test
   void shouldAcceptClientCertificateWithP521Key() throws Exception {
     HostPort address = listenWithIdentityReply(ClientCertificates.OPTIONAL);
