@@ -158,6 +158,16 @@ public final class OperationLog {
     addWaiter(action);
   }
 
+  /**
+   * As {@link #runAfterDeferredCommit}, but any node defers such commits while they are frequent.
+   */
+  public void runAfterSharedCommit(Runnable action) {
+    if (buffer.getSize() > 0) {
+      replica.requestPeriodicFlush(Long.MAX_VALUE);
+    }
+    addWaiter(action);
+  }
+
   /** As {@link #runAfterCommit}, but a busy node writes the operations in a later commit round. */
   public void runAfterDeferredCommit(Runnable action) {
     if (buffer.getSize() > 0) {

@@ -3,6 +3,7 @@ package io.onelog.session.server.shard.connection;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.replication.Replica;
+import io.onelog.session.ClientState;
 import io.onelog.session.CloseReason;
 import io.onelog.session.ConnectOptions;
 import io.onelog.session.EndReason;
@@ -139,7 +140,11 @@ public final class ConnectHandler {
       }
       arbiter.removeRequest(channel, request.connectionId(), request.clientId());
     }
-    sendClosed(channel, request.connectionId(), CloseReason.CONNECTION_LOST);
+    // The socket is closed, so no client waits for this answer.
+    log.runAfterSharedCommit(
+        () ->
+            channel.sendEvent(
+                new SessionEvent.Closed(request.connectionId(), CloseReason.CONNECTION_LOST)));
   }
 
   /**
@@ -261,7 +266,7 @@ public final class ConnectHandler {
             session.getConnectionEpoch(),
             session.getExpirySeconds(),
             session.getOpenShards());
-    log.runAfterCommit(
+    Runnable reply =
         () -> {
           if (predecessors.getConnectionCount(session.getClientId()) == 0) {
             sendConnected(attachment, info, false);
@@ -271,7 +276,13 @@ public final class ConnectHandler {
                 session.getClientId(),
                 createWait(attachment).withAnswer(answer, session.getWill() != null));
           }
-        });
+        };
+    // The resumes of a storm share rounds. A client that has not waited may have others behind it.
+    if (info.sessionPresent() && request.clientState() == ClientState.WAITING) {
+      log.runAfterSharedCommit(reply);
+    } else {
+      log.runAfterCommit(reply);
+    }
   }
 
   private PredecessorWait createWait(Attachment attachment) {

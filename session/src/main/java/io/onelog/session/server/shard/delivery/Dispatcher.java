@@ -166,6 +166,16 @@ public final class Dispatcher {
         });
   }
 
+  /** As {@link #dispatchAfterCommit}, for a new connection, whose CONNECT sets the urgency. */
+  public void dispatchAfterConnect(Receiver receiver) {
+    long endSequence = receiver.session.getInbox().getEndSequence();
+    log.runAfterSharedCommit(
+        () -> {
+          receiver.committedSequence = endSequence;
+          dispatchInbox(receiver);
+        });
+  }
+
   /** Has the next tick look at the backlog, in case no acknowledgment does so first. */
   void scheduleRefill(Receiver receiver) {
     backlogs.scheduleRefill(receiver);

@@ -14,7 +14,7 @@ record LeaderDeliveryControl(ReceiverTable receivers, Dispatcher dispatcher, Sha
     implements DeliveryControl {
   @Override
   public void onAccepted(Attachment attachment, InFlightLimits limits) {
-    dispatcher.dispatchAfterCommit(receivers.addReceiver(attachment, limits));
+    dispatcher.dispatchAfterConnect(receivers.addReceiver(attachment, limits));
   }
 
   @Override
