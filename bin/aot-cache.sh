@@ -16,20 +16,22 @@ expand_class_path() {
   echo "$*"
 }
 
-# Prints the path, in directory $1, of the cache for the expanded class path $2. The name depends on
-# the jars' contents, because JDK 25.0.3 accepts the cache of older jars, and runs its classes.
+# Prints the path, in directory $1, of the cache for the expanded class path $2 and the optional
+# variant $3. The name depends on the jars' contents, because JDK 25.0.3 accepts the cache of older
+# jars, and runs its classes.
 get_aot_cache_file() {
   local jars checksum
   IFS=: read -ra jars <<<"$2"
   checksum=$(cat "$JAVA_HOME/release" "${jars[@]}" | cksum)
-  echo "$1/onelog-${checksum/ /-}.aot"
+  echo "$1/onelog-${3:+$3-}${checksum/ /-}.aot"
 }
 
-# Sets aot_options to use the cache in directory $1 for class path $2, if there is one.
+# Sets aot_options to use the cache in directory $1 for class path $2, if there is one. $3 is
+# "gateway" for the cache of gateway-only nodes.
 select_aot_options() {
   local cache_file
   if compgen -G "$1/*.aot" >/dev/null && [[ ! ${JAVA_OPTS:-} =~ AOT|Xshare|SharedArchive ]]; then
-    cache_file=$(get_aot_cache_file "$1" "$2")
+    cache_file=$(get_aot_cache_file "$1" "$2" "${3:-}")
     if [[ -r $cache_file ]]; then
       read -ra aot_options <<<"$AOT_OPTIONS -XX:+VerifySharedSpaces -Xlog:aot*=off,cds*=off"
       aot_options+=("-XX:AOTCache=$cache_file")
@@ -37,10 +39,11 @@ select_aot_options() {
   fi
 }
 
-# Records the nodes of one demo of launcher $3, and writes the cache for class path $2 to directory $1.
+# Records the nodes of one demo of launcher $3, and writes the caches for class path $2 to directory $1.
 create_aot_cache() {
-  local cache_file recording_file
+  local cache_file gateway_file recording_file create_options
   cache_file=$(get_aot_cache_file "$1" "$2")
+  gateway_file=$(get_aot_cache_file "$1" "$2" gateway)
   recording_directory=$(mktemp -d "$1/recording.XXXXXX")
   trap 'rm -rf "$recording_directory"' EXIT
   # A variable such as ONELOG_DATA_DIR would direct the demo's nodes to a real node's files.
@@ -53,10 +56,13 @@ create_aot_cache() {
   )
   # The node that the demo kills leaves an empty file.
   recording_file=$(find . -name '*.recording' ! -name "$(<excluded-name)" -size +0 -print -quit)
-  JAVA_OPTS="$AOT_OPTIONS -XX:AOTMode=create -XX:AOTConfiguration=$recording_file -XX:AOTCache=cache -Xlog:aot*=error" \
-    "$3" server
+  create_options="$AOT_OPTIONS -XX:AOTMode=create -XX:AOTConfiguration=$recording_file -Xlog:aot*=error"
+  JAVA_OPTS="$create_options -XX:AOTCache=cache" "$3" server
+  # Linking would load a storage node's classes into every gateway, and make their pages private.
+  JAVA_OPTS="$create_options -XX:AOTCache=gateway-cache -XX:-AOTClassLinking" "$3" server
   rm -f "$1"/onelog-*.aot
-  chmod 644 cache
+  chmod 644 cache gateway-cache
   mv cache "$cache_file"
-  echo "Created $cache_file"
+  mv gateway-cache "$gateway_file"
+  echo "Created $cache_file and $gateway_file"
 }

@@ -32,7 +32,7 @@ public record TransportConfig(
           128 << 20,
           4,
           Duration.ofNanos(500_000),
-          Duration.ofMillis(6));
+          Duration.ofMillis(16));
 
   public TransportConfig withShardLoopCount(int count) {
     return new TransportConfig(

@@ -6,6 +6,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import io.onelog.core.os.NativeFunction;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +24,11 @@ public final class BootClock {
   /** The kernel runs for longer than this to suspend and resume a host. */
   private static final long REFRESH_INTERVAL_NANOS = Duration.ofMillis(5).toNanos();
 
+  /** A sparse gateway calls it at nearly every wake-up. */
+  private static final MethodHandle GET_TIME =
+      new NativeFunction("clock_gettime", List.of(JAVA_INT, ADDRESS), Linker.Option.critical(true))
+          .getHandle();
+
   private final LongSupplier monotonicNanos;
   private final LongSupplier suspendedNanos;
   private final AtomicLong offsetNanos;
@@ -37,12 +43,8 @@ public final class BootClock {
   }
 
   public static BootClock createForHost() {
-    NativeFunction getTime =
-        new NativeFunction(
-            "clock_gettime", List.of(JAVA_INT, ADDRESS), Linker.Option.critical(true));
     return new BootClock(
-        System::nanoTime,
-        () -> readNanos(getTime, CLOCK_BOOTTIME) - readNanos(getTime, CLOCK_MONOTONIC));
+        System::nanoTime, () -> readNanos(CLOCK_BOOTTIME) - readNanos(CLOCK_MONOTONIC));
   }
 
   public long getNanos() {
@@ -54,9 +56,14 @@ public final class BootClock {
     return nowNanos + offsetNanos.get();
   }
 
-  private static long readNanos(NativeFunction getTime, int clockId) {
+  private static long readNanos(int clockId) {
     long[] timespec = new long[2];
-    int result = getTime.call(clockId, MemorySegment.ofArray(timespec));
+    int result;
+    try {
+      result = (int) GET_TIME.invokeExact(clockId, MemorySegment.ofArray(timespec));
+    } catch (Throwable e) {
+      throw new IllegalStateException("the native call clock_gettime failed", e);
+    }
     if (result != 0) {
       throw new IllegalStateException("clock_gettime failed for clockId=" + clockId);
     }

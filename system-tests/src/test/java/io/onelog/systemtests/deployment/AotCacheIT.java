@@ -27,6 +27,12 @@ class AotCacheIT {
       assertThat(shell.runCommand(PRINT_OPTIONS)).contains("-XX:AOTCache=");
       assertThat(shell.runCommand(PRINT_VERSION)).isEqualTo(expectedOutput);
 
+      String printGatewayOptions = "ONELOG_ROLES=gateway " + PRINT_OPTIONS;
+      assertThat(shell.runCommand(printGatewayOptions)).doesNotContain("-XX:AOTCache=");
+      shell.runCommand(
+          WRITE_DAMAGED_CACHE.replace("'onelog/lib/*')\"", "'onelog/lib/*')\" gateway"));
+      assertThat(shell.runCommand(printGatewayOptions)).contains("/onelog-gateway-");
+
       shell.runCommand("echo >>onelog/lib/onelog-cli.jar");
       assertThat(shell.runCommand(PRINT_OPTIONS)).doesNotContain("-XX:AOTCache=");
     }

@@ -10,11 +10,19 @@ import java.time.Duration;
  * events. Clients that wait for each reply therefore lose almost none of their rate, and the
  * interval shrinks as the load rises. Polls fall on multiples of the interval, so that the loops of
  * a process poll together. See journal/51-virtual-loops.md.
+ *
+ * <p>A loop whose sockets each have an event only every few seconds finds cold caches at each poll,
+ * and sends a frame to each storage node. It uses the longest interval. See
+ * journal/2521-sparse-gateways.md.
  */
 final class PollPacer {
   private static final long WINDOW_NANOS = Duration.ofMillis(100).toNanos();
   private static final int MIN_EVENTS_PER_POLL = 2;
   private static final int MIN_POLLS_PER_SOCKET_EVENT = 32;
+  private static final int MIN_LONGEST_POLLS_PER_SOCKET_EVENT = 256;
+
+  /** The limit of the interval for sockets that are too busy for the longest one. */
+  private static final long MAX_DENSE_INTERVAL_NANOS = Duration.ofMillis(6).toNanos();
 
   private final long minIntervalNanos;
   private final long maxIntervalNanos;
@@ -58,9 +66,12 @@ final class PollPacer {
   }
 
   private long computeIntervalNanos(long nanosPerEvent, int socketCount) {
-    double limitNanos = (double) nanosPerEvent * socketCount / MIN_POLLS_PER_SOCKET_EVENT;
-    long nanos = maxIntervalNanos;
-    while (nanos > limitNanos) {
+    double socketGapNanos = (double) nanosPerEvent * socketCount;
+    long nanos =
+        maxIntervalNanos <= socketGapNanos / MIN_LONGEST_POLLS_PER_SOCKET_EVENT
+            ? maxIntervalNanos
+            : Math.min(maxIntervalNanos, MAX_DENSE_INTERVAL_NANOS);
+    while (nanos > socketGapNanos / MIN_POLLS_PER_SOCKET_EVENT) {
       nanos /= 2;
     }
     nanos = Math.max(nanos, minIntervalNanos);

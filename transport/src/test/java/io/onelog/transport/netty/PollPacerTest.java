@@ -8,20 +8,21 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class PollPacerTest {
-  private static final long STEP_NANOS = Duration.ofMillis(120).toNanos();
+  private static final long STEP_NANOS = Duration.ofMillis(240).toNanos();
 
-  private final PollPacer pacer = new PollPacer(Duration.ofNanos(500_000), Duration.ofMillis(6));
+  private final PollPacer pacer = new PollPacer(Duration.ofNanos(500_000), Duration.ofMillis(16));
 
   @ParameterizedTest
   @CsvSource({
-    "18000, 2400, 6000", // a fleet's gateway
+    "18000, 2400, 16000", // a fleet's gateway
+    "18000, 9000, 6000", // the same in a burst
     "3000, 10000, 6000",
     "3000, 40000, 1500", // the same connections at four times the rate
     "10, 20000, 500", // a few busy connections
   })
   void shouldPollAtAFractionOfTheTimeBetweenASocketsEvents(
       int socketCount, int eventsPerSecond, long expectedMicros) {
-    pacer.recordPoll(STEP_NANOS, eventsPerSecond * 120 / 1000, socketCount);
+    pacer.recordPoll(STEP_NANOS, eventsPerSecond * 240 / 1000, socketCount);
 
     assertThat(pacer.isPollingOnTimer()).isTrue();
     assertThat(pacer.getNextPollNanos()).isEqualTo(STEP_NANOS + expectedMicros * 1000);
@@ -29,14 +30,14 @@ class PollPacerTest {
 
   @Test
   void shouldNotDelayAFewClientsThatWaitForEachReply() {
-    pacer.recordPoll(STEP_NANOS, 360, 4);
+    pacer.recordPoll(STEP_NANOS, 720, 4);
 
     assertThat(pacer.isPollingOnTimer()).isFalse();
   }
 
   @Test
   void shouldStopTheTimerWhenEventsBecomeRare() {
-    pacer.recordPoll(STEP_NANOS, 1000, 18_000);
+    pacer.recordPoll(STEP_NANOS, 2000, 18_000);
     pacer.recordPoll(2 * STEP_NANOS, 20, 18_000);
 
     assertThat(pacer.isPollingOnTimer()).isFalse();
