@@ -3,6 +3,7 @@ package io.onelog.mqtt;
 import io.onelog.core.net.RateLimiter;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import org.agrona.collections.Hashing;
 
 /**
  * Carries state over to a client's next connection. All gateway threads of a node share one,
@@ -12,8 +13,37 @@ public final class ClientHistory {
   /** A client that reconnects often enough to matter is among the latest that were saved. */
   private static final int MAX_CLIENT_COUNT = 4096;
 
+  /**
+   * Behind a load balancer, every gateway meets all of a fleet's clients that reconnect in a loop.
+   */
+  private static final int BRIEF_SLOT_COUNT = 1 << 16;
+
   private final SequencedMap<String, RateLimiter.Usage> usageByClientId = new LinkedHashMap<>();
   private final SequencedMap<String, Long> excessEndNanosByClientId = new LinkedHashMap<>();
+
+  /** The hashes of client ids whose last connection here was brief; empty until there is one. */
+  private int[] briefClientHashes = {};
+
+  synchronized void recordConnectionEnd(String clientId, boolean wasBrief) {
+    int hash = hashClientId(clientId);
+    if (wasBrief && briefClientHashes.length == 0) {
+      briefClientHashes = new int[BRIEF_SLOT_COUNT];
+    }
+    if (wasBrief || hadBriefConnection(clientId)) {
+      briefClientHashes[hash % BRIEF_SLOT_COUNT] = wasBrief ? hash : 0;
+    }
+  }
+
+  /** Client ids that share a slot displace each other, so the result may be falsely negative. */
+  synchronized boolean hadBriefConnection(String clientId) {
+    int hash = hashClientId(clientId);
+    return briefClientHashes.length > 0 && briefClientHashes[hash % BRIEF_SLOT_COUNT] == hash;
+  }
+
+  /** Returns a positive hash. */
+  private static int hashClientId(String clientId) {
+    return Math.max(1, Hashing.hash(clientId.hashCode()) >>> 1);
+  }
 
   synchronized void saveUsage(String clientId, RateLimiter limiter) {
     putBounded(usageByClientId, clientId, limiter.getUsage());

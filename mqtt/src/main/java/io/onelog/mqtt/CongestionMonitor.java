@@ -1,11 +1,12 @@
 package io.onelog.mqtt;
 
 import java.time.Duration;
+import java.util.List;
 
 /**
- * Paces floods of large publishes and of new sessions by the commit latency of this gateway's
- * ordinary publishes. That latency includes every queue that a command also passes, whether a loop,
- * the network or a disk is saturated. See journal/47-flood-pacing.md.
+ * Paces floods of publishes, of new sessions and of reconnects by the commit latency of this
+ * gateway's ordinary publishes. That latency includes every queue that a command also passes,
+ * whether a loop, the network or a disk is saturated. See journal/47-flood-pacing.md.
  */
 final class CongestionMonitor {
   private static final long WINDOW_NANOS = Duration.ofMillis(100).toNanos();
@@ -25,6 +26,12 @@ final class CongestionMonitor {
       new PacingInterval(Duration.ofMillis(500), Duration.ofSeconds(2));
   private final PacingInterval sessionInterval =
       new PacingInterval(Duration.ofMillis(20), Duration.ofMillis(50));
+  private final PacingInterval floodTurnInterval =
+      new PacingInterval(Duration.ofMillis(8), Duration.ofMillis(64));
+  private final PacingInterval reconnectInterval =
+      new PacingInterval(Duration.ofMillis(20), Duration.ofMillis(200));
+  private final List<PacingInterval> intervals =
+      List.of(mebibyteInterval, sessionInterval, floodTurnInterval, reconnectInterval);
 
   /** The usual latency that no pacing can lower, such as that between distant zones. */
   private double baselineNanos;
@@ -55,6 +62,16 @@ final class CongestionMonitor {
     return chargeWork(sessionInterval, nowNanos, gapNanos);
   }
 
+  /** The same for a turn of the {@link FloodPacer}. */
+  long chargeFloodTurn(long nowNanos, long gapNanos) {
+    return chargeWork(floodTurnInterval, nowNanos, gapNanos);
+  }
+
+  /** The same for a CONNECT whose client id last had a brief connection. */
+  long chargeReconnect(long nowNanos, long gapNanos) {
+    return chargeWork(reconnectInterval, nowNanos, gapNanos);
+  }
+
   private long chargeWork(PacingInterval interval, long nowNanos, long gapNanos) {
     endWindowIfDue(nowNanos);
     interval.recordWork(nowNanos, gapNanos);
@@ -69,14 +86,15 @@ final class CongestionMonitor {
     double meanNanos = (double) latencySumNanos / Math.max(1, sampleCount);
     double limitNanos = Math.max((double) TARGET_LATENCY_NANOS, MAX_INFLATION * baselineNanos);
     boolean canReduceLoad =
-        mebibyteInterval.canReduceLoad(nowNanos) || sessionInterval.canReduceLoad(nowNanos);
+        intervals.stream().anyMatch(interval -> interval.canReduceLoad(nowNanos));
     if (sampleCount > 0 && (!canReduceLoad || meanNanos < baselineNanos)) {
       // One election or pause must not count as the usual latency.
       baselineNanos +=
           (Math.min(meanNanos, 2 * limitNanos) - baselineNanos) / BASELINE_WINDOW_COUNT;
     }
-    mebibyteInterval.adjustInterval(nowNanos, meanNanos > limitNanos, windowCount);
-    sessionInterval.adjustInterval(nowNanos, meanNanos > limitNanos, windowCount);
+    for (PacingInterval interval : intervals) {
+      interval.adjustInterval(nowNanos, meanNanos > limitNanos, windowCount);
+    }
     windowStartNanos = nowNanos;
     latencySumNanos = 0;
     sampleCount = 0;

@@ -12,7 +12,8 @@ import java.util.SequencedSet;
  * costs the cluster nothing.
  *
  * <p>A flood of new sessions is also paced by the {@link CongestionMonitor}. Only the reply tells
- * whether a session is new, so it is charged to later connects. A resumed session costs nothing.
+ * whether a session is new, so it is charged to later connects. A resumed session costs nothing,
+ * unless its client reconnects in a loop. Such clients take turns, and delay no other.
  */
 final class ConnectAdmission {
   /** Bounds what a flood costs a device that waits in the same queue. */
@@ -27,6 +28,7 @@ final class ConnectAdmission {
   private final SequencedSet<ConnectAttempt> queue = new LinkedHashSet<>();
   private final CongestionMonitor congestion;
   private final Counter delayCounter;
+  private final TurnSchedule reconnectTurns = new TurnSchedule();
   private long lastNewSessionNanos;
   private long pausedUntilNanos = Long.MIN_VALUE;
   private boolean isDelayScheduled;
@@ -58,6 +60,21 @@ final class ConnectAdmission {
       return true;
     }
     return queue.size() < capacity.maxQueuedConnects() && queue.add(attempt);
+  }
+
+  /** Returns the delay before {@link #enqueue} for a client whose last connection was brief. */
+  long reserveReconnectTurn(ConnectAttempt attempt) {
+    long nowNanos = loop.getMonotonicNanos();
+    long intervalNanos =
+        congestion.chargeReconnect(nowNanos, reconnectTurns.getRequestGapNanos(nowNanos));
+    long delayNanos =
+        Math.min(
+            reconnectTurns.reserveTurn(nowNanos, intervalNanos, MAX_PACING_DELAY_NANOS),
+            attempt.getArrivalNanos() + MAX_PACING_DELAY_NANOS - nowNanos);
+    if (delayNanos > 0) {
+      delayCounter.increment();
+    }
+    return delayNanos;
   }
 
   /** Removes a connection that has not been admitted. */

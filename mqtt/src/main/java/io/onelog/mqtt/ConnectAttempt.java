@@ -69,11 +69,32 @@ final class ConnectAttempt {
 
   /** Called by {@link ConnectSequencer} once the client id's earlier connects are answered. */
   void requestAdmission() {
-    if (!connection.isClosed() && !context.admission.enqueue(this)) {
-      connection.close(CloseCause.CONNECT_OVERLOAD);
-    } else if (connection.hasPacketsBeforeSession()) {
+    long delayNanos =
+        context.clientHistory.hadBriefConnection(request.clientId())
+            ? context.admission.reserveReconnectTurn(this)
+            : 0;
+    if (delayNanos > 0) {
+      context.loop.schedule(
+          Duration.ofNanos(delayNanos),
+          () -> {
+            context.pauseDetector.check();
+            enqueueIfOpen();
+          });
+    } else if (!enqueueIfOpen()) {
+      return;
+    }
+    if (connection.hasPacketsBeforeSession()) {
       announcement = context.sessionClient.announceConnect(request.clientId(), turnStartNanos);
     }
+  }
+
+  /** Returns false if the queue has refused the CONNECT. */
+  private boolean enqueueIfOpen() {
+    boolean isRefused = !connection.isClosed() && !context.admission.enqueue(this);
+    if (isRefused) {
+      connection.close(CloseCause.CONNECT_OVERLOAD);
+    }
+    return !isRefused;
   }
 
   /** Called by {@link ConnectAdmission} when the CONNECT may go to its session shard. */

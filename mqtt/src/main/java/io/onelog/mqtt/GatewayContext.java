@@ -32,6 +32,7 @@ final class GatewayContext {
   final Set<MqttConnection> drainingConnections = new LinkedHashSet<>();
 
   final CongestionMonitor congestion = new CongestionMonitor();
+  final FloodPacer floodPacer = new FloodPacer(congestion);
   final BufferBudget bufferBudget;
   final ConnectSequencer sequencer;
   final ConnectAdmission admission;

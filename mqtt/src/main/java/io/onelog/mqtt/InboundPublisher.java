@@ -22,6 +22,7 @@ import io.onelog.stream.mapping.MessageFingerprint;
 import io.onelog.stream.mapping.Publication;
 import io.onelog.stream.record.Slice;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -74,6 +75,9 @@ final class InboundPublisher implements PublishListener {
   private long waitStartNanos;
 
   private long lastPublishNanos;
+
+  /** See {@link FloodPacer}. */
+  private long bucketEmptyNanos;
 
   InboundPublisher(
       GatewayContext context,
@@ -372,6 +376,9 @@ final class InboundPublisher implements PublishListener {
     if (qos > 0 && isAcknowledgmentWindowFull()) {
       return WaitReason.ACKNOWLEDGMENT_WINDOW;
     }
+    if (!checkOrAwaitFloodTurn()) {
+      return WaitReason.PACING;
+    }
     if (window == null) {
       if (PublishWindow.countSlots(qos, packetBytes) == 0) {
         return WaitReason.NONE;
@@ -384,6 +391,23 @@ final class InboundPublisher implements PublishListener {
     return isDisplaced() || window.checkOrAwaitPacing() ? WaitReason.NONE : WaitReason.PACING;
   }
 
+  /** A connection that is about to end is not paced, because its successor would fence the rest. */
+  private boolean checkOrAwaitFloodTurn() {
+    long nowNanos = context.loop.getCycleNanos();
+    if (!context.floodPacer.isBucketFull(bucketEmptyNanos, nowNanos)
+        || connection.isExemptFromPacing()) {
+      return true;
+    }
+    long delayNanos = context.floodPacer.reserveTurn(nowNanos);
+    bucketEmptyNanos = context.floodPacer.computeBucketAfterTurn(nowNanos + delayNanos);
+    if (delayNanos > 0) {
+      context.metrics.pacedPublishes.increment();
+      context.loop.schedule(
+          Duration.ofNanos(delayNanos), () -> connection.resume(WaitReason.PACING));
+    }
+    return delayNanos == 0;
+  }
+
   private boolean isAcknowledgmentWindowFull() {
     return acknowledgments.getSize() >= context.config.client().receiveMaximum();
   }
@@ -393,6 +417,9 @@ final class InboundPublisher implements PublishListener {
     long nowNanos = context.loop.getCycleNanos();
     publication.setGapNanos(nowNanos - lastPublishNanos);
     lastPublishNanos = nowNanos;
+    // A flood's samples would displace those of the clients that its pacing protects.
+    boolean maySample = !context.floodPacer.isPaced(bucketEmptyNanos, nowNanos);
+    bucketEmptyNanos = context.floodPacer.chargePublish(bucketEmptyNanos, nowNanos);
     boolean isAppended =
         !publication.getProperties().hasTooManyUserProperties()
             && context.publishClient.publish(
@@ -404,7 +431,7 @@ final class InboundPublisher implements PublishListener {
                 qos == 2 && isDurable ? packetId : NO_PACKET_ID,
                 qos == 0
                     ? requireNonNull(window).getQos0Listener()
-                    : PublishWindow.createListener(context, window, this),
+                    : PublishWindow.createListener(context, window, this, maySample),
                 qos == 0
                     ? requireNonNull(window).getCurrentSlotCount()
                     : acknowledgments.getNextToken());

@@ -26,6 +26,9 @@ final class MqttConnection extends PacketInput {
   /** A client is disconnected after one and a half keep-alive intervals. */
   private static final long KEEP_ALIVE_NANOS_PER_SECOND = 1_500_000_000L;
 
+  /** The next CONNECT of a client whose connection was shorter may be paced. */
+  private static final long BRIEF_CONNECTION_NANOS = 1_000_000_000L;
+
   /** Why the connection is closed, and what the client is told. */
   private record CloseRequest(
       CloseCause cause, @Nullable ReasonCode reason, @Nullable String description) {}
@@ -49,6 +52,7 @@ final class MqttConnection extends PacketInput {
   private @Nullable ProgressCheck progressCheck;
   private int tableIndex;
   private int keepAliveSeconds;
+  private long establishedNanos;
 
   /** The memory of the CONNECT, SUBSCRIBE or UNSUBSCRIBE that waits for its reply. */
   private int pendingRequestBytes;
@@ -134,6 +138,7 @@ final class MqttConnection extends PacketInput {
     keepAliveSeconds = request.keepAliveSeconds();
     setPendingRequestBytes(request.estimateMemoryBytes(packetBytes));
     applyEvent(Event.CONNECT_RECEIVED);
+    socket.setAwaitingServer(true);
     suspend(WaitReason.SESSION);
     context.connections.requestCheck(this);
     context.sequencer.addAttempt(request.clientId(), connectAttempt);
@@ -242,6 +247,7 @@ final class MqttConnection extends PacketInput {
     publisher = sessionPublisher;
     applyEvent(Event.SESSION_ACCEPTED);
     pendingRequestBytes = 0;
+    establishedNanos = context.loop.getCycleNanos();
     socket.markAuthenticated();
     if (keepAliveSeconds == 0) {
       socket.enableTcpKeepAlive();
@@ -525,6 +531,8 @@ final class MqttConnection extends PacketInput {
     context.metrics.countClosedConnection(cause);
     if (wasEstablished) {
       saveRateUsage();
+      context.clientHistory.recordConnectionEnd(
+          getClientId(), context.loop.getCycleNanos() - establishedNanos < BRIEF_CONNECTION_NANOS);
       endPhaseIfDue();
     }
     if (phase == ConnectionPhase.DRAINING_WRITES) {

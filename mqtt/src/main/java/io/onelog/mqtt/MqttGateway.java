@@ -147,6 +147,7 @@ public final class MqttGateway {
     context.pauseDetector.check();
     context.connections.sweep(context.loop.getMonotonicNanos());
     context.bufferBudget.enforceLimit();
+    context.floodPacer.updateRates(context.loop.getMonotonicNanos(), getConnectionCount());
   }
 
   private void handlePause() {

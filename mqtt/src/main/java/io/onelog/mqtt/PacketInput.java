@@ -276,6 +276,11 @@ abstract class PacketInput implements ConnectionHandler {
     updateFlowControl();
   }
 
+  /** Returns whether the remaining input is bounded, and must be handled soon. */
+  final boolean isExemptFromPacing() {
+    return isSocketClosed || (exemption != null && exemption.isActive());
+  }
+
   /** Pauses or resumes reading to match the packet rate, the deferred packets and the output. */
   final void updateReading(boolean isReplyQueueFull) {
     boolean shouldRead =

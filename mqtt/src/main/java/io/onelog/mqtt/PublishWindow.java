@@ -71,8 +71,12 @@ final class PublishWindow {
 
   /** Returns the listener of a QoS 1 or 2 publish; {@code target} unless it is large or sampled. */
   static PublishListener createListener(
-      GatewayContext context, @Nullable PublishWindow window, PublishListener target) {
-    PublishListener listener = SamplingListener.wrapIfSampled(context, window, target);
+      GatewayContext context,
+      @Nullable PublishWindow window,
+      PublishListener target,
+      boolean maySample) {
+    PublishListener listener =
+        maySample ? SamplingListener.wrapIfSampled(context, window, target) : target;
     return window == null ? listener : window.wrapListener(listener);
   }
 

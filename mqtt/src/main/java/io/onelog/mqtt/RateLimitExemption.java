@@ -46,6 +46,10 @@ final class RateLimitExemption {
 
   /** Returns whether the exemption has overridden a delay, and has not expired. */
   boolean isInUse() {
-    return isUsed && context.loop.getMonotonicNanos() < endNanos;
+    return isUsed && isActive();
+  }
+
+  boolean isActive() {
+    return context.loop.getMonotonicNanos() < endNanos;
   }
 }

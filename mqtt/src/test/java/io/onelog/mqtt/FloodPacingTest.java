@@ -9,6 +9,7 @@ import io.onelog.core.ShardId;
 import io.onelog.mqtt.codec.NettyCodec;
 import io.onelog.session.CloseReason;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -126,6 +127,75 @@ class FloodPacingTest {
         "flood-paced-per-connection", () -> assertThat(publishCount).isLessThan(clients.size()));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void shouldShareOneRateAmongFloodsOfFewDevicesAndLoseNothing(int qos) {
+    List<TestClient> clients = startFleet(4);
+    commitEvery(Duration.ofMillis(100));
+    fixture.advanceSeconds(1);
+
+    clients.forEach(client -> sendPublishes(client, qos, 1000, 100));
+    fixture.advanceSeconds(1);
+    assertThat(getFloodTopics()).hasSizeBetween(500, 3000);
+    assertThat(fixture.publisher.getTopics().stream().filter("reading"::equals))
+        .hasSizeGreaterThanOrEqualTo(99);
+
+    fixture.advanceSeconds(9);
+    assertThat(getFloodTopics()).hasSize(4000);
+  }
+
+  @Test
+  void shouldNotDelayBacklogOfFewReadings() {
+    List<TestClient> clients = startFleet(20);
+    commitEvery(Duration.ofMillis(100));
+    fixture.advanceSeconds(1);
+
+    clients.forEach(client -> sendPublishes(client, 1, 32, 100));
+    fixture.advanceSeconds(1);
+
+    assertThat(getFloodTopics()).hasSize(20 * 32);
+    assertThat(fixture.getCount("pacing.delays")).isZero();
+  }
+
+  @Test
+  void shouldDelayOnlyClientThatReconnectsInLoop() {
+    startOrdinaryDevice();
+    commitEvery(Duration.ofMillis(100));
+    List<TestClient> sockets =
+        IntStream.range(0, 40).mapToObj(_ -> fixture.openSocket(MQTT_5)).toList();
+    Duration delay = Duration.ZERO;
+    for (TestClient socket : sockets) {
+      delay = measureAdmissionDelay(socket, "loop");
+      socket.socket.close();
+    }
+
+    assertThat(delay).isBetween(Duration.ofMillis(150), Duration.ofMillis(210));
+    assertThat(measureAdmissionDelay(fixture.openSocket(MQTT_5), "other"))
+        .isLessThan(Duration.ofMillis(10));
+  }
+
+  private Duration measureAdmissionDelay(TestClient client, String clientId) {
+    int sessionCount = fixture.sessions.size();
+    client.socket.write(client.codec.encode(NettyCodec.createConnect(MQTT_5, clientId).build()));
+    int millis = 0;
+    for (; fixture.sessions.size() == sessionCount && millis < 1000; millis++) {
+      fixture.simulator.runFor(Duration.ofMillis(1));
+    }
+    fixture.getSession().accept(new ShardId(1, 0));
+    fixture.simulator.runFor(Duration.ofMillis(10));
+    return Duration.ofMillis(millis);
+  }
+
+  /** Connects a thousand devices, and returns some. The others publish in turn. */
+  private List<TestClient> startFleet(int returnedCount) {
+    List<TestClient> clients =
+        IntStream.range(0, 1000).mapToObj(index -> connectClient("device-" + index)).toList();
+    Iterator<TestClient> publishers = clients.listIterator(returnedCount);
+    fixture.clientProcess.schedulePeriodic(
+        Duration.ofMillis(20), () -> sendReading(publishers.next()));
+    return clients.subList(0, returnedCount);
+  }
+
   private void sendConnectAfterFlood(Consumer<FakeSession> reply) {
     startOrdinaryDevice();
     commitEvery(Duration.ofMillis(100));
@@ -143,11 +213,11 @@ class FloodPacingTest {
 
   private void startOrdinaryDevice() {
     TestClient device = fixture.connect(MQTT_5);
-    fixture.clientProcess.schedulePeriodic(
-        Duration.ofMillis(20),
-        () ->
-            device.socket.write(
-                device.codec.encode(TestClient.createPublish("reading", 1, 1).build())));
+    fixture.clientProcess.schedulePeriodic(Duration.ofMillis(20), () -> sendReading(device));
+  }
+
+  private static void sendReading(TestClient device) {
+    device.socket.write(device.codec.encode(TestClient.createPublish("reading", 1, 1).build()));
   }
 
   private List<String> sendPublishes(int qos, int publishCount, int payloadBytes) {

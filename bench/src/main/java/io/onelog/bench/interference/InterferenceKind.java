@@ -5,6 +5,7 @@ import java.util.Locale;
 /** The values of {@code --interference}. */
 public enum InterferenceKind {
   NEW_SESSIONS,
+  RECONNECT_LOOP,
   NEW_GROUPS,
   NEW_STREAMS,
   RETAINED_TOPICS,
@@ -22,6 +23,7 @@ public enum InterferenceKind {
   Interference createInterference() {
     return switch (this) {
       case NEW_SESSIONS -> new NewSessionsInterference();
+      case RECONNECT_LOOP -> new ReconnectLoopInterference();
       case NEW_GROUPS -> new NewGroupsInterference();
       case NEW_STREAMS -> new NewStreamsInterference();
       case RETAINED_TOPICS -> new RetainedTopicsInterference();

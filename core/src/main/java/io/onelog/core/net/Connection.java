@@ -121,6 +121,12 @@ public interface Connection {
   default void markAuthenticated() {}
 
   /**
+   * Reports whether this unauthenticated connection waits for this node, and not for its peer. Only
+   * one that waits for its peer loses its slot to a newer connection of its address.
+   */
+  default void setAwaitingServer(boolean isAwaiting) {}
+
+  /**
    * Counts this socket, which a load balancer has opened, toward the listener's limits for the
    * client at {@code host}. Returns false if that client is at its limit.
    */

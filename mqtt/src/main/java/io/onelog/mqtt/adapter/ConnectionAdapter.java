@@ -117,6 +117,11 @@ abstract class ConnectionAdapter implements Connection, ConnectionHandler {
   }
 
   @Override
+  public void setAwaitingServer(boolean isAwaiting) {
+    socket.setAwaitingServer(isAwaiting);
+  }
+
+  @Override
   public int prefetchState() {
     return handler == null ? 0 : handler.prefetchState();
   }

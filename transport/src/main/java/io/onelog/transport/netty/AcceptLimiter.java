@@ -16,11 +16,15 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
 
 /** Enforces the {@link AcceptLimits} of one listener on one loop, with one timer in all. */
 final class AcceptLimiter {
   /** An address with at most this part of the slots is never evicted. */
   private static final double MAX_PROTECTED_SHARE = 1.0 / 16;
+
+  /** A client on a slow link may take this long for one step of its handshake. */
+  private static final long MIN_EVICTED_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
 
   private record Admission(long deadlineNanos, String host) {}
 
@@ -35,6 +39,9 @@ final class AcceptLimiter {
 
   /** The unauthenticated connections in the order of their deadlines. */
   private final SequencedMap<Connection, Admission> admissions = new LinkedHashMap<>();
+
+  /** Those that wait for their peer, with the start of that wait and in its order. */
+  private final SequencedMap<Connection, Long> peerWaitStartNanos = new LinkedHashMap<>();
 
   private final Map<String, SequencedSet<Connection>> connectionsByHost = new HashMap<>();
 
@@ -97,14 +104,18 @@ final class AcceptLimiter {
     }
     boolean isFull = admissions.size() >= limits.maxUnauthenticated();
     long nowNanos = loop.getMonotonicNanos();
-    if (isFull && !canEvictFor(host)) {
+    Connection victim = isFull ? selectVictim(host, nowNanos) : null;
+    if (isFull && victim == null) {
       unauthenticatedCounter.increment();
     } else if (!rateBucket.tryAcquire(nowNanos)) {
       rateCounter.increment();
     } else {
-      if (isFull) {
-        evictConnection();
+      if (victim != null) {
+        releaseConnection(victim);
+        evictionCounter.increment();
+        victim.abort();
       }
+      peerWaitStartNanos.put(connection, nowNanos);
       long deadlineNanos = nowNanos + limits.authenticationTimeout().toNanos();
       putAdmission(connection, new Admission(deadlineNanos, host));
       scheduleTimer();
@@ -166,18 +177,36 @@ final class AcceptLimiter {
         && largestCount > 2 * countConnections(host) + 1;
   }
 
-  /** Evicts the newest connection of the largest host, which has cost the least work. */
-  private void evictConnection() {
-    Connection newest = requireNonNull(connectionsByHost.get(largestHost)).getLast();
-    releaseConnection(newest);
-    evictionCounter.increment();
-    newest.abort();
+  /**
+   * Returns the connection whose slot one from {@code host} may take: the newest of a much larger
+   * host, which has cost the least work, or else the one whose peer has stalled for longest.
+   */
+  private @Nullable Connection selectVictim(String host, long nowNanos) {
+    if (canEvictFor(host)) {
+      return requireNonNull(connectionsByHost.get(largestHost)).getLast();
+    }
+    Map.Entry<Connection, Long> oldest = peerWaitStartNanos.firstEntry();
+    if (oldest == null || nowNanos - oldest.getValue() < MIN_EVICTED_WAIT_NANOS) {
+      return null;
+    }
+    // A host must not gain slots at the expense of a smaller one.
+    String oldestHost = requireNonNull(admissions.get(oldest.getKey())).host();
+    return countConnections(oldestHost) >= countConnections(host) ? oldest.getKey() : null;
+  }
+
+  /** See {@link Connection#setAwaitingServer}. */
+  void setAwaitingServer(Connection connection, boolean isAwaiting) {
+    peerWaitStartNanos.remove(connection);
+    if (!isAwaiting && admissions.containsKey(connection)) {
+      peerWaitStartNanos.put(connection, loop.getMonotonicNanos());
+    }
   }
 
   /** Called when {@code connection} has authenticated or closed. */
   void releaseConnection(Connection connection) {
     Admission admission = admissions.remove(connection);
     if (admission != null) {
+      peerWaitStartNanos.remove(connection);
       removeFromHost(connection, admission.host());
     }
   }

@@ -385,6 +385,13 @@ final class SocketConnection extends SocketHandle implements Connection {
   }
 
   @Override
+  public void setAwaitingServer(boolean isAwaiting) {
+    if (limiter != null) {
+      limiter.setAwaitingServer(this, isAwaiting);
+    }
+  }
+
+  @Override
   public boolean admitClientHost(String host) {
     return limiter == null || limiter.reassignConnection(this, host);
   }

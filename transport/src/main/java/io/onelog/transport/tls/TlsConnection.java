@@ -330,4 +330,9 @@ final class TlsConnection implements Connection, ConnectionHandler {
   public void markAuthenticated() {
     socket.markAuthenticated();
   }
+
+  @Override
+  public void setAwaitingServer(boolean isAwaiting) {
+    socket.setAwaitingServer(isAwaiting);
+  }
 }

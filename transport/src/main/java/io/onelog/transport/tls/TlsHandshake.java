@@ -110,6 +110,7 @@ final class TlsHandshake {
       peerAddress = socket.getRemoteAddress();
     }
     isStepInProgress = true;
+    socket.setAwaitingServer(true);
     // A client that has gone costs no key exchange. Later steps run, because they may be alerts.
     boolean isFirstStep = session == null;
     if (isServer && !isFirstStep) {
@@ -139,6 +140,7 @@ final class TlsHandshake {
 
   private void endStep(TlsSession.Step step) {
     isStepInProgress = false;
+    socket.setAwaitingServer(false);
     socket.write(ByteBuffer.wrap(step.output));
     if (step.failure != null) {
       failHandshake(step.failure);

@@ -1,6 +1,5 @@
 package io.onelog.transport.netty;
 
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.Environment;
@@ -11,6 +10,7 @@ import io.onelog.transport.AcceptLimits;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class AcceptLimiterTest {
@@ -169,8 +169,24 @@ class AcceptLimiterTest {
     assertThat(countAdmitted(limiter, "balancer", 30)).isEqualTo(30);
     simulator.runFor(TIMEOUT.dividedBy(2));
 
-    expectFailure(
-        "slots-exhausted-behind-balancer",
-        () -> assertThat(countAdmitted(limiter, "balancer", 1)).isOne());
+    assertThat(countAdmitted(limiter, "balancer", 1)).isOne();
+    assertThat(getRefusalCount("evicted")).isOne();
+  }
+
+  @Test
+  void shouldEvictOnlyConnectionWhosePeerHasStalled() {
+    AcceptLimiter limiter = createLimiter(1000, 3, 0);
+    FakeConnection queued = new FakeConnection("balancer");
+    FakeConnection answered = new FakeConnection("balancer");
+    FakeConnection silent = new FakeConnection("balancer");
+    Stream.of(queued, answered, silent).forEach(limiter::admitConnection);
+    limiter.setAwaitingServer(queued, true);
+    limiter.setAwaitingServer(answered, true);
+    simulator.runFor(TIMEOUT.dividedBy(2));
+    limiter.setAwaitingServer(answered, false);
+
+    assertThat(countAdmitted(limiter, "balancer", 3)).isOne();
+    assertThat(Stream.of(queued, answered, silent).filter(connection -> connection.isAborted))
+        .containsExactly(silent);
   }
 }
