@@ -15,8 +15,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One attempt of a parent's leader to hand keys to its children. It pauses publishes, copies their
@@ -24,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * epoch, so a later leader either knows of the move or starts again.
  */
 final class ParentHandoff {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ParentHandoff.class);
+
   /** Divided among the children, so that a round stays within the queues of the transport. */
   private static final int ROUND_BYTES = 1 << 20;
 
@@ -53,6 +58,7 @@ final class ParentHandoff {
   private int chunkIndex;
   private long endOffset;
   private long lastEntryIndex;
+  private long pauseStartNanos;
   private long progressNanos;
   private boolean isSubmitting;
 
@@ -106,7 +112,8 @@ final class ParentHandoff {
     phase = Phase.DRAINING;
     endOffset = replica.getEndOffset();
     lastEntryIndex = replica.getLastIndex();
-    progressNanos = context.loop().getMonotonicNanos();
+    pauseStartNanos = context.loop().getMonotonicNanos();
+    progressNanos = pauseStartNanos;
     onCommit();
   }
 
@@ -135,6 +142,19 @@ final class ParentHandoff {
       submitCompletion();
     } else {
       startRound();
+    }
+  }
+
+  /** {@code outcome} describes why publishes resume. */
+  void logPause(String outcome) {
+    if (isPaused()) {
+      LOGGER.info(
+          "The hand-off of shardId={} {}: endOffset={}, chunkCount={}, pauseMs={}",
+          replica.getShardId(),
+          outcome,
+          endOffset,
+          chunkIndex,
+          TimeUnit.NANOSECONDS.toMillis(context.loop().getMonotonicNanos() - pauseStartNanos));
     }
   }
 

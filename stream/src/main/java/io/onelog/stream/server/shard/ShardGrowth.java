@@ -76,6 +76,7 @@ final class ShardGrowth {
         && (router == null
             || !router.getRouting().isPendingParent(shardIndex)
             || router.getRouting().shardCount() != handoff.getShardCount())) {
+      handoff.logPause("has ended");
       handoff = null;
     }
   }
@@ -154,6 +155,9 @@ final class ShardGrowth {
     if (router != null
         && router.getRouting().isPendingParent(shardIndex)
         && (handoff == null || handoff.isStalled(STALL_TIMEOUT))) {
+      if (handoff != null) {
+        handoff.logPause("has stalled, and starts again");
+      }
       handoff = new ParentHandoff(context, controller, replica, state, router, ++attemptCount);
     }
   }
