@@ -308,6 +308,29 @@ class RestoreTest extends RestoreFixture {
   }
 
   @Test
+  void shouldLoadBackupAgainAfterPowerLossOfEveryNodeDuringLoad() {
+    createTopic(Map.of("cleanup.policy", "compact", "min.compaction.lag.ms", "3600000"));
+    appendRecords();
+    scenario.simulator.runFor(BACKUP_DELAY);
+    NavigableMap<Long, String> expected = kafka.readAllValues(PARTITION, 0);
+
+    for (int delayMillis = 20; delayMillis < 1_000; delayMillis *= 2) {
+      RestoredCluster restored = new RestoredCluster(cluster);
+      restored.prepareVoters(false);
+      restored.cluster.getNodes().forEach(SimulatedNode::start);
+      restored.simulator.runUntil(
+          () -> restored.cluster.getMetadata().getSessionStream() != null, TIMEOUT);
+      restored.simulator.runFor(Duration.ofMillis(delayMillis));
+      restored.cluster.getNodes().forEach(node -> node.getHost().losePower());
+      restored.startNodes();
+
+      assertThat(restored.kafka.readAllValues(PARTITION, 0))
+          .as("after %d ms", delayMillis)
+          .isEqualTo(expected);
+    }
+  }
+
+  @Test
   void shouldUseEarlierBackupIfLatestWriteWasCorrupt() {
     createEvictedTopic();
     scenario.simulator.runFor(BACKUP_DELAY);

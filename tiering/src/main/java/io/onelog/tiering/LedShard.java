@@ -22,8 +22,13 @@ final class LedShard {
   long collectAtNanos;
   long backUpAtNanos;
 
-  /** When the latest backup began, or else when backups became possible. */
+  /** When the latest backup of this leadership began, or else the leadership. */
   long backedUpAtNanos;
+
+  /** When the store was last found unusable. */
+  long unusableAtNanos = Long.MIN_VALUE;
+
+  boolean hasUploadedForBackup;
 
   private final RangeFinder finder;
   private long pendingBytes;

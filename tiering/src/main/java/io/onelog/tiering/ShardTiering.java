@@ -37,6 +37,9 @@ public final class ShardTiering {
   private static final int MAX_TASK_COUNT = 8;
   private static final Duration MAX_BACKUP_DELAY = Duration.ofMinutes(3);
 
+  /** With more than this part of a range pending, an upload precedes a backup. */
+  private static final int BACKUP_RANGE_DIVISOR = 16;
+
   /** The consecutive failures of one kind of task that make a problem. */
   private static final int LASTING_FAILURE_COUNT = 3;
 
@@ -60,7 +63,7 @@ public final class ShardTiering {
   private int taskCount;
   private long uploadingBytes;
   private long pausedUntilNanos;
-  private volatile TieringReport report = new TieringReport(null, 0, 0, List.of());
+  private volatile TieringReport report = new TieringReport(null, 0, 0, List.of(), 0);
 
   /** Starts the timer. {@code logs} supplies the current leaderships. */
   public ShardTiering(
@@ -96,17 +99,19 @@ public final class ShardTiering {
     logs.get().forEach(log -> addShard(log, nowNanos));
     long pendingBytes = 0;
     long maxWaitNanos = 0;
+    long maxBackupAgeNanos = 0;
     List<String> missingKeys = new ArrayList<>();
     String backupProblem = null;
     for (LedShard shard : shards.values()) {
       shard.measurePendingRecords(nowNanos);
       shard.expandOldestManifest();
       if (!client.getMonitor().mayUpload()) {
-        shard.backedUpAtNanos = nowNanos;
-      } else if (nowNanos - shard.backedUpAtNanos
+        shard.unusableAtNanos = nowNanos;
+      } else if (nowNanos - Math.max(shard.backedUpAtNanos, shard.unusableAtNanos)
           > config.getBackupInterval().plus(MAX_BACKUP_DELAY).toNanos()) {
         backupProblem = "the backup of shardId=" + shard.log.getShardId() + " is overdue";
       }
+      maxBackupAgeNanos = Math.max(maxBackupAgeNanos, nowNanos - shard.backedUpAtNanos);
       pendingBytes += shard.getPendingBytes();
       maxWaitNanos = Math.max(maxWaitNanos, shard.getWaitNanos(nowNanos));
       missingKeys.addAll(shard.collector.listMissingKeys());
@@ -127,7 +132,8 @@ public final class ShardTiering {
                 .orElse(backupProblem),
             pendingBytes,
             Math.max(0, Duration.ofNanos(maxWaitNanos).minus(config.uploadInterval()).toMillis()),
-            missingKeys);
+            missingKeys,
+            Duration.ofNanos(maxBackupAgeNanos).toMillis());
     startTasks();
   }
 
@@ -174,6 +180,9 @@ public final class ShardTiering {
       }
       if (nowNanos >= shard.collectAtNanos && client.getMonitor().mayDelete()) {
         startCollection(shard);
+      } else if (isBackupDue(shard, nowNanos) && needsUploadBeforeBackup(shard)) {
+        shard.hasUploadedForBackup = true;
+        startUpload(shard, nowNanos);
       } else if (isBackupDue(shard, nowNanos) && shard.backupWriter.prepareBackup(stream)) {
         startBackup(shard, nowNanos);
       } else if (isUploadDue(shard, nowNanos)) {
@@ -190,12 +199,22 @@ public final class ShardTiering {
     return nowNanos >= shard.backUpAtNanos && shard.getPendingBytes() <= 2L * config.rangeBytes();
   }
 
+  /** A backup's copy of entries is uncompressed, and they are uploaded later anyway. */
+  private boolean needsUploadBeforeBackup(LedShard shard) {
+    if (shard.hasUploadedForBackup) {
+      return false;
+    }
+    shard.measurePendingRecords(loop.getMonotonicNanos());
+    return shard.getPendingBytes() > config.rangeBytes() / BACKUP_RANGE_DIVISOR;
+  }
+
   private void startBackup(LedShard shard, long startNanos) {
     beginTask(shard, 0);
     Consumer<Boolean> onEnded =
         isWritten -> {
           if (isWritten) {
             shard.backedUpAtNanos = startNanos;
+            shard.hasUploadedForBackup = false;
             backupFailures.clearFailures();
           }
           shard.backUpAtNanos =

@@ -13,10 +13,15 @@ import org.jspecify.annotations.Nullable;
  * @param pendingBytes the estimated size of the committed records that await their upload
  * @param overdueMillis for how long the oldest of them have waited beyond the upload interval
  * @param missingKeys the first few objects that an index lists and the store lacks
+ * @param backupAgeMillis the longest time that a leader has gone without a backup
  */
 @Since(ClusterVersion.V3)
 public record TieringReport(
-    @Nullable String problem, long pendingBytes, long overdueMillis, List<String> missingKeys) {
+    @Nullable String problem,
+    long pendingBytes,
+    long overdueMillis,
+    List<String> missingKeys,
+    long backupAgeMillis) {
   private static final int MAX_KEY_COUNT = 8;
 
   public TieringReport {
@@ -29,6 +34,7 @@ public record TieringReport(
         problem == null ? other.problem : problem,
         pendingBytes + other.pendingBytes,
         Math.max(overdueMillis, other.overdueMillis),
-        Stream.concat(missingKeys.stream(), other.missingKeys.stream()).toList());
+        Stream.concat(missingKeys.stream(), other.missingKeys.stream()).toList(),
+        Math.max(backupAgeMillis, other.backupAgeMillis));
   }
 }

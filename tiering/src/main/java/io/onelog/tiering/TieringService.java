@@ -130,6 +130,6 @@ public final class TieringService {
     }
     return loops.stream()
         .map(ShardTiering::getReport)
-        .reduce(new TieringReport(problem, 0, 0, List.of()), TieringReport::merge);
+        .reduce(new TieringReport(problem, 0, 0, List.of(), 0), TieringReport::merge);
   }
 }

@@ -67,6 +67,8 @@ public final class RetentionMonitor {
         .register(environment.metrics());
     registerTieringGauge(environment, "pending.bytes", TieringReport::pendingBytes);
     registerTieringGauge(environment, "overdue.seconds", report -> report.overdueMillis() / 1000.0);
+    registerTieringGauge(
+        environment, "backup.age.seconds", report -> report.backupAgeMillis() / 1000.0);
     registerTieringGauge(environment, "failing", report -> report.problem() == null ? 0 : 1);
     registerTieringGauge(environment, "missing.objects", report -> report.missingKeys().size());
     environment.loop().schedulePeriodic(SAMPLE_INTERVAL, this::requestSample);

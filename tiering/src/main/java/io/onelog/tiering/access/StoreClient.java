@@ -5,6 +5,7 @@ import io.onelog.core.Environment;
 import io.onelog.core.disk.IoExecutor;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.core.object.ObjectStore;
+import io.onelog.tiering.layout.BackupKeys;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +27,7 @@ public final class StoreClient {
   private final StoreMonitor monitor;
   private final IoExecutor worker;
   private final Counter writtenBytes;
+  private final Counter backupBytes;
   private final Counter deletedObjects;
 
   /** {@code worker} computes checksums. */
@@ -36,6 +38,7 @@ public final class StoreClient {
     this.monitor = monitor;
     this.worker = worker;
     writtenBytes = environment.metrics().counter("onelog.tiering.written.bytes");
+    backupBytes = environment.metrics().counter("onelog.tiering.backup.bytes");
     deletedObjects = environment.metrics().counter("onelog.tiering.deleted.objects");
   }
 
@@ -69,7 +72,8 @@ public final class StoreClient {
     Consumer<Fingerprint> comparison =
         actual -> {
           if (actual.equals(expected)) {
-            writtenBytes.increment((double) expected.sizeBytes());
+            (BackupKeys.isBackupKey(key) ? backupBytes : writtenBytes)
+                .increment((double) expected.sizeBytes());
             monitor.confirmOwnership(loop::execute, onVerified, onFailure);
           } else {
             onFailure.accept(

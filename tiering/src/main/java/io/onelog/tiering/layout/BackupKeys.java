@@ -70,6 +70,10 @@ public final class BackupKeys {
     return String.format(Locale.ROOT, "%s-%019d", HEAD_NAME, timeMillis);
   }
 
+  public static boolean isBackupKey(String key) {
+    return key.startsWith(SHARDS_PREFIX) || key.startsWith(CONTROLLER_PREFIX);
+  }
+
   public static boolean isHeadKey(String key) {
     return key.contains("/" + HEAD_NAME);
   }

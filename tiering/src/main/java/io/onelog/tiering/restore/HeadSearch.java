@@ -52,7 +52,7 @@ final class HeadSearch {
             client.compute(
                 () ->
                     new Result(key, BackupObject.decode(BackupObject.ShardHead.class, key, bytes)),
-                onSuccess::accept,
+                onSuccess,
                 onFailure);
           } else {
             confirmDamage(key, bytes);
