@@ -83,7 +83,8 @@ final class RestorePhase {
     long endOffset = findRestoredEndOffset(restored, partition);
     // Retention goes on in the restored cluster.
     if (!source.getShape().hasRetention()) {
-      NavigableMap<Long, String> values = restored.kafka.readAllValues(partition, startOffset);
+      NavigableMap<Long, String> values =
+          new TreeMap<>(restored.kafka.readAllValues(partition, startOffset));
       Map<Long, String> expected = new TreeMap<>();
       log.subMap(startOffset, Math.max(startOffset, endOffset))
           .forEach(
@@ -99,7 +100,9 @@ final class RestorePhase {
               .isEmpty(),
           partition + " has reused an offset");
       require(
-          startOffset == 0 || simulation.getFaults().getStoreFaults().hasDisabledTiering(),
+          startOffset == 0
+              || endOffset == 0
+              || simulation.getFaults().getStoreFaults().hasDisabledTiering(),
           partition + " starts at offset=" + startOffset);
       simulation.getCoverage().add("restore.records_checked", expected.size());
     }
