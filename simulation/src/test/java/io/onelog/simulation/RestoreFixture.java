@@ -1,12 +1,18 @@
 package io.onelog.simulation;
 
 import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
 import io.onelog.simulation.client.kafka.ScriptedKafkaClient;
 import io.onelog.simulation.cluster.ClusterShape;
+import io.onelog.simulation.cluster.SimulatedCluster;
+import io.onelog.testkit.SimulatedHost;
+import io.onelog.testkit.Simulator;
 import io.onelog.tiering.layout.BackupKeys;
 import io.onelog.tiering.layout.ShardDirectory;
+import io.onelog.tiering.restore.RestorePlanner;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -39,8 +45,36 @@ abstract class RestoreFixture extends TieringFixture {
 
   /** Returns a running cluster with everything that the source has committed so far. */
   RestoredCluster backUpAndRestore() {
-    scenario.simulator.runFor(BACKUP_DELAY);
+    waitForBackups();
     return restoreCluster(new RestoredCluster(cluster));
+  }
+
+  void waitForBackups() {
+    waitForBackups(cluster);
+  }
+
+  /** Runs until a restore would have everything that {@code source} has committed so far. */
+  static void waitForBackups(SimulatedCluster source) {
+    Simulator simulator = source.getSimulator();
+    long startNanos = simulator.getNowNanos();
+    do {
+      assertThat(Duration.ofNanos(simulator.getNowNanos() - startNanos)).isLessThan(TIMEOUT);
+      simulator.runFor(Duration.ofMillis(250));
+    } while (!hasBackupsAfter(source, SimulatedHost.toTrueTimeMillis(startNanos)));
+  }
+
+  private static boolean hasBackupsAfter(SimulatedCluster source, long timeMillis) {
+    try {
+      RestorePlanner.Report report =
+          new RestorePlanner(
+                  new BlockingMapStore(requireNonNull(source.getObjectStore()).getObjects()))
+              .planRestore(true, timeMillis);
+      return report.shardsWithoutBackup().isEmpty()
+          && report.plan().point().timeMillis() > timeMillis;
+    } catch (IOException _) {
+      // The controller has yet to write its first backup.
+      return false;
+    }
   }
 
   static long appendValue(ScriptedKafkaClient client, TopicPartition partition, String value) {
@@ -85,7 +119,7 @@ abstract class RestoreFixture extends TieringFixture {
   }
 
   NavigableMap<String, byte[]> backUpAndCopyObjects() {
-    scenario.simulator.runFor(BACKUP_DELAY);
+    waitForBackups();
     return new TreeMap<>(store.getObjects());
   }
 }

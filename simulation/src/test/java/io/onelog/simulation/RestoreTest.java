@@ -58,7 +58,7 @@ class RestoreTest extends RestoreFixture {
         .isEqualTo(Map.of(newOffset, "new"));
     restored.kafka.commitOffset(TOPIC, 3);
 
-    restored.simulator.runFor(BACKUP_DELAY.multipliedBy(2));
+    waitForBackups(restored.cluster);
     RestoredCluster second = restoreCluster(new RestoredCluster(restored.cluster));
 
     NavigableMap<Long, String> values = second.kafka.readAllValues(PARTITION, 0);
@@ -71,7 +71,7 @@ class RestoreTest extends RestoreFixture {
   void shouldRestoreCompactedStreamAndCompactAcrossGap() {
     createTopic(Map.of("cleanup.policy", "compact", "segment.ms", "1000"));
     appendKeys(kafka, scenario.simulator);
-    scenario.simulator.runFor(BACKUP_DELAY);
+    waitForBackups();
     NavigableMap<Long, String> expected = kafka.readAllValues(PARTITION, 180);
 
     RestoredCluster restored = backUpAndRestore();
@@ -94,7 +94,9 @@ class RestoreTest extends RestoreFixture {
 
     RestoredCluster restored = backUpAndRestore();
 
-    assertThat(restored.kafka.readStartOffset(TOPIC)).isGreaterThan(offset);
+    assertThat(restored.kafka.readAllValues(PARTITION, offset + 1)).isEmpty();
+    assertThatThrownBy(() -> restored.kafka.readAllValues(PARTITION, offset))
+        .hasMessageContaining("OFFSET_OUT_OF_RANGE");
     assertThat(restored.cluster.getMetadata().getStreams())
         .usingRecursiveComparison()
         .ignoringFields("shards", "gaps")
@@ -107,7 +109,7 @@ class RestoreTest extends RestoreFixture {
     createEvictedTopic();
     NavigableMap<String, byte[]> earlierObjects = new TreeMap<>(store.getObjects());
     appendRecords();
-    scenario.simulator.runFor(BACKUP_DELAY);
+    waitForBackups();
     NavigableMap<Long, String> expected = kafka.readAllValues(PARTITION, 0);
     RestoredCluster restored = new RestoredCluster(cluster);
     Map<String, byte[]> expectedObjects = Map.copyOf(restored.store.getObjects());
@@ -132,7 +134,7 @@ class RestoreTest extends RestoreFixture {
   @Test
   void shouldKeepObjectsThatLatestBackupNeedsAfterDeletionOfRecords() {
     createEvictedTopic();
-    scenario.simulator.runFor(BACKUP_DELAY);
+    waitForBackups();
     long startOffset = RECORD_COUNT / 2;
     NavigableMap<Long, String> expected = kafka.readAllValues(PARTITION, startOffset);
     String firstKey =
@@ -170,7 +172,7 @@ class RestoreTest extends RestoreFixture {
   void shouldServePositionInGapThatRetentionHasPassed(boolean hasBackup) {
     createTopic(Map.of());
     long restoredEndOffset = appendValue(kafka, PARTITION, "old") + 1;
-    scenario.simulator.runFor(BACKUP_DELAY);
+    waitForBackups();
     RestoredCluster restored = new RestoredCluster(cluster);
     if (!hasBackup) {
       replaceObjects(restored, getBackupPrefix(), new TreeMap<>());
@@ -215,7 +217,7 @@ class RestoreTest extends RestoreFixture {
     NavigableMap<String, byte[]> earlierObjects = backUpAndCopyObjects();
     kafka.commitOffset(TOPIC, 150);
     kafka.deleteRecords(TOPIC, 100);
-    scenario.simulator.runFor(BACKUP_DELAY);
+    waitForBackups();
     RestoredCluster restored = new RestoredCluster(cluster);
     replaceObjects(restored, BackupKeys.CONTROLLER_PREFIX, earlierObjects);
 
@@ -264,7 +266,7 @@ class RestoreTest extends RestoreFixture {
     }
     runUntil(() -> results.size() == 1_200);
     assertThat(results).allMatch(CommandResult::isOk);
-    scenario.simulator.runFor(BACKUP_DELAY);
+    waitForBackups();
     RestoredCluster restored =
         new RestoredCluster(
             cluster,
@@ -311,7 +313,7 @@ class RestoreTest extends RestoreFixture {
   void shouldLoadBackupAgainAfterPowerLossOfEveryNodeDuringLoad() {
     createTopic(Map.of("cleanup.policy", "compact", "min.compaction.lag.ms", "3600000"));
     appendRecords();
-    scenario.simulator.runFor(BACKUP_DELAY);
+    waitForBackups();
     NavigableMap<Long, String> expected = kafka.readAllValues(PARTITION, 0);
 
     for (int delayMillis = 20; delayMillis < 1_000; delayMillis *= 2) {
@@ -333,7 +335,7 @@ class RestoreTest extends RestoreFixture {
   @Test
   void shouldUseEarlierBackupIfLatestWriteWasCorrupt() {
     createEvictedTopic();
-    scenario.simulator.runFor(BACKUP_DELAY);
+    waitForBackups();
     RestoredCluster restored = new RestoredCluster(cluster);
     restored
         .store
@@ -376,7 +378,7 @@ class RestoreTest extends RestoreFixture {
 
   @Test
   void shouldStopVoterThatWouldLeadRestoreWithoutPlan() {
-    scenario.simulator.runFor(BACKUP_DELAY);
+    waitForBackups();
     RestoredCluster restored =
         new RestoredCluster(cluster, ClusterShape.createSeparatedShape(3).withObjectStore(), 1);
     restored.prepareVoters(false);

@@ -113,7 +113,7 @@ class SessionRestoreTest extends RestoreFixture {
                     .getRouting()
                     .getSettledShardCount()
                 == 2);
-    scenario.simulator.runFor(BACKUP_DELAY);
+    waitForBackups();
     RestoredCluster restored = new RestoredCluster(cluster);
     replaceObjects(
         restored,
@@ -143,7 +143,7 @@ class SessionRestoreTest extends RestoreFixture {
             "stolen",
             PasswordDigester.WITHOUT_PEPPER.digestPassword("stolen", "stolen".getBytes(UTF_8))));
     applyChange(CredentialChange.of(CredentialChange.Kind.REVOKE, "stolen"));
-    scenario.simulator.runFor(BACKUP_DELAY);
+    waitForBackups();
     RestoredCluster restored = new RestoredCluster(cluster);
     restored.cluster.enableAuthenticatingListeners();
 
@@ -165,7 +165,7 @@ class SessionRestoreTest extends RestoreFixture {
 
   private RestoredCluster restoreWithOlderPart(
       NavigableMap<String, byte[]> earlierObjects, boolean areSessionsOlder) {
-    scenario.simulator.runFor(BACKUP_DELAY);
+    waitForBackups();
     RestoredCluster restored = new RestoredCluster(cluster);
     replaceObjects(
         restored, areSessionsOlder ? SESSION_BACKUPS : getBackupPrefix(), earlierObjects);

@@ -87,7 +87,7 @@ class StreamRestoreTest extends RestoreFixture {
     createEvictedTopic();
     NavigableMap<Long, String> expected = kafka.readAllValues(PARTITION, 0);
     backUpAndDeleteTopic();
-    scenario.simulator.runFor(Duration.ofSeconds(2));
+    waitForBackups();
     RestoredCluster restored = restoreCluster(new RestoredCluster(cluster));
     assertThat(restored.cluster.getMetadata().getStreamByName(TOPIC)).isNull();
 
@@ -98,7 +98,7 @@ class StreamRestoreTest extends RestoreFixture {
   }
 
   private void backUpAndDeleteTopic() {
-    scenario.simulator.runFor(Duration.ofSeconds(2));
+    waitForBackups();
     kafka.deleteTopic(TOPIC);
   }
 

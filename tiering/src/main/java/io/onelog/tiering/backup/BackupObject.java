@@ -7,6 +7,7 @@ import io.onelog.core.codec.Since;
 import io.onelog.core.codec.TypeId;
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
+import io.onelog.core.time.ClusterClock;
 import io.onelog.metadata.RestorePoint;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.consensus.ChecksumFrame;
@@ -20,6 +21,12 @@ import org.jspecify.annotations.Nullable;
 @Since(ClusterVersion.V3)
 public sealed interface BackupObject {
   RecordCodec<BackupObject> CODEC = RecordCodec.of(BackupObject.class);
+
+  /**
+   * Cluster time is rounded and sampled over the network, so its lower bound may lead a host's
+   * clock slightly.
+   */
+  long CLOCK_ERROR_MILLIS = 100;
 
   /** A shard's snapshot, or consecutive entries. */
   @TypeId(1853)
@@ -66,6 +73,11 @@ public sealed interface BackupObject {
     public ControllerBackup toBackup() {
       return new ControllerBackup(snapshot, skipCount, point);
     }
+  }
+
+  /** Returns the time of a backup that has everything which is committed now. */
+  static long readBackupTime(ClusterClock clock) {
+    return clock.getEarliestMillis() - CLOCK_ERROR_MILLIS;
   }
 
   default byte[] encode() {

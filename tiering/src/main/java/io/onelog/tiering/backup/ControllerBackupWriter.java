@@ -64,7 +64,7 @@ public final class ControllerBackupWriter {
       return;
     }
     isWriting = true;
-    long timeMillis = loop.getClock().getEarliestMillis();
+    long timeMillis = BackupObject.readBackupTime(loop.getClock());
     metadata.submit(
         new Command.Barrier(),
         result -> {

@@ -65,7 +65,7 @@ public final class ShardBackupWriter {
     if (requiredIndex == 0) {
       stream = currentStream;
       requiredIndex = log.getCommitIndex();
-      requiredAtMillis = loop.getClock().getEarliestMillis();
+      requiredAtMillis = BackupObject.readBackupTime(loop.getClock());
     }
     if (log.getSnapshotIndex() < requiredIndex) {
       log.requestSnapshot();
