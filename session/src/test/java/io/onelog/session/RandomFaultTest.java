@@ -57,6 +57,9 @@ class RandomFaultTest {
     cluster =
         new SessionCluster(
             seed, seed % 4 == 0 ? SessionConfig.DEFAULT : SessionCluster.TINY_CONFIG);
+    if (seed % 3 != 0) {
+      cluster.activateNewestVersion();
+    }
     random = new SplittableRandom(seed);
     addSubscriber("+", 1);
     addSubscriber("+", 2);

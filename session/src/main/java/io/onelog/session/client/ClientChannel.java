@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Counter;
 import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.VersionGate;
 import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.ShardInfo;
 import io.onelog.session.SessionConfig;
 import io.onelog.session.protocol.ChannelHeartbeat;
 import io.onelog.session.protocol.GatewayFrame;
@@ -56,6 +57,10 @@ final class ClientChannel {
 
   private int leaderEpoch;
   private int replayedLeaderEpoch;
+
+  /** The latest leader that has committed an entry while it knew of every connection. */
+  private int confirmedLeaderEpoch;
+
   private long channelId;
   private long nextSendSequence;
   private long nextReceiveSequence;
@@ -86,7 +91,8 @@ final class ClientChannel {
     this.loop = loop;
     this.limits = config.limits();
     pendingAttachments =
-        new PendingAttachments(loop, config.timeouts().heartbeatInterval(), this::confirmOwnership);
+        new PendingAttachments(
+            loop, config.timeouts().heartbeatInterval(), this::sendRequest, this::confirmOwnership);
     this.connectWindow = connectWindow;
     this.sender = sender;
     this.versionGate = versionGate;
@@ -350,6 +356,11 @@ final class ClientChannel {
   private void handleEvent(SessionEvent event) {
     if (event instanceof SessionEvent.OwnershipConfirmed confirmed) {
       ownershipEpoch = Math.max(ownershipEpoch, confirmed.epoch());
+      confirmedLeaderEpoch = leaderEpoch;
+      return;
+    }
+    if (event instanceof SessionEvent.IdleContinued answer) {
+      pendingAttachments.handleAnswer(answer.isAccepted());
       return;
     }
     if (event instanceof SessionEvent.RequestAttach) {
@@ -368,6 +379,7 @@ final class ClientChannel {
     }
     if (event instanceof SessionEvent.Closed) {
       connections.remove(event.connectionId());
+      pendingAttachments.removeConnection(event.connectionId());
     }
     connection.handleEvent(event);
     if (event instanceof SessionEvent.Closed
@@ -390,12 +402,17 @@ final class ClientChannel {
         connection.replayRequests();
       }
     }
+    pendingAttachments.scheduleCompletion(
+        leaderEpoch / ShardInfo.LOSS_EPOCH_STEP
+            != confirmedLeaderEpoch / ShardInfo.LOSS_EPOCH_STEP);
     connectsInFlight.keySet().forEach(SessionConnection::replayRequests);
 
     confirmOwnership();
   }
 
-  /** The answer covers every connection without a Closed event, so all must be attached first. */
+  /**
+   * The answer covers every connection without a Closed event, so the leader must know all first.
+   */
   private void confirmOwnership() {
     if (!connections.isEmpty() && pendingAttachments.isComplete()) {
       sendRequest(new SessionRequest.ConfirmOwnership());

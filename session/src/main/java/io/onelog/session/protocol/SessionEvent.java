@@ -127,6 +127,19 @@ public sealed interface SessionEvent {
   @TypeId(1600)
   record RequestAttach(long connectionId) implements SessionEvent {}
 
+  /**
+   * If {@code isAccepted}, the idle connections are exactly the gateway's unattached ones in the
+   * log, and each needs an {@link SessionRequest.Attach} only on demand. Otherwise all need one.
+   */
+  @Since(V3)
+  @TypeId(2200)
+  record IdleContinued(boolean isAccepted) implements SessionEvent {
+    @Override
+    public long connectionId() {
+      return 0;
+    }
+  }
+
   /** The shard did not keep the unanswered connect or call while it was not writable. */
   @TypeId(43)
   record RepeatRequest(long connectionId) implements SessionEvent {}

@@ -165,6 +165,21 @@ public sealed interface SessionRequest {
   }
 
   /**
+   * Continues all established connections that have no {@link Attach} on this channel, which is the
+   * gateway's first to a new leader. Answered by {@link SessionEvent.IdleContinued}.
+   *
+   * @param digest their {@link ConnectionDigest}
+   */
+  @Since(V3)
+  @TypeId(2200)
+  record ContinueIdle(long digest) implements SessionRequest {
+    @Override
+    public long connectionId() {
+      return 0;
+    }
+  }
+
+  /**
    * Starts or cancels {@link io.onelog.session.SessionClient#announceConnect}. It has no answer.
    *
    * @param turnStartNanos in the gateway's monotonic time

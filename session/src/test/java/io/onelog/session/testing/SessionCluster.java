@@ -75,6 +75,8 @@ public final class SessionCluster {
   private final List<Gateway> gateways = new ArrayList<>();
   private boolean hasEvents;
 
+  private boolean usesNewestVersion;
+
   public SessionCluster() {
     this(1, SessionConfig.DEFAULT);
   }
@@ -126,8 +128,9 @@ public final class SessionCluster {
     return new MqttMessage(topic, qos, false, payload.getBytes(UTF_8), MessageProperties.NONE);
   }
 
-  /** Lets the running processes use the newest formats. */
+  /** Lets all processes, also those that restart, use the newest formats. */
   public void activateNewestVersion() {
+    usesNewestVersion = true;
     Stream.concat(nodes.stream(), gateways.stream())
         .forEach(
             member ->
@@ -399,6 +402,9 @@ public final class SessionCluster {
       }
     }
     nodes.set(nodeId, new StorageNode(simulator, nodeId, config, shape, streams, controller));
+    if (usesNewestVersion) {
+      activateNewestVersion();
+    }
     publishMetadata();
     shards.values().forEach(nodes.get(nodeId)::addReplica);
   }
@@ -411,6 +417,9 @@ public final class SessionCluster {
   public void restartGateway(int index) {
     gateways.get(index).process.crash();
     gateways.set(index, new Gateway(simulator, shape.storageNodeCount() + index, config, shape));
+    if (usesNewestVersion) {
+      activateNewestVersion();
+    }
     publishMetadata();
   }
 

@@ -72,6 +72,7 @@ public final class EndedConnections {
   void changeTimers(Session session, Consumer<Session> change) {
     runningExpiries.countSession(session, -1);
     change.accept(session);
+    state.getStateIndex().updateSession(session);
     runningExpiries.countSession(session, 1);
   }
 
@@ -96,6 +97,7 @@ public final class EndedConnections {
     addDueWill(
         new DueWill(session.getSessionId(), epoch, session.getClientId(), will.message(), false));
     session.clearWill();
+    state.getStateIndex().updateSession(session);
   }
 
   void addDueWill(DueWill will) {

@@ -15,7 +15,9 @@ public final class MigrationAccess {
 
   public static void replaceWill(
       SessionShardState state, long sessionId, Will will, Principal owner) {
-    state.getSession(sessionId).replaceWill(will, owner);
+    Session session = state.getSession(sessionId);
+    session.replaceWill(will, owner);
+    state.getStateIndex().updateSession(session);
   }
 
   /**

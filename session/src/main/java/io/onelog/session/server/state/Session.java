@@ -27,6 +27,10 @@ public final class Session {
   /** The shard's latest snapshot that has encoded this session or predates it. Not replicated. */
   int snapshotNumber;
 
+  // The session's position in the SessionStateIndex. Not replicated.
+  SessionStateIndex.@Nullable Bucket bucket;
+  int bucketIndex;
+
   // The latest connection, which may have ended.
   private long connectionEpoch;
   private long gatewayId;
@@ -237,7 +241,8 @@ public final class Session {
     return backlog == null ? null : backlog.findCursor(source);
   }
 
-  boolean hasUnreadMessages() {
+  /** Returns whether the session has inbox entries or backlog cursors. */
+  public boolean hasUnreadMessages() {
     return inbox.getEntryCount() > 0 || backlog != null;
   }
 

@@ -31,6 +31,7 @@ public final class SessionShardState {
   private final SortedMap<Integer, long[]> cursorsByStreamId = new TreeMap<>();
   private final SortedMap<Long, EndedSession> endedSessions = new TreeMap<>();
   private final EndedConnections endedConnections = new EndedConnections(this);
+  private final SessionStateIndex stateIndex = new SessionStateIndex();
   private final ShareState shares = new ShareState(this);
   private final CredentialTable credentials = new CredentialTable();
   private final DefaultExpiries defaultExpiries = new DefaultExpiries();
@@ -90,6 +91,10 @@ public final class SessionShardState {
 
   public ShareState getShares() {
     return shares;
+  }
+
+  public SessionStateIndex getStateIndex() {
+    return stateIndex;
   }
 
   public EndedConnections getEndedConnections() {
@@ -232,6 +237,7 @@ public final class SessionShardState {
       case SessionOperation.DiscardWill discard -> {
         Session session = getSession(discard.sessionId());
         session.clearWill();
+        stateIndex.updateSession(session);
         willReservations.markClientChanged(session.getClientId());
       }
       case SessionOperation.PutWillReservation put ->
@@ -304,6 +310,7 @@ public final class SessionShardState {
     session.getBacklog().forEach(cursor -> size.addCursors(cursor.source().streamId(), 1));
     sessionsByClientId.put(session.getClientId(), session);
     sessionsById.put(session.getSessionId(), session);
+    stateIndex.updateSession(session);
     if (clientIdIndex != null) {
       clientIdIndex.addClientId(session.getClientId());
     }
@@ -351,7 +358,9 @@ public final class SessionShardState {
     }
     // The will reserve passes to the new connection.
     endedConnections.countSession(session, -1);
+    stateIndex.removeSession(session);
     prepareChange(session).connect(connect);
+    stateIndex.updateSession(session);
     willReservations.markClientChanged(session.getClientId());
     session.getSubscriptions().forEach(queues::updateSubscription);
     lastConnectionEpoch = connect.connectionEpoch();
@@ -364,6 +373,7 @@ public final class SessionShardState {
     shares.returnLeases(session, Math.max(session.getStartedSequence(), end.startedSequence()));
     int previousCount = session.getInbox().getReferenceCount();
     session.endConnection(end);
+    stateIndex.updateSession(session);
     willReservations.markClientChanged(session.getClientId());
     endedConnections.countSession(session, 1);
     session.getSubscriptions().forEach(queues::updateSubscription);
@@ -399,6 +409,7 @@ public final class SessionShardState {
     session.shardSize = null;
     sessionsByClientId.remove(session.getClientId());
     sessionsById.remove(session.getSessionId());
+    stateIndex.removeSession(session);
     if (clientIdIndex != null) {
       clientIdIndex.removeClientId(session.getClientId());
     }

@@ -2,76 +2,137 @@ package io.onelog.session.server.shard.connection;
 
 import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.loop.BudgetedJob;
+import io.onelog.session.protocol.ConnectionDigest;
 import io.onelog.session.protocol.SessionEvent;
+import io.onelog.session.protocol.SessionRequest;
 import io.onelog.session.server.shard.SessionShardContext;
+import io.onelog.session.server.state.FilterQueues;
 import io.onelog.session.server.state.Session;
+import io.onelog.session.server.state.SessionShardState;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.Queue;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongHashSet;
+import org.jspecify.annotations.Nullable;
 
 /**
- * At the start of a term, asks gateways for the connections that this leader needs at once. They
- * attach their other idle connections gradually, so a missing request only delays a delivery.
+ * Knows the connections that this leader has inherited and not attached, and asks a gateway for one
+ * when it is needed. An idle connection may stay unattached for the whole term, if its gateway has
+ * {@linkplain SessionRequest.ContinueIdle continued} it.
  */
 public final class AttachRequester {
-  private final Map<Long, GatewayChannel> channelsByGatewayId = new HashMap<>();
-  private final Map<Long, List<Session>> waitingByGatewayId = new HashMap<>();
-  private final LongHashSet requestedSessionIds = new LongHashSet();
+  private static final class InheritedGateway {
+    /** The requests without an Attach, which each new channel repeats. */
+    final LongHashSet requestedConnectionIds = new LongHashSet();
+
+    @Nullable GatewayChannel channel;
+
+    /** The channel with an accepted digest, until the grace period after its close has ended. */
+    @Nullable GatewayChannel continuingChannel;
+  }
+
+  private final SessionShardState state;
+
+  /** Empty below cluster version 3, in which gateways attach every connection at once. */
+  private final Long2ObjectHashMap<InheritedGateway> gateways = new Long2ObjectHashMap<>();
+
   private final Queue<Session> uncheckedSessions = new ArrayDeque<>();
   private final BudgetedJob checkJob;
-  private long remainingTickCount;
 
-  public AttachRequester(SessionShardContext context) {
+  public AttachRequester(SessionShardContext context, SessionShardState state) {
+    this.state = state;
     checkJob = new BudgetedJob(context.loop(), this::checkNextSession);
-    var timeouts = context.config().timeouts();
     if (context.versionGate().isActive(ClusterVersion.V3)) {
-      remainingTickCount = timeouts.requestTimeout().dividedBy(timeouts.tickInterval());
+      for (long gatewayId : state.getStateIndex().listGatewayIds()) {
+        gateways.put(gatewayId, new InheritedGateway());
+      }
     }
   }
 
-  /** Requests the connections of {@code sessions}, as the work budget allows. */
+  /** Requests the connections of those {@code sessions} that have messages, in slices. */
   public void requestAttachments(Collection<Session> sessions) {
     uncheckedSessions.addAll(sessions);
     checkJob.runSteps();
   }
 
-  /** Requests the connection of {@code session}, if it has one, once per term. */
+  /** Requests the connection of {@code session}, if it has one that is not attached. */
   public void requestAttachment(Session session) {
-    if (remainingTickCount == 0
-        || !session.isConnected()
-        || !requestedSessionIds.add(session.getSessionId())) {
+    InheritedGateway gateway = session.isConnected() ? gateways.get(session.getGatewayId()) : null;
+    if (gateway == null) {
       return;
     }
-    GatewayChannel channel = channelsByGatewayId.get(session.getGatewayId());
-    if (channel == null) {
-      waitingByGatewayId
-          .computeIfAbsent(session.getGatewayId(), _ -> new ArrayList<>())
-          .add(session);
-    } else {
-      channel.sendEvent(new SessionEvent.RequestAttach(session.getConnectionId()));
+    long connectionId = session.getConnectionId();
+    GatewayChannel channel = gateway.channel;
+    if ((channel == null || channel.findAttachment(connectionId) == null)
+        && gateway.requestedConnectionIds.add(connectionId)
+        && channel != null) {
+      channel.sendEvent(new SessionEvent.RequestAttach(connectionId));
     }
   }
 
   public void onChannelOpened(GatewayChannel channel) {
-    if (remainingTickCount > 0
-        && channelsByGatewayId.putIfAbsent(channel.getGatewayId(), channel) == null) {
-      for (Session session : waitingByGatewayId.getOrDefault(channel.getGatewayId(), List.of())) {
-        channel.sendEvent(new SessionEvent.RequestAttach(session.getConnectionId()));
-      }
+    InheritedGateway gateway = gateways.get(channel.getGatewayId());
+    if (gateway != null) {
+      gateway.channel = channel;
+      gateway.requestedConnectionIds.forEachLong(
+          connectionId -> channel.sendEvent(new SessionEvent.RequestAttach(connectionId)));
     }
   }
 
-  public void onTick() {
-    if (remainingTickCount > 0 && --remainingTickCount == 0) {
-      channelsByGatewayId.clear();
-      waitingByGatewayId.clear();
-      requestedSessionIds.clear();
-      requestedSessionIds.compact();
+  public void onChannelClosed(GatewayChannel channel) {
+    InheritedGateway gateway = gateways.get(channel.getGatewayId());
+    if (gateway != null && channel.equals(gateway.channel)) {
+      gateway.channel = null;
+    }
+  }
+
+  /** Accepts the digest if it stands for exactly the gateway's unattached connections. */
+  public void handleContinueIdle(GatewayChannel channel, SessionRequest.ContinueIdle request) {
+    long digest = request.digest();
+    for (Attachment attachment : channel.getAttachments()) {
+      digest += ConnectionDigest.hashConnectionId(attachment.connectionId);
+    }
+    InheritedGateway gateway = gateways.get(channel.getGatewayId());
+    if (gateway == null
+        || digest != state.getStateIndex().getConnectionDigest(channel.getGatewayId())) {
+      channel.sendEvent(new SessionEvent.IdleContinued(false));
+      return;
+    }
+    gateway.continuingChannel = channel;
+    channel.sendEvent(new SessionEvent.IdleContinued(true));
+    if (!state.getQueues().getQueuesByFilter().isEmpty()) {
+      // No index lists the sessions that have yet to take a queued record.
+      requestAttachments(state.getStateIndex().listConnectedSessions(channel.getGatewayId()));
+    }
+  }
+
+  /** Returns the channel, open or not, that has continued the unattached {@code session}. */
+  @Nullable GatewayChannel findContinuingChannel(Session session) {
+    InheritedGateway gateway = session.isConnected() ? gateways.get(session.getGatewayId()) : null;
+    return gateway == null ? null : gateway.continuingChannel;
+  }
+
+  boolean isContinued(long gatewayId) {
+    InheritedGateway gateway = gateways.get(gatewayId);
+    return gateway != null && gateway.continuingChannel != null;
+  }
+
+  /** Returns whether the closed {@code channel} had continued connections, and forgets that. */
+  boolean endContinuation(GatewayChannel channel) {
+    InheritedGateway gateway = gateways.get(channel.getGatewayId());
+    if (gateway == null || !channel.equals(gateway.continuingChannel)) {
+      return false;
+    }
+    gateway.continuingChannel = null;
+    return true;
+  }
+
+  /** Must be called when the latest connection of {@code session} is attached or ends. */
+  void cancelRequest(Session session) {
+    InheritedGateway gateway = gateways.get(session.getGatewayId());
+    if (gateway != null) {
+      gateway.requestedConnectionIds.remove(session.getConnectionId());
     }
   }
 
@@ -79,7 +140,10 @@ public final class AttachRequester {
     if (uncheckedSessions.isEmpty()) {
       return false;
     }
-    requestAttachment(uncheckedSessions.remove());
+    Session session = uncheckedSessions.remove();
+    if (session.hasUnreadMessages() || FilterQueues.hasQueuedRecords(session)) {
+      requestAttachment(session);
+    }
     return true;
   }
 }

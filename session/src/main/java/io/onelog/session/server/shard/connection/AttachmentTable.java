@@ -35,6 +35,22 @@ public final class AttachmentTable {
     return attachment != null && attachment.isActive() ? attachment : null;
   }
 
+  /** Returns the channel, open or not, on which the connection of {@code session} last was. */
+  @Nullable GatewayChannel findLastChannel(Session session) {
+    Attachment attachment = findAttachment(session);
+    return attachment == null ? requester.findContinuingChannel(session) : attachment.channel;
+  }
+
+  /** Returns the open channel of the connection of {@code session}, which may be unattached. */
+  public @Nullable GatewayChannel findOpenChannel(Session session) {
+    GatewayChannel channel = findLastChannel(session);
+    return channel != null && channel.isOpen() ? channel : null;
+  }
+
+  AttachRequester getRequester() {
+    return requester;
+  }
+
   /** Attaches {@code session} to {@code channel}, in place of any earlier attachment. */
   Attachment attachSession(Session session, GatewayChannel channel, long connectionId) {
     detachSession(session);
@@ -46,6 +62,7 @@ public final class AttachmentTable {
 
   /** Ends and returns the attachment of {@code session}, if it has one. */
   @Nullable Attachment detachSession(Session session) {
+    requester.cancelRequest(session);
     Attachment attachment = attachments.remove(session.getSessionId());
     if (attachment != null) {
       attachment.setPhase(AttachmentPhase.DETACHED);

@@ -151,15 +151,16 @@ public final class ConnectHandler {
    * Ends the connection of the connected {@code session}. A gateway out of contact learns later.
    */
   public void endConnection(Session session, EndReason reason) {
-    Attachment attachment = attachments.findActiveAttachment(session);
+    Attachment attachment = attachments.findOrRequestAttachment(session);
+    GatewayChannel channel = attachments.findOpenChannel(session);
     // Before CONNACK, the gateway would take any other reason for a refusal.
     CloseReason closeReason =
-        attachment != null && attachment.isEstablished()
+        attachment == null || attachment.isEstablished()
             ? toCloseReason(reason)
             : CloseReason.CONNECTION_LOST;
     lifecycle.endConnection(session, reason);
-    if (attachment != null) {
-      sendClosed(attachment.channel, attachment.connectionId, closeReason);
+    if (channel != null) {
+      sendClosed(channel, session.getConnectionId(), closeReason);
     }
   }
 

@@ -2,7 +2,6 @@ package io.onelog.session.server.shard.connection;
 
 import io.onelog.session.SessionConfig;
 import java.util.ArrayDeque;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -32,16 +31,13 @@ final class GracePeriods {
 
   /**
    * Starts a grace period, after which {@code check} is due for each element that {@code items}
-   * then has.
+   * then returns in a list of its own.
    */
-  <T> void startPeriod(Collection<T> items, Consumer<T> check) {
+  <T> void startPeriod(Supplier<List<T>> items, Consumer<T> check) {
     periods.add(
         new GracePeriod(
             tickCount + durationTickCount,
-            () ->
-                List.copyOf(items).stream()
-                    .<Runnable>map(item -> () -> check.accept(item))
-                    .iterator()));
+            () -> items.get().stream().<Runnable>map(item -> () -> check.accept(item)).iterator()));
   }
 
   /** Runs one due check, and returns false if there is none. */

@@ -5,7 +5,10 @@ import io.onelog.session.Will;
 import io.onelog.session.server.shard.SessionClock;
 import io.onelog.session.server.state.ConnectionState;
 import io.onelog.session.server.state.Session;
+import io.onelog.session.server.state.SessionStateIndex;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -15,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * When the wills and the expiry of ended connections are due. A session ends by the {@link
  * SessionClock}, and its will is due no later than that. A will's own delay also counts outages, so
  * it has passed once either that clock or the cluster's elapsed time shows it.
+ *
+ * <p>An expiry that is more than one or two buckets away is only in the {@link SessionStateIndex}.
  */
 final class SessionDeadlines {
   private record Deadline(long atMs, Session session) {}
@@ -23,6 +28,7 @@ final class SessionDeadlines {
       Comparator.comparingLong(Deadline::atMs)
           .thenComparingLong(deadline -> deadline.session().getSessionId());
 
+  private final SessionStateIndex index;
   private final SessionClock sessionClock;
   private final ClusterClock clusterClock;
 
@@ -34,7 +40,16 @@ final class SessionDeadlines {
 
   private final Long2ObjectHashMap<Deadline> willDeadlinesBySessionId = new Long2ObjectHashMap<>();
 
-  SessionDeadlines(SessionClock sessionClock, ClusterClock clusterClock) {
+  /** Read from the index, and not yet added. */
+  private Iterator<Session> expiringSessions = Collections.emptyIterator();
+
+  private boolean isReadingIndex;
+
+  /** The index has been read up to this time of the session clock. */
+  private long readEndMs = Long.MIN_VALUE;
+
+  SessionDeadlines(SessionStateIndex index, SessionClock sessionClock, ClusterClock clusterClock) {
+    this.index = index;
     this.sessionClock = sessionClock;
     this.clusterClock = clusterClock;
   }
@@ -49,14 +64,36 @@ final class SessionDeadlines {
     if (!(session.getConnectionState() instanceof ConnectionState.Offline offline)) {
       return;
     }
-    deadlines.add(createDeadline(session, offline));
     Will will = session.getWill();
+    Deadline next = createDeadline(session, offline);
+    if (will != null || !isReadingIndex || next.atMs() < readEndMs) {
+      deadlines.add(next);
+    }
     if (will != null && offline.elapsedMs() != ConnectionState.Offline.UNKNOWN_TIME) {
       Deadline deadline =
           new Deadline(offline.elapsedMs() + will.delaySeconds() * 1000 + willDeferralMs, session);
       willDeadlinesBySessionId.put(session.getSessionId(), deadline);
       willDeadlines.add(deadline);
     }
+  }
+
+  void startReadingIndex() {
+    isReadingIndex = true;
+  }
+
+  /** Returns the next session of the index that expires soon. It may have changed since. */
+  @Nullable Session pollExpiringSession() {
+    if (isReadingIndex && !expiringSessions.hasNext()) {
+      long endMs =
+          SessionStateIndex.getBucketStartMs(sessionClock.getMillis())
+              + 2 * SessionStateIndex.EXPIRY_BUCKET_MS;
+      expiringSessions =
+          endMs > readEndMs
+              ? index.listExpiringSessions(readEndMs, endMs).iterator()
+              : Collections.emptyIterator();
+      readEndMs = Math.max(readEndMs, endMs);
+    }
+    return expiringSessions.hasNext() ? expiringSessions.next() : null;
   }
 
   void removeSession(Session session) {

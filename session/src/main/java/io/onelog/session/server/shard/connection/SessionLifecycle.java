@@ -13,6 +13,7 @@ import io.onelog.session.server.state.InboxEntry;
 import io.onelog.session.server.state.Session;
 import io.onelog.session.server.state.SessionOperation;
 import io.onelog.session.server.state.SessionShardState;
+import io.onelog.session.server.state.SessionStateIndex;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -36,8 +37,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>A new leader treats every gateway as out of contact, so its timers start after one grace
- * period, and taking over costs no scan. A CONNECT first applies the deadlines that had passed at
- * its arrival.
+ * period, and taking over costs no scan. It then finds them in the {@link SessionStateIndex}. A
+ * CONNECT first applies the deadlines that had passed at its arrival.
  */
 public final class SessionLifecycle {
   /** Spreads the work that follows the loss of many connections over several ticks. */
@@ -84,9 +85,10 @@ public final class SessionLifecycle {
     this.deliveries = deliveries;
     Duration gracePeriod = context.config().timeouts().gatewayGracePeriod();
     lostConnections = new LostConnections(context.loop().getClock(), gracePeriod);
-    deadlines = new SessionDeadlines(log.getClock(), context.loop().getClock());
+    deadlines =
+        new SessionDeadlines(state.getStateIndex(), log.getClock(), context.loop().getClock());
     gracePeriods = new GracePeriods(context.config().timeouts());
-    gracePeriods.startPeriod(state.getSessions(), this::checkInheritedSession);
+    gracePeriods.startPeriod(this::inheritSessions, this::checkInheritedSession);
   }
 
   public WillPublisher getWills() {
@@ -95,9 +97,18 @@ public final class SessionLifecycle {
 
   /** Ends the connections of the closed {@code channel} that do not attach again in time. */
   public void startGracePeriod(GatewayChannel channel) {
+    AttachRequester requester = attachments.getRequester();
+    if (requester.isContinued(channel.getGatewayId())) {
+      gracePeriods.startPeriod(
+          () ->
+              requester.endContinuation(channel)
+                  ? state.getStateIndex().listConnectedSessions(channel.getGatewayId())
+                  : List.of(),
+          this::checkInheritedSession);
+    }
     if (!channel.getAttachments().isEmpty()) {
       gracePeriods.startPeriod(
-          channel.getAttachments(),
+          () -> List.copyOf(channel.getAttachments()),
           attachment -> {
             if (attachment.getPhase() != AttachmentPhase.DETACHED) {
               loseConnection(attachment.session);
@@ -234,6 +245,7 @@ public final class SessionLifecycle {
     if (remainingCheckCount > 0
         && (gracePeriods.runNextCheck()
             || checkNextLostSession()
+            || checkNextExpiringSession()
             || checkNextSessionAwaitingRules()
             || wills.resumeNextWill())) {
       remainingCheckCount--;
@@ -255,6 +267,14 @@ public final class SessionLifecycle {
     return session != null;
   }
 
+  private boolean checkNextExpiringSession() {
+    Session session = deadlines.pollExpiringSession();
+    if (session != null && session.getConnectionState() instanceof ConnectionState.Offline) {
+      checkInheritedSession(session);
+    }
+    return session != null;
+  }
+
   private boolean checkNextSessionAwaitingRules() {
     if (sessionsAwaitingRules.isEmpty() || !context.access().isUpToDate()) {
       return false;
@@ -266,12 +286,24 @@ public final class SessionLifecycle {
     return true;
   }
 
+  /** Starts the inherited expiry timers, and returns the other sessions that may need a timer. */
+  private List<Session> inheritSessions() {
+    deadlines.startReadingIndex();
+    List<Session> sessions = state.getStateIndex().listUnsettledSessions();
+    for (long gatewayId : state.getStateIndex().listGatewayIds()) {
+      if (!attachments.getRequester().isContinued(gatewayId)) {
+        sessions.addAll(state.getStateIndex().listConnectedSessions(gatewayId));
+      }
+    }
+    return sessions;
+  }
+
   private void checkInheritedSession(Session session) {
     if (hasEnded(session) || session.isShareGroup()) {
       return;
     }
     switch (session.getConnectionState()) {
-      case ConnectionState.Connected _ when attachments.findAttachment(session) == null ->
+      case ConnectionState.Connected _ when attachments.findLastChannel(session) == null ->
           loseConnection(session);
       case ConnectionState.Released _ when !releasedEpochs.contains(session.getConnectionEpoch()) ->
           startTimers(session);
@@ -294,9 +326,10 @@ public final class SessionLifecycle {
 
   private void releaseConnection(Session session) {
     logEnd(session, new ConnectionState.Released(getTimeMillis()));
-    releasedEpochs.add(session.getConnectionEpoch());
+    long releasedEpoch = session.getConnectionEpoch();
+    releasedEpochs.add(releasedEpoch);
     gracePeriods.startPeriod(
-        List.of(session.getConnectionEpoch()),
+        () -> List.of(releasedEpoch),
         epoch -> {
           releasedEpochs.remove(epoch);
           if (session.getConnectionEpoch() == epoch && !hasEnded(session)) {

@@ -30,11 +30,11 @@ final class TakeoverBarrier {
    */
   boolean checkOrPrepareTakeover(Session session, long arrivalNanos) {
     Attachment owner = attachments.findOrRequestAttachment(session);
-    if (owner == null) {
-      return !isAttachExpected(session, leaderStartNanos);
-    }
-    if (!owner.isActive()) {
-      return !isAttachExpected(session, owner.channel.getClosedAtNanos());
+    if (owner == null || !owner.isActive()) {
+      GatewayChannel channel = attachments.findLastChannel(session);
+      return channel == null
+          ? !isAttachExpected(session, leaderStartNanos)
+          : !channel.isOpen() && !isAttachExpected(session, channel.getClosedAtNanos());
     }
     if (owner.getPhase() == AttachmentPhase.ESTABLISHED
         && owner.takeoverRequestedAtNanos < arrivalNanos) {

@@ -6,6 +6,7 @@ import io.onelog.session.server.shard.OperationLog;
 import io.onelog.session.server.shard.connection.Attachment;
 import io.onelog.session.server.shard.connection.AttachmentTable;
 import io.onelog.session.server.shard.connection.ConnectHandler;
+import io.onelog.session.server.shard.connection.GatewayChannel;
 import io.onelog.session.server.shard.connection.SessionLifecycle;
 import io.onelog.session.server.shard.delivery.Dispatcher;
 import io.onelog.session.server.shard.delivery.ReceiverTable;
@@ -157,14 +158,13 @@ public final class SessionAdministration {
   private SessionDescription describeSession(
       Session session, int pendingStartIndex, Set<Long> expiredSequences) {
     Attachment attachment = attachments.findActiveAttachment(session);
-    return attachment == null
-        ? SessionDescription.describeSession(session, null, 0, pendingStartIndex, expiredSequences)
-        : SessionDescription.describeSession(
-            session,
-            attachment.channel.getGateway(),
-            receivers.getReceiver(attachment).sendSequence,
-            pendingStartIndex,
-            expiredSequences);
+    GatewayChannel channel = attachments.findOpenChannel(session);
+    return SessionDescription.describeSession(
+        session,
+        channel == null ? null : channel.getGateway(),
+        attachment == null ? 0 : receivers.getReceiver(attachment).sendSequence,
+        pendingStartIndex,
+        expiredSequences);
   }
 
   private void applyToSession(Session session, Action action) {

@@ -121,7 +121,7 @@ public final class ShardLeader implements ShareTransport.Leader {
     OutcomeRecorder outcomes =
         new OutcomeRecorder(context, services.events().commands(), state, log, outbox);
     cache = new MessageCache(services.cacheCapacity());
-    attachRequester = new AttachRequester(context);
+    attachRequester = new AttachRequester(context, state);
     receivers = new ReceiverTable(cache, attachRequester);
     InboxPolicy policy = new InboxPolicy(context, state, inboxAccount, memory, receivers);
     cursors = new StreamCursors(context, state, log, policy);
@@ -307,6 +307,7 @@ public final class ShardLeader implements ShareTransport.Leader {
     if (channel != null) {
       channel.close();
       receivers.onChannelClosed(channel);
+      attachRequester.onChannelClosed(channel);
       lifecycle.startGracePeriod(channel);
     }
   }
@@ -331,7 +332,6 @@ public final class ShardLeader implements ShareTransport.Leader {
     deletions.applyDeletions();
     drains.onTick(silenceTimer);
     arbiter.onTick();
-    attachRequester.onTick();
     lifecycle.onTick(replica.isWritable());
     if (replica.isWritable()) {
       lifecycleJob.runSteps();
@@ -469,6 +469,7 @@ public final class ShardLeader implements ShareTransport.Leader {
       case SessionRequest.Disconnect disconnect -> connects.handleDisconnect(channel, disconnect);
       case SessionRequest.Drain drain -> drains.handleReport(channel, drain);
 
+      case SessionRequest.ContinueIdle idle -> attachRequester.handleContinueIdle(channel, idle);
       case SessionRequest.ConfirmOwnership _ -> ownership.addRequest(channel);
       default -> {
         // Without an attachment the connection has lost its session, and is about to be told.
