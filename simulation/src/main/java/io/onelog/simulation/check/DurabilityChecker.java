@@ -1,6 +1,5 @@
 package io.onelog.simulation.check;
 
-import io.onelog.core.ShardId;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
@@ -14,6 +13,7 @@ import io.onelog.simulation.history.SimulatedMessage;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -27,6 +27,7 @@ final class DurabilityChecker extends Checker {
   private static final int SITE_COUNT = 3;
 
   private final Map<TopicPartition, Long> twoSiteNanos = new HashMap<>();
+  private final Map<TopicPartition, Boolean> threeSiteStates = new HashMap<>();
   private final History history;
   private final SimulatedCluster cluster;
   private final Coverage coverage;
@@ -119,21 +120,27 @@ final class DurabilityChecker extends Checker {
     return message.getSentNanos() > twoSiteNanos.getOrDefault(message.getOrigin().partition(), -1L);
   }
 
-  /** Records when any node last saw a shard placed in fewer than three sites. */
+  /**
+   * Records when any node last saw a shard placed in fewer than three sites. While all nodes boot
+   * and none knows the shard, the previous observation holds.
+   */
   private void observePlacement(TopicPartition partition) {
-    for (SimulatedNode node : cluster.getNodes(NodeRole.STORAGE)) {
-      StreamInfo stream = node.getMetadata().getStreamByName(partition.topic());
-      ShardInfo shard =
-          stream == null
-              ? null
-              : node.getMetadata().getShard(new ShardId(stream.id(), partition.partition()));
-      if (shard != null
-          && (countSites(shard.move() == null ? shard.replicas() : shard.move().source())
-                  < SITE_COUNT
-              || countSites(shard.getTargetReplicas()) == 1)) {
-        twoSiteNanos.put(partition, cluster.getSimulator().getNowNanos());
-      }
+    cluster.getNodes(NodeRole.STORAGE).stream()
+        .map(node -> node.getMetadata().getStreamByName(partition.topic()))
+        .flatMap(
+            stream ->
+                Stream.ofNullable(stream == null ? null : stream.getShard(partition.partition())))
+        .map(this::isInThreeSites)
+        .reduce(Boolean::logicalAnd)
+        .ifPresent(isInThreeSites -> threeSiteStates.put(partition, isInThreeSites));
+    if (!threeSiteStates.getOrDefault(partition, false)) {
+      twoSiteNanos.put(partition, cluster.getSimulator().getNowNanos());
     }
+  }
+
+  private boolean isInThreeSites(ShardInfo shard) {
+    return countSites(shard.move() == null ? shard.replicas() : shard.move().source()) >= SITE_COUNT
+        && countSites(shard.getTargetReplicas()) > 1;
   }
 
   private long countSites(List<Integer> nodeIds) {
