@@ -184,7 +184,7 @@ public final class LogReader {
   }
 
   private static MessagePage removeUnknownOutcomes(MessagePage page) {
-    return page.messages().isEmpty() || !page.messages().getFirst().hasUnknownOutcome()
+    return page.messages().stream().noneMatch(SourceMessage::hasUnknownOutcome)
         ? page
         : page.withMessages(
             page.messages().stream().filter(message -> !message.hasUnknownOutcome()).toList(),

@@ -33,7 +33,6 @@ import io.onelog.stream.mapping.TimedMessage;
 import io.onelog.stream.record.Decompressor;
 import io.onelog.stream.record.MarkerBatch;
 import io.onelog.stream.record.RecordReader;
-import io.onelog.stream.server.shard.ShardTransactions;
 import io.onelog.stream.server.state.RecordTimes;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -259,13 +258,6 @@ final class LogScanner {
             startOffset,
             readOffset,
             callback);
-    for (long offset : selection.offsets()) {
-      ShardTransactions transactions =
-          offset < startOffset ? ShardTransactions.fromReplica(replica) : null;
-      if (transactions != null && transactions.mayBeUncommitted(offset)) {
-        scan.messages.add(SourceMessage.ofUnknownOutcome(offset));
-      }
-    }
     if (readOffset == selection.endOffset()
         || (readOffset > startOffset && readOffset == skipEndOffset)) {
       scan.onReadCompleted(readOffset);

@@ -25,6 +25,7 @@ import io.onelog.stream.server.retained.RetainedMessage;
 import io.onelog.stream.server.retained.RetainedSource;
 import io.onelog.stream.server.retained.RetainedTable;
 import io.onelog.stream.server.shard.DeletionOffsetSource;
+import io.onelog.stream.server.shard.ShardTransactions;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -134,6 +135,7 @@ final class RetainedReader {
     }
 
     void readPayloads() {
+      ShardTransactions transactions = ShardTransactions.fromReplica(replica);
       RetainedTable table = getTable(replica);
       long nextOffset = selection.fromOffset();
       for (long offset : selection.offsets()) {
@@ -142,6 +144,9 @@ final class RetainedReader {
           break;
         }
         nextOffset = offset + 1;
+        if (retained == null && transactions != null && transactions.mayBeUncommitted(offset)) {
+          messages.add(SourceMessage.ofUnknownOutcome(offset));
+        }
         if (retained != null
             && !addMessage(retained, table.getClientKey(retained.message().topic()))) {
           break;
