@@ -156,6 +156,16 @@
                 </artifactItem>
                 <artifactItem>
                   <groupId>org.apache.kafka</groupId>
+                  <artifactId>connect-mirror</artifactId>
+                  <version>${connect.version}</version>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>org.apache.kafka</groupId>
+                  <artifactId>connect-mirror-client</artifactId>
+                  <version>${connect.version}</version>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>org.apache.kafka</groupId>
                   <artifactId>connect-runtime</artifactId>
                   <version>${connect.version}</version>
                 </artifactItem>
