@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
+import org.apache.flink.api.common.serialization.SerializationSchema;
 import org.apache.flink.api.common.typeinfo.TypeInformation;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.api.java.tuple.Tuple2;
@@ -40,6 +41,19 @@ public final class FlinkBilling {
     @Override
     public TypeInformation<Tuple2<String, Long>> getProducedType() {
       return Types.TUPLE(Types.STRING, Types.LONG);
+    }
+  }
+
+  private static final class FieldEncoder implements SerializationSchema<Tuple2<String, Long>> {
+    private final int fieldIndex;
+
+    FieldEncoder(int fieldIndex) {
+      this.fieldIndex = fieldIndex;
+    }
+
+    @Override
+    public byte[] serialize(Tuple2<String, Long> bill) {
+      return bill.getField(fieldIndex).toString().getBytes(UTF_8);
     }
   }
 
@@ -79,9 +93,8 @@ public final class FlinkBilling {
             .setRecordSerializer(
                 KafkaRecordSerializationSchema.<Tuple2<String, Long>>builder()
                     .setTopic(outputTopic)
-                    .setKeySerializationSchema((Tuple2<String, Long> bill) -> bill.f0.getBytes(UTF_8))
-                    .setValueSerializationSchema(
-                        (Tuple2<String, Long> bill) -> bill.f1.toString().getBytes(UTF_8))
+                    .setKeySerializationSchema(new FieldEncoder(0))
+                    .setValueSerializationSchema(new FieldEncoder(1))
                     .build())
             .build();
     environment

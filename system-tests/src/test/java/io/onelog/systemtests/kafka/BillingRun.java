@@ -11,6 +11,8 @@ import io.onelog.systemtests.cluster.ClusterNode;
 import io.onelog.systemtests.cluster.LocalCluster;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,12 +20,13 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.TransactionDescription;
+import org.apache.kafka.clients.admin.TransactionListing;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
@@ -147,20 +150,34 @@ final class BillingRun implements AutoCloseable {
     }
   }
 
-  /** Kills or freezes each storage node, and so every leader and coordinator. */
-  void failEachNode(Program application) throws Exception {
-    for (ClusterNode node : cluster.getStorageNodes()) {
-      node.kill();
-      awaitProgress(application);
-      node.restart();
-      cluster.awaitRecovery();
-    }
-    List<ClusterNode> nodes = cluster.getStorageNodes();
-    ClusterNode frozen = nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
+  /** Kills the application's coordinator and freezes the next one. Both also lead other shards. */
+  void failCoordinators(Program application) throws Exception {
+    ClusterNode killed = findCoordinator();
+    killed.kill();
+    awaitProgress(application);
+    killed.restart();
+    cluster.awaitRecovery();
+    ClusterNode frozen = findCoordinator();
     frozen.freeze();
     Thread.sleep(PAUSE);
     frozen.resume();
     awaitProgress(application);
+  }
+
+  /** Returns the coordinator of the transaction that has started last. */
+  private ClusterNode findCoordinator() throws Exception {
+    try (Admin admin = new KafkaClients(cluster).createAdmin()) {
+      List<String> ids =
+          admin.listTransactions().all().get().stream()
+              .map(TransactionListing::transactionalId)
+              .toList();
+      TransactionDescription latest =
+          Collections.max(
+              admin.describeTransactions(ids).all().get().values(),
+              Comparator.comparingLong(
+                  description -> description.transactionStartTimeMs().orElse(0)));
+      return cluster.getNode(latest.coordinatorId());
+    }
   }
 
   /**

@@ -33,7 +33,7 @@ class ExactlyOnceConnectIT {
           """
               .formatted(CLUSTER.getBootstrapServers()));
       run.awaitProgress(worker);
-      run.failEachNode(worker);
+      run.failCoordinators(worker);
       run.failApplication(worker, () -> startWorker(directory, findFreePort()));
       run.finish(worker);
     }
@@ -54,6 +54,7 @@ class ExactlyOnceConnectIT {
             listeners=http://127.0.0.1:%d
             group.id=connect
             exactly.once.source.support=enabled
+            producer.transaction.timeout.ms=10000
             config.storage.topic=connect-configs
             offset.storage.topic=connect-offsets
             offset.storage.partitions=3

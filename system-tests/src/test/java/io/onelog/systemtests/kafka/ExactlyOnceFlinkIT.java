@@ -53,7 +53,7 @@ class ExactlyOnceFlinkIT {
       try (Program job = new Program(command)) {
         run.awaitProgress(job);
         if (failsNodes) {
-          run.failEachNode(job);
+          run.failCoordinators(job);
         }
         job.sendSignal("STOP");
         Thread.sleep(Duration.ofSeconds(1));

@@ -15,7 +15,7 @@ class ExactlyOnceLibrdkafkaIT {
     try (BillingRun run = new BillingRun(CLUSTER, "copies", BillingRun.COPY);
         Program application = startCopier("first")) {
       run.awaitProgress(application);
-      run.failEachNode(application);
+      run.failCoordinators(application);
       run.failApplication(application, () -> startCopier("second"));
       run.finish(application);
     }

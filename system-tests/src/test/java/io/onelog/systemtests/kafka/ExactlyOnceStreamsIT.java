@@ -18,7 +18,7 @@ class ExactlyOnceStreamsIT {
     try (BillingRun run = new BillingRun(CLUSTER, "bills", BillingRun.RUNNING_TOTAL);
         Program application = startBilling(directory.resolve("first"))) {
       run.awaitProgress(application);
-      run.failEachNode(application);
+      run.failCoordinators(application);
       run.failApplication(application, () -> startBilling(directory.resolve("second")));
       run.finish(application);
     }
