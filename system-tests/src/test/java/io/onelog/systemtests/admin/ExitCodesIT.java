@@ -60,7 +60,7 @@ class ExitCodesIT {
       5 5 5 3 3 group protect absent
       5 5 5 3 3 group release absent --yes
       5 5 5 3 3 group delete absent --yes
-      0 0 0 3 3 transaction list
+      1 0 0 3 3 transaction list
       5 5 5 3 3 transaction describe absent
       5 5 5 3 3 transaction abort absent --yes
       1 0 0 3 3 device list
