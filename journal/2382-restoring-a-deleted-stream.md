@@ -26,6 +26,8 @@ Each of these fails the focused scenario `stream-restore` in its first seven see
 | A held QoS 2 packet id | An equal message is dropped | Likewise released |
 | The records themselves | Sessions read a new stream from its start, and devices would get days of commands again | They start at the end of the gap |
 
+A transaction that is open in the backup is aborted before the first write. A producer that keeps its epoch would otherwise add its next transaction to it.
+
 ## The race with the collector
 
 A restore is refused a day after the stream's marker, and the collector waits one more interval. The restore deletes the marker first, so a second deletion gets a whole day.

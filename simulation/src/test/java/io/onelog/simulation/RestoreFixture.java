@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
 import io.onelog.simulation.client.kafka.ScriptedKafkaClient;
+import io.onelog.simulation.client.kafka.ScriptedTransactions;
 import io.onelog.simulation.cluster.ClusterShape;
 import io.onelog.simulation.cluster.SimulatedCluster;
 import io.onelog.testkit.SimulatedHost;
@@ -102,6 +103,18 @@ abstract class RestoreFixture extends TieringFixture {
       appendValue(kafka, PARTITION, (number + " ").repeat(200));
       scenario.simulator.runFor(Duration.ofMillis(10));
     }
+  }
+
+  /** Commits one transaction, aborts one, and leaves one open. */
+  ScriptedTransactions writeTransactions() {
+    ScriptedTransactions transactions =
+        new ScriptedTransactions(cluster, kafka, PARTITION, "billing");
+    transactions.appendRecord("key", "committed");
+    transactions.endTransaction(true);
+    transactions.appendRecord("key", "aborted");
+    transactions.endTransaction(false);
+    transactions.appendRecord("key", "open");
+    return transactions;
   }
 
   String getBackupPrefix() {

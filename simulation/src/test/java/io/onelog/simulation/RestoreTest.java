@@ -14,6 +14,7 @@ import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.simulation.client.kafka.ScriptedKafkaClient;
+import io.onelog.simulation.client.kafka.ScriptedTransactions;
 import io.onelog.simulation.cluster.ClusterShape;
 import io.onelog.simulation.cluster.SimulatedNode;
 import io.onelog.testkit.Simulator;
@@ -244,6 +245,20 @@ class RestoreTest extends RestoreFixture {
         .isNotNegative()
         .isEqualTo(offset);
     assertThat(restored.kafka.readAllValues(PARTITION, 0)).isEqualTo(Map.of(offset, "once"));
+  }
+
+  @Test
+  void shouldKeepOutcomesOfTransactionsAndAbortOpenOne() {
+    createTopic(Map.of());
+    writeTransactions();
+
+    RestoredCluster restored = backUpAndRestore();
+    ScriptedTransactions transactions =
+        new ScriptedTransactions(restored.cluster, restored.kafka, PARTITION, "other");
+    transactions.appendRecord("key", "new");
+    transactions.endTransaction(true);
+
+    assertThat(transactions.readCommittedValues(0)).containsExactly("committed", "new");
   }
 
   @Test

@@ -3,10 +3,15 @@ package io.onelog.simulation;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.onelog.core.ShardId;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.replication.Replica;
+import io.onelog.simulation.client.kafka.ScriptedTransactions;
 import io.onelog.simulation.cluster.SimulatedCluster;
 import io.onelog.simulation.cluster.SimulatedLimits;
+import io.onelog.stream.server.shard.ShardTransactions;
+import io.onelog.tiering.layout.BackupKeys;
 import io.onelog.tiering.layout.StoreKeys;
 import io.onelog.tiering.restore.StreamRestorer;
 import java.time.Duration;
@@ -14,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -95,6 +101,51 @@ class StreamRestoreTest extends RestoreFixture {
     assertThat(restoreStream(restored.cluster, -1).status()).isEqualTo(CommandResult.Status.OK);
 
     assertThat(restored.kafka.readAllValues(PARTITION, 0)).isEqualTo(expected);
+  }
+
+  @Test
+  void shouldAbortTransactionThatWasOpenInBackupBeforeFirstWrite() {
+    createTopic(Map.of());
+    ScriptedTransactions transactions = writeTransactions();
+    backUpAndDeleteTopic();
+
+    assertThat(restoreStream(-1).status()).isEqualTo(CommandResult.Status.OK);
+
+    ShardId restoredId = cluster.getShardId(PARTITION);
+    runUntil(() -> listLeaders(restoredId).findAny().isPresent());
+    assertThat(listLeaders(restoredId))
+        .allMatch(
+            leader ->
+                requireNonNull(ShardTransactions.fromReplica(leader)).findOldestOpenTransaction()
+                    == null);
+    transactions.endTransaction(false);
+    transactions.appendRecord("key", "new");
+    transactions.endTransaction(true);
+
+    assertThat(transactions.readCommittedValues(0)).containsExactly("committed", "new");
+  }
+
+  @Test
+  void shouldRestoreStreamThatBackupOfControllerLacks() {
+    NavigableMap<String, byte[]> earlierObjects = backUpAndCopyObjects();
+    createEvictedTopic();
+    waitForBackups();
+    RestoredCluster restored = new RestoredCluster(cluster);
+    replaceObjects(restored, BackupKeys.CONTROLLER_PREFIX, earlierObjects);
+    restoreCluster(restored)
+        .simulator
+        .runFor(SimulatedLimits.DELETED_STREAM_RETENTION.multipliedBy(2));
+
+    assertThat(restoreStream(restored.cluster, -1).status()).isEqualTo(CommandResult.Status.OK);
+
+    assertThat(restored.kafka.readAllValues(PARTITION, 0))
+        .isEqualTo(kafka.readAllValues(PARTITION, 0));
+  }
+
+  private Stream<Replica> listLeaders(ShardId leaderShardId) {
+    return cluster.getNodes().stream()
+        .map(node -> node.getReplica(leaderShardId))
+        .filter(replica -> replica != null && replica.isLeader());
   }
 
   private void backUpAndDeleteTopic() {

@@ -209,7 +209,8 @@ public final class ShardTiering {
   }
 
   private void startBackup(LedShard shard, long startNanos) {
-    beginTask(shard, 0);
+    long reservedBytes = shard.log.getSnapshotBytes();
+    beginTask(shard, reservedBytes);
     Consumer<Boolean> onEnded =
         isWritten -> {
           if (isWritten) {
@@ -223,7 +224,7 @@ public final class ShardTiering {
                       startNanos + config.getBackupInterval().toNanos(),
                       loop.getMonotonicNanos() + config.uploadInterval().toNanos())
                   : loop.getMonotonicNanos() + config.checkInterval().toNanos();
-          endTask(shard, 0);
+          endTask(shard, reservedBytes);
         };
     shard.backupWriter.writeBackup(
         onEnded,

@@ -175,6 +175,11 @@ public final class LeaderUploads implements UploadableLog {
   }
 
   @Override
+  public int getSnapshotBytes() {
+    return log.getSnapshotWriter().getLastSnapshotBytes();
+  }
+
+  @Override
   public void requestSnapshot() {
     log.getSnapshotWriter().requestSnapshot();
   }

@@ -46,6 +46,10 @@ public final class SnapshotWriter {
     requested |= isIdle();
   }
 
+  public int getLastSnapshotBytes() {
+    return lastSnapshotBytes;
+  }
+
   public boolean isSnapshotDue() {
     return (requested || hasLogGrownEnough()) && isIdle() && driver.isCurrent();
   }

@@ -80,6 +80,9 @@ public interface UploadableLog {
   /** Returns the index of the stored snapshot, which is committed. */
   long getSnapshotIndex();
 
+  /** Returns the size of the last snapshot that this process has taken, or 0. */
+  int getSnapshotBytes();
+
   /** Makes a snapshot due, unless one is being taken. */
   void requestSnapshot();
 

@@ -6,18 +6,20 @@ import io.onelog.core.codec.WireWriter;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.Replica;
 import io.onelog.stream.protocol.RejectionList;
+import io.onelog.stream.server.transaction.OpenTransaction;
 import io.onelog.stream.server.writer.WriterTable;
+import java.util.List;
 import java.util.Map;
 
-/**
- * Discards the state of a backup that would make a new publish pass for a duplicate. Both kinds
- * protect only records, so a leader may repeat this until the first record follows the {@link
- * OffsetGap}.
- */
+/** Discards the state of a backup that would misjudge a new write. */
 final class RestoredStateCleaner {
   private RestoredStateCleaner() {}
 
-  /** It must precede the first append of a leadership. */
+  /**
+   * Discards what would make a publish pass for a duplicate. That state protects only records, so
+   * each leader repeats this, before its first append, until a record follows the {@link
+   * OffsetGap}.
+   */
   @Since(ClusterVersion.V3)
   static void discardStaleState(
       StreamShardContext context, Replica replica, StreamShardState state, EntryAppender appender) {
@@ -44,6 +46,21 @@ final class RestoredStateCleaner {
             0,
             RejectionList.EMPTY,
             openChanges(appender));
+      }
+    }
+  }
+
+  /**
+   * Aborts the transactions that were open in a backup. Their markers are lost, and a producer that
+   * keeps its epoch would add its next transaction to them. It must follow {@link
+   * #discardStaleState}.
+   */
+  static void abortStaleTransactions(
+      StreamShardContext context, Replica replica, StreamShardState state, MarkerAppender markers) {
+    StreamInfo stream = context.view().getMetadata().getStream(replica.getShardId().streamId());
+    for (OpenTransaction open : List.copyOf(state.getTransactions().listOpenTransactions())) {
+      if (stream != null && open.firstOffset() < stream.getGapEndOffset()) {
+        markers.abortOrphan(open);
       }
     }
   }

@@ -265,6 +265,7 @@ final class StreamShard
             new SupersededMessageRemover(context, replica, state, appender),
             growth);
 
+    RestoredStateCleaner.abortStaleTransactions(context, replica, state, markers);
     leadership.tombstoneCollector().startCollectionIfDue();
     leadership.retainedExpirer().scheduleCheckIfNeeded();
     leadership.supersededMessages().scheduleQueryIfNeeded();
