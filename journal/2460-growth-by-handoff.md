@@ -32,7 +32,9 @@ A Fetch names no group, and OffsetFetch cannot wait: with an eager rebalance the
 the leader's opaque bytes and a second rebalance. Both were rejected on paper. A waiting offset per group works for both protocols and for
 consumers that assign themselves. It does not help a group that is created later and replays the history.
 
-Consumers look for new partitions every five minutes. A new leader epoch in each parent makes them ask at once.
+Consumers look for new partitions every five minutes. A new leader epoch in each parent makes the Java consumer ask at once. I expected the same of librdkafka,
+but a `kcat -G` group still lacked 150 of 600 readings 25 s after a split: it looks up the partition count only when it joins. The coordinator now also rebalances a classic group whose
+assignment lacks the children, and kcat had all 600 within a few seconds of their publication.
 
 ## Retained messages
 
@@ -45,3 +47,17 @@ the split may scan it days later. An offset cannot tell such a scan from a later
 A producer with old metadata may retry a command in the parent after its next one has reached the child. No broker can know that the first exists,
 and a batch cannot change its partition. So a stream that producers write and devices read is refused. The decision uses the facts of its moment:
 a subscription or a producer that first appears within a metadata refresh after a split can still see that order.
+
+## Evidence
+
+Each rule was disabled in turn, and the focused scenario `growth` run for up to 150 seeds. With all rules, 600 seeds passed.
+
+| Without | Failure |
+|---|---|
+| The pause of a hand-off | a gap in a key's sequence, in 2 of the first 9 seeds |
+| The hold of a first publish | a key in two shards, in 1 of 150 |
+| The drain of a channel | a publish overtakes a moved one, in 3 of 6 |
+| The probe of the parent | a QoS 2 duplicate, in 2 of 6 |
+| The copy of retained messages | a message is missing, in 5 of 8 |
+| A scan's shard count | an outdated or repeated retained message, in 6 of 6 |
+| `SplitOrder`; the waiting offset | a subscriber or a group reads the child first, each in 4 of 6 |

@@ -58,6 +58,7 @@ final class ClassicGroup implements CoordinatedGroup {
   private final GroupWriter writer;
 
   private final StreamAccess access;
+  private final SplitDetector splits;
   private final MemberTable members = new MemberTable();
   private GroupState state;
   private int generation;
@@ -81,6 +82,7 @@ final class ClassicGroup implements CoordinatedGroup {
     this.config = config;
 
     this.access = access;
+    this.splits = new SplitDetector(client, saved.groupId());
     this.writer =
         new GroupWriter(
             client,
@@ -275,6 +277,8 @@ final class ClassicGroup implements CoordinatedGroup {
     if (expiredCount > 0) {
       environment.metrics().counter("onelog.kafka.group.members.expired").increment(expiredCount);
       rebalanceAfterRemoval();
+    } else if (state == STABLE && splits.isRebalanceDue()) {
+      rebalance();
     } else if (hasUnsavedDeadlines || (state == STABLE && writer.checkUnsavedTopics())) {
       saveMembership(() -> {});
     } else {

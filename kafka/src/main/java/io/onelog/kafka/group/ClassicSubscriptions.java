@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.ConsumerProtocolSubscription;
+import org.apache.kafka.common.protocol.types.Schema;
 import org.apache.kafka.common.protocol.types.SchemaException;
 import org.apache.kafka.common.protocol.types.Struct;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,7 @@ final class ClassicSubscriptions {
     for (GroupMember member : membership.members()) {
       Struct subscription =
           membership.protocolType().equals(ConsumerGroup.PROTOCOL_TYPE)
-              ? decodeSubscription(member.subscription())
+              ? decodeStruct(ConsumerProtocolSubscription.SCHEMA_0, member.subscription())
               : null;
       if (subscription == null) {
         return null;
@@ -41,11 +42,11 @@ final class ClassicSubscriptions {
    * Every version starts with the fields of its predecessors. Returns null for invalid input. The
    * generated classes are avoided, because their hash tables take cubic time for repeated topics.
    */
-  private static @Nullable Struct decodeSubscription(byte[] bytes) {
+  static @Nullable Struct decodeStruct(Schema schema, byte[] bytes) {
     try {
       ByteBuffer buffer = ByteBuffer.wrap(bytes);
       var _ = buffer.getShort();
-      return ConsumerProtocolSubscription.SCHEMA_0.read(buffer);
+      return schema.read(buffer);
     } catch (SchemaException | BufferUnderflowException e) {
       return null;
     }

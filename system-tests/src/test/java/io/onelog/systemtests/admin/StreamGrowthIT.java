@@ -2,6 +2,7 @@ package io.onelog.systemtests.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.onelog.systemtests.client.Device;
 import io.onelog.systemtests.client.KafkaClients;
@@ -11,6 +12,7 @@ import io.onelog.systemtests.cluster.LocalCluster;
 import io.onelog.systemtests.fault.history.MessageId;
 import io.onelog.systemtests.fault.history.MessageId.Series;
 import io.onelog.systemtests.fault.load.GrowthTraffic;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -61,6 +63,41 @@ class StreamGrowthIT {
               IntStream.range(0, RETAINED_COUNT).mapToObj(index -> "state" + index).toList());
       assertHistoryInOrder(traffic.listDeviceIds());
       assertThat(viewer.drainPayloads()).isEmpty();
+    }
+  }
+
+  @Test
+  void shouldMakeLibrdkafkaGroupReadChildrenWithoutMetadataRefresh() throws Exception {
+    try (Admin admin = kafka.createAdmin();
+        Device device = MqttLibrary.PAHO_3.createDevice()) {
+      admin.createTopics(List.of(new NewTopic("meters", 1, (short) 3))).all().get();
+      device.connect(CLUSTER.getNode(0));
+      List<String> expected = new ArrayList<>(List.of("first"));
+      device.publish("$streams/meters/first", 1, "first");
+      try (Program kcat =
+          new Program(
+              "kcat -u -b %s -X auto.offset.reset=earliest -X auto.commit.interval.ms=100 -G meter-readers meters"
+                  .formatted(CLUSTER.getBootstrapServers()))) {
+        await()
+            .atMost(LocalCluster.TIMEOUT)
+            .until(
+                () ->
+                    !admin
+                        .listConsumerGroupOffsets("meter-readers")
+                        .partitionsToOffsetAndMetadata()
+                        .get()
+                        .isEmpty());
+
+        admin.createPartitions(Map.of("meters", NewPartitions.increaseTo(4))).all().get();
+        for (int index = 0; index < 20; index++) {
+          expected.add("key" + index);
+          device.publish("$streams/meters/key" + index, 1, expected.getLast());
+        }
+
+        await()
+            .atMost(LocalCluster.TIMEOUT)
+            .untilAsserted(() -> assertThat(kcat.readOutput()).containsAll(expected));
+      }
     }
   }
 
