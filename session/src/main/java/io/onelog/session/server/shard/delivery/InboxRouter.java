@@ -111,9 +111,8 @@ public final class InboxRouter implements RouteTarget {
   }
 
   @Override
-  public void routeMessage(ShardId source, SourceMessage message, List<IndexEntry> entries) {
-    boolean isDirect = collectDirectMatches(source, entries);
-    boolean isReported = recorder.recordRouting(source, message, entries, isDirect);
+  public void routeMessage(ShardId source, SourceMessage message, List<IndexEntry> entries, boolean isHome) { boolean isDirect = collectDirectMatches(source, entries);
+    boolean isReported = recorder.recordRouting(source, message, entries, isDirect, isHome);
     if (isDirect) {
       routeToInboxes(source, message);
     } else {

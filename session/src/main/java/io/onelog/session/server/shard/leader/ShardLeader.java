@@ -143,7 +143,7 @@ public final class ShardLeader implements ShareTransport.Leader {
             receivers,
             dispatcher,
             groups::onRouted,
-            new RoutingRecorder(context, state.getShardIndex(), log, outbox, outcomes));
+            new RoutingRecorder(context, log, outbox, outcomes));
     DeliveryControl deliveries = new LeaderDeliveryControl(receivers, dispatcher, members);
     AttachmentTable attachments = new AttachmentTable(deliveries, attachRequester);
     FenceClient fences =

@@ -34,19 +34,18 @@ public final class RoutingRecorder {
   private static final int MAX_OFFLINE_EVENT_COUNT = 8192;
 
   private final SessionShardContext context;
-  private final int shardIndex;
+  
   private final OperationLog log;
   private final Outbox outbox;
   private final OutcomeRecorder outcomes;
 
   public RoutingRecorder(
       SessionShardContext context,
-      int shardIndex,
       OperationLog log,
       Outbox outbox,
       OutcomeRecorder outcomes) {
     this.context = context;
-    this.shardIndex = shardIndex;
+    
     this.log = log;
     this.outbox = outbox;
     this.outcomes = outcomes;
@@ -60,14 +59,10 @@ public final class RoutingRecorder {
    * @param isDirect whether the record bypasses the queues
    */
   public boolean recordRouting(
-      ShardId source, SourceMessage message, List<IndexEntry> matches, boolean isDirect) {
-    StreamInterest interest = context.router().getInterests().findInterest(source.streamId());
+      ShardId source, SourceMessage message, List<IndexEntry> matches, boolean isDirect, boolean isHome) { StreamInterest interest = context.router().getInterests().findInterest(source.streamId());
     if (interest == null || !outcomes.isReported(source, message.offset())) {
       return false;
     }
-    Slice key = interest.decodeKey(message.message().topic());
-    boolean isHome =
-        Partitioner.selectShard(key, context.router().getSessionShardCount()) == shardIndex;
     if (isHome
         && isDirect
         && matches.size() == 1
@@ -79,7 +74,8 @@ public final class RoutingRecorder {
     int startBytes = log.getBufferedBytes();
     outcomes.cacheCommand(source, message);
     if (matches.isEmpty()) {
-      outcomes.recordUnmatched(key.isNull() ? null : key.toByteArray(), source, message.offset());
+      Slice key = interest.decodeKey(message.message().topic());
+outcomes.recordUnmatched(key.isNull() ? null : key.toByteArray(), source, message.offset());
     } else if (!isHome) {
       outbox.bufferChange(new EventChange.MarkMatched(source, message.offset()));
     }
