@@ -15,4 +15,4 @@ One event per deleted command is impossible, because its key is deleted with it.
 
 **Limit.** The gap for forgotten matches also counts commands that did match.
 
-**Tests.** `OutcomeEventTest`, `AdministrationTest`, and the simulator's `deleted-commands` scenario.
+**Tests.** `OutcomeEventTest`, `AdministrationTest`, and the simulator's `deleted-commands` scenario, whose first four seeds all fail if pages omit the deleted range.

@@ -109,6 +109,20 @@ public final class RecordReader {
   }
 
   /**
+   * Makes {@link #next} pass over the records below {@code nextOffset}, mostly without parsing
+   * them.
+   */
+  public void skipToOffset(long nextOffset) {
+    firstOffset = nextOffset;
+    if (remainingRecordCount > 0 && nextOffset >= batch.getEndOffset()) {
+      remainingRecordCount = 0;
+    } else if (remainingRecordCount > 0) {
+      records.position(records.limit());
+      skipRecords(batch.getEndOffset() - nextOffset);
+    }
+  }
+
+  /**
    * Ends the iteration, and lets the collector take a large decompressed batch if it needs the
    * memory. A node has several readers per loop, so call it if {@link #next} has not returned
    * false.

@@ -89,6 +89,28 @@ class RecordFormatTest {
   }
 
   @Test
+  void shouldSkipToEachLaterOffset() {
+    SimpleRecord record = new SimpleRecord(5, new byte[3]);
+    BatchWriter writer = new BatchWriter();
+    writer.appendBatch(createBatch(Compression.NONE, record, record, record, record), 5);
+    writer.appendBatch(createBatch(Compression.GZIP, record, record, record), 5);
+    ByteBuffer batches = writer.finish();
+
+    for (int firstOffset = 0; firstOffset < 7; firstOffset++) {
+      for (int nextOffset = firstOffset + 1; nextOffset <= 7; nextOffset++) {
+        RecordReader reader = new RecordReader(DECOMPRESSOR).wrap(batches, firstOffset);
+        assertThat(reader.next()).isTrue();
+        reader.skipToOffset(nextOffset);
+        for (int offset = nextOffset; offset < 7; offset++) {
+          assertThat(reader.next()).isTrue();
+          assertThat(reader.getOffset()).isEqualTo(offset);
+        }
+        assertThat(reader.next()).isFalse();
+      }
+    }
+  }
+
+  @Test
   void shouldNotDecompressBatchesBeforeFirstOffset() {
     Decompressor failing =
         (_, _) -> {

@@ -141,16 +141,23 @@ final class MessagePageRouter {
   private void routeMessage(PollProgress progress, ShardId source, SourceMessage message) {
     collectMatches(message.message().topic());
     matches.sort(BY_SHARD);
-StreamInterest interest = interests.findInterest(source.streamId());
-int homeIndex = interest == null ? -1 : interest.findReportingShard(message.message().topic());
+    StreamInterest interest = interests.findInterest(source.streamId());
+    int homeIndex = interest == null ? -1 : interest.findReportingShard(message.message().topic());
 
-  int start = 0;
+    int start = 0;
     for (int end = 1; end <= matches.size(); end++) {
       int shardIndex = matches.get(start).getShardIndex();
       if (end == matches.size() || matches.get(end).getShardIndex() != shardIndex) {
-        routeToShard(progress, shardIndex, shardIndex == homeIndex, source, message, matches.subList(start, end));
+        routeToShard(
+            progress,
+            shardIndex,
+            shardIndex == homeIndex,
+            source,
+            message,
+            matches.subList(start, end));
         start = end;
-      } }
+      }
+    }
     if (homeIndex >= 0 && !hasMatchInShard(homeIndex)) {
       routeToShard(progress, homeIndex, true, source, message, List.of());
     }
@@ -159,7 +166,11 @@ int homeIndex = interest == null ? -1 : interest.findReportingShard(message.mess
 
   private void routeToShard(
       PollProgress progress,
-      int shardIndex, boolean isHome, ShardId source, SourceMessage message, List<IndexEntry> shardMatches) {
+      int shardIndex,
+      boolean isHome,
+      ShardId source,
+      SourceMessage message,
+      List<IndexEntry> shardMatches) {
     PollProgress.Receiver receiver =
         progress.admitMessage(shardIndex, source.index(), message.offset());
     if (receiver != null) {

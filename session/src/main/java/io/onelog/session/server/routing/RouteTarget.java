@@ -26,8 +26,9 @@ public interface RouteTarget {
    * @param matches the matching filters of the shard; valid only during the call. Only a shard that
    *     reports the outcomes of the record's key gets none.
    * @param isHome whether the shard is the one that reports the outcomes of the record's key
- */
-void routeMessage(ShardId source, SourceMessage message, List<IndexEntry> matches, boolean isHome);
+   */
+  void routeMessage(
+      ShardId source, SourceMessage message, List<IndexEntry> matches, boolean isHome);
 
   /** Passes the records of {@code source} in a range that was deleted before it was routed. */
   void skipDeletedRecords(ShardId source, long offset, long endOffset);

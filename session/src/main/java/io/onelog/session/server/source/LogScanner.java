@@ -332,7 +332,7 @@ final class LogScanner {
       RecordTimes times = null;
       RecordReader records =
           entry.getRecordCount() > RECORDS_PER_SLICE ? largeEntryReader : smallEntryReader;
-      records.wrap(entry.sliceRecords(), startOffset);
+      records.wrap(entry.sliceRecords(), findNextOffset(startOffset));
       while (records.next() && records.getOffset() < stopOffset) {
         if (!advanceToOffset(records.getOffset())) {
           break;
@@ -343,6 +343,13 @@ final class LogScanner {
         } else if (selector.selectRecord(records, config.template())) {
           times = times == null ? RecordTimes.fromEntry(entry) : times;
           addMessage(records, times.getAppendTime(records.getOffset()));
+          if (selection.offsets().length > 0) {
+            long nextOffset = findNextOffset(records.getOffset() + 1);
+            workBudget.charge(
+                (Math.min(nextOffset, entry.getEndOffset()) - records.getOffset())
+                    / SKIPPED_RECORDS_PER_WORK_UNIT);
+            records.skipToOffset(nextOffset);
+          }
         }
       }
       records.releaseBuffer();
@@ -365,6 +372,14 @@ final class LogScanner {
     @Override
     public void onReadFailed() {
       callback.accept(null);
+    }
+
+    /** Returns the first offset from {@code fromOffset} on that the scan has yet to examine. */
+    private long findNextOffset(long fromOffset) {
+      return selection.offsets().length == 0
+          ? fromOffset
+          : findListedOffset(
+              selection.offsets(), Math.max(fromOffset, expectedOffset), selection.endOffset());
     }
 
     /**

@@ -111,7 +111,9 @@ public final class InboxRouter implements RouteTarget {
   }
 
   @Override
-  public void routeMessage(ShardId source, SourceMessage message, List<IndexEntry> entries, boolean isHome) { boolean isDirect = collectDirectMatches(source, entries);
+  public void routeMessage(
+      ShardId source, SourceMessage message, List<IndexEntry> entries, boolean isHome) {
+    boolean isDirect = collectDirectMatches(source, entries);
     boolean isReported = recorder.recordRouting(source, message, entries, isDirect, isHome);
     if (isDirect) {
       routeToInboxes(source, message);

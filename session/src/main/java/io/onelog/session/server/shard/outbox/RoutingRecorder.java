@@ -16,7 +16,6 @@ import io.onelog.session.server.state.PublishOptions;
 import io.onelog.session.server.state.Session;
 import io.onelog.session.server.state.SessionOperation;
 import io.onelog.session.server.state.SubscriberSet;
-import io.onelog.stream.mapping.Partitioner;
 import io.onelog.stream.mapping.TopicFilter;
 import io.onelog.stream.record.Slice;
 import java.util.ArrayList;
@@ -34,18 +33,15 @@ public final class RoutingRecorder {
   private static final int MAX_OFFLINE_EVENT_COUNT = 8192;
 
   private final SessionShardContext context;
-  
+
   private final OperationLog log;
   private final Outbox outbox;
   private final OutcomeRecorder outcomes;
 
   public RoutingRecorder(
-      SessionShardContext context,
-      OperationLog log,
-      Outbox outbox,
-      OutcomeRecorder outcomes) {
+      SessionShardContext context, OperationLog log, Outbox outbox, OutcomeRecorder outcomes) {
     this.context = context;
-    
+
     this.log = log;
     this.outbox = outbox;
     this.outcomes = outcomes;
@@ -59,7 +55,12 @@ public final class RoutingRecorder {
    * @param isDirect whether the record bypasses the queues
    */
   public boolean recordRouting(
-      ShardId source, SourceMessage message, List<IndexEntry> matches, boolean isDirect, boolean isHome) { StreamInterest interest = context.router().getInterests().findInterest(source.streamId());
+      ShardId source,
+      SourceMessage message,
+      List<IndexEntry> matches,
+      boolean isDirect,
+      boolean isHome) {
+    StreamInterest interest = context.router().getInterests().findInterest(source.streamId());
     if (interest == null || !outcomes.isReported(source, message.offset())) {
       return false;
     }
@@ -75,7 +76,7 @@ public final class RoutingRecorder {
     outcomes.cacheCommand(source, message);
     if (matches.isEmpty()) {
       Slice key = interest.decodeKey(message.message().topic());
-outcomes.recordUnmatched(key.isNull() ? null : key.toByteArray(), source, message.offset());
+      outcomes.recordUnmatched(key.isNull() ? null : key.toByteArray(), source, message.offset());
     } else if (!isHome) {
       outbox.bufferChange(new EventChange.MarkMatched(source, message.offset()));
     }
