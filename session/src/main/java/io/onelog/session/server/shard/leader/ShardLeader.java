@@ -131,19 +131,8 @@ public final class ShardLeader implements ShareTransport.Leader {
     groups =
         new ShareGroups(
             context, services.shareTransport(), replica, state, log, cursors, policy, outcomes);
-    inboxRouter =
-        new InboxRouter(
-            context,
-            replica,
-            state,
-            log,
-            cursors,
-            policy,
-            memory,
-            receivers,
-            dispatcher,
-            groups::onRouted,
-            new RoutingRecorder(context, log, outbox, outcomes));
+    inboxRouter = createInboxRouter(policy, new RoutingRecorder(context, log, outbox, outcomes));
+
     DeliveryControl deliveries = new LeaderDeliveryControl(receivers, dispatcher, members);
     AttachmentTable attachments = new AttachmentTable(deliveries, attachRequester);
     FenceClient fences =
@@ -531,6 +520,21 @@ public final class ShardLeader implements ShareTransport.Leader {
         new DeliveryGuard(context, state, this::evictConnection),
         new ExpiryResolver(context.logReader(), state.getDefaultExpiries(), log),
         outcomes);
+  }
+
+  private InboxRouter createInboxRouter(InboxPolicy policy, RoutingRecorder recorder) {
+    return new InboxRouter(
+        context,
+        replica,
+        state,
+        log,
+        cursors,
+        policy,
+        memory,
+        receivers,
+        dispatcher,
+        groups::onRouted,
+        recorder);
   }
 
   private ShareMembers createShareMembers(InboxPolicy policy) {
