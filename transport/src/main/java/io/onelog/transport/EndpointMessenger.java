@@ -137,29 +137,28 @@ abstract sealed class EndpointMessenger implements Messenger
     if (queue == null) {
       EndpointMessenger target = process.endpoints().get(instance);
       if (target != null) {
-        queue = createQueue(target, localEndpoint.nodeId(), () -> reportLocalLoss(target));
+        queue = createLocalQueue(target);
         localQueues.put(instance, queue);
       }
     }
     return queue;
   }
 
-  /** Returns a new queue to {@code target}, for frames that originate on {@code sourceNodeId}. */
-  final FrameQueue createQueue(
-      EndpointMessenger target, int sourceNodeId, Runnable overflowHandler) {
+  private FrameQueue createLocalQueue(EndpointMessenger target) {
     return createQueue(
         target.getLoop(),
         frames -> {
           while (frames.hasRemaining()) {
             target.handleFrame(
-                sourceNodeId, requireNonNull(Frames.readFrame(frames, MAX_MESSAGE_BYTES)));
+                localEndpoint.nodeId(),
+                requireNonNull(Frames.readFrame(frames, MAX_MESSAGE_BYTES)));
           }
         },
-        overflowHandler);
+        () -> reportLocalLoss(target));
   }
 
   final FrameQueue createQueue(
-      EventLoop targetLoop, Consumer<ByteBuffer> receiver, Runnable overflowHandler) {
+      EventLoop targetLoop, Consumer<ByteBuffer> receiver, @Nullable Runnable overflowHandler) {
     FrameQueue queue = new FrameQueue(this, targetLoop, receiver, overflowHandler);
     queues.add(queue);
     return queue;

@@ -7,7 +7,8 @@ import io.onelog.core.codec.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Int2IntHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes frames and link events between a node's connections and one {@link AttachedMessenger}. It
@@ -22,9 +23,20 @@ final class EndpointRelay {
 
   private static final int TOTAL_TRANSIT_DIVISOR = 8;
 
+  /** Bounds the frames that one task of the endpoint handles, unless a single one is larger. */
+  private static final int MAX_TASK_BYTES = 32 << 10;
+
   private final NetworkMessenger owner;
   private final AttachedMessenger endpoint;
-  private final Int2ObjectHashMap<FrameQueue> inboundQueuesByNode = new Int2ObjectHashMap<>();
+
+  /** Holds the frames of all nodes, each after its node's id. The owner's loop creates it. */
+  private @Nullable FrameQueue inboundQueue;
+
+  /**
+   * The bytes that each node has added since its reading was last resumed, and since {@link
+   * #inboundQueue} last held at most {@link #MAX_CONGESTED_TRANSIT_BYTES}.
+   */
+  private final Int2IntHashMap backlogBytesByNode = new Int2IntHashMap(0);
 
   /** Has a link once for each of its losses that the endpoint has yet to learn. */
   private final List<PeerLink> unreportedLosses = new ArrayList<>();
@@ -55,11 +67,15 @@ final class EndpointRelay {
   }
 
   void forwardFrame(PeerConnection source, int nodeId, ByteBuffer frame) {
-    FrameQueue queue = getInboundQueue(nodeId);
-    queue.startFrame().writeRaw(frame);
-    if (isFull(queue)) {
+    FrameQueue queue = getInboundQueue();
+    int frameBytes = frame.remaining();
+    WireWriter frames = queue.startFrame().writeInt(nodeId).writeRaw(frame);
+    if (frames.getSize() >= MAX_TASK_BYTES) {
+      queue.flush();
+    }
+    if (addBacklog(nodeId, frameBytes, queue.getTransitBytes())) {
       source.setReadEnabled(false);
-      queue.executeInOrder(() -> owner.getLoop().execute(() -> source.setReadEnabled(true)));
+      queue.executeInOrder(() -> owner.getLoop().execute(() -> resumeReading(source, nodeId)));
     }
   }
 
@@ -68,7 +84,7 @@ final class EndpointRelay {
     if (event.isLoss()) {
       unreportedLosses.add(link);
     }
-    getInboundQueue(nodeId)
+    getInboundQueue()
         .executeInOrder(
             () -> {
               if (event.isLoss()) {
@@ -82,25 +98,37 @@ final class EndpointRelay {
     endpoint.getLoop().execute(() -> endpoint.setRefusingConnections(nodeId, isRefusing));
   }
 
-  private boolean isFull(FrameQueue queue) {
-    long transitBytes = queue.getTransitBytes();
+  /** Returns whether {@code nodeId} has reached its limit. */
+  private boolean addBacklog(int nodeId, int frameBytes, long transitBytes) {
     if (transitBytes <= MAX_CONGESTED_TRANSIT_BYTES) {
+      backlogBytesByNode.clear();
       return false;
     }
-    long totalBytes = 0;
-    for (FrameQueue inboundQueue : inboundQueuesByNode.values()) {
-      totalBytes += inboundQueue.getTransitBytes();
-    }
-    return transitBytes > MAX_TRANSIT_BYTES
-        || totalBytes > owner.getConfig().maxQueuedBytes() / TOTAL_TRANSIT_DIVISOR;
+    int backlogBytes = backlogBytesByNode.get(nodeId) + frameBytes;
+    backlogBytesByNode.put(nodeId, backlogBytes);
+    boolean isCongested = transitBytes > owner.getConfig().maxQueuedBytes() / TOTAL_TRANSIT_DIVISOR;
+    return Math.min(backlogBytes, transitBytes)
+        > (isCongested ? MAX_CONGESTED_TRANSIT_BYTES : MAX_TRANSIT_BYTES);
   }
 
-  private FrameQueue getInboundQueue(int nodeId) {
-    FrameQueue queue = inboundQueuesByNode.get(nodeId);
-    if (queue == null) {
-      queue = owner.createQueue(endpoint, nodeId, () -> owner.disconnectNode(nodeId));
-      inboundQueuesByNode.put(nodeId, queue);
+  private void resumeReading(PeerConnection source, int nodeId) {
+    backlogBytesByNode.remove(nodeId);
+    source.setReadEnabled(true);
+  }
+
+  /** The queue needs no limit of its own, because {@link #forwardFrame} stops its sources. */
+  private FrameQueue getInboundQueue() {
+    if (inboundQueue == null) {
+      inboundQueue = owner.createQueue(endpoint.getLoop(), this::handleFrames, null);
     }
-    return queue;
+    return inboundQueue;
+  }
+
+  /** Runs on the endpoint's loop. */
+  private void handleFrames(ByteBuffer frames) {
+    while (frames.hasRemaining()) {
+      endpoint.handleFrame(
+          frames.getInt(), requireNonNull(Frames.readFrame(frames, Messenger.MAX_MESSAGE_BYTES)));
+    }
   }
 }

@@ -33,7 +33,7 @@ final class FrameQueue {
   private final EndpointMessenger sender;
   private final EventLoop targetLoop;
   private final Consumer<ByteBuffer> receiver;
-  private final Runnable overflowHandler;
+  private final @Nullable Runnable overflowHandler;
   private final Runnable flusher = this::flush;
   private final List<Transfer> keptTransfers = new ArrayList<>();
   private @Nullable Transfer openTransfer;
@@ -43,13 +43,14 @@ final class FrameQueue {
 
   /**
    * {@code receiver} gets borrowed bytes on {@code targetLoop}. {@code overflowHandler} runs after
-   * frames were discarded, and must tell their sender and their receiver.
+   * frames were discarded, and must tell their sender and their receiver. Without it, the queue
+   * discards nothing.
    */
   FrameQueue(
       EndpointMessenger sender,
       EventLoop targetLoop,
       Consumer<ByteBuffer> receiver,
-      Runnable overflowHandler) {
+      @Nullable Runnable overflowHandler) {
     this.sender = sender;
     this.targetLoop = targetLoop;
     this.receiver = receiver;
@@ -98,13 +99,14 @@ final class FrameQueue {
     return new Transfer();
   }
 
-  private void flush() {
+  /** Ends the current buffer, which otherwise happens at the end of the cycle. */
+  void flush() {
     Transfer transfer = openTransfer;
     openTransfer = null;
     if (transfer == null) {
       return;
     }
-    if (getTransitBytes() > sender.getConfig().maxQueuedBytes()) {
+    if (overflowHandler != null && getTransitBytes() > sender.getConfig().maxQueuedBytes()) {
       sender.countEvent("overflows");
       overflowHandler.run();
       return;
