@@ -113,6 +113,7 @@ final class TransactionChecker extends Checker {
 
   @Override
   public @Nullable String findObligation() {
+ checkSkippedRecords();
     for (Partition partition : partitions) {
       long endOffset =
           Math.max(
@@ -135,28 +136,35 @@ final class TransactionChecker extends Checker {
 
   @Override
   public void checkHistory() {
+    checkSkippedRecords();
+    for (Partition partition : partitions) {
+      for (long offset : partition.reportedOffsets) {
+        RecordStored record = requireNonNull(partition.records.get(offset));
+        require(isCompacted() || isCommitted(record), "aborted read: an outcome names ", record);
+      }
+    }
+  }
+
+  private boolean isCompacted() {
     StreamInfo stream = cluster.getMetadata().getStreamByName(TransactionEvent.TOPIC);
-    boolean isCompacted = stream != null && stream.config().cleanup().isCompacted();
+    return stream != null && stream.config().cleanup().isCompacted();
+  }
+
+  private void checkSkippedRecords() {
+    boolean isCompacted = isCompacted();
     for (Partition partition : partitions) {
       partition.skippingReaders.forEach(
           (offset, reader) -> {
             RecordStored record = requireNonNull(partition.records.get(offset));
             require(
                 !isCommitted(record) || (isCompacted && isSuperseded(partition, record)),
-                findTransaction(record.value()).isCommitAcknowledged
-                    ? "lost commit: "
-                    : "torn transaction: ",
+                findTransaction(record.value()).isSeen ? "torn transaction: " : "lost commit: ",
                 reader,
                 " has skipped ",
                 record);
           });
     }
-    for (Partition partition : partitions) {
-      for (long offset : partition.reportedOffsets) {
-        RecordStored record = requireNonNull(partition.records.get(offset));
-        require(isCompacted || isCommitted(record), "aborted read: an outcome names ", record);
-      }
-    }
+    
   }
 
   private boolean isSuperseded(Partition partition, RecordStored record) {
