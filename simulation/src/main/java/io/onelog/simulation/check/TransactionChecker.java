@@ -113,7 +113,7 @@ final class TransactionChecker extends Checker {
 
   @Override
   public @Nullable String findObligation() {
- checkSkippedRecords();
+    checkSkippedRecords();
     for (Partition partition : partitions) {
       long endOffset =
           Math.max(
@@ -164,7 +164,6 @@ final class TransactionChecker extends Checker {
                 record);
           });
     }
-    
   }
 
   private boolean isSuperseded(Partition partition, RecordStored record) {

@@ -232,6 +232,15 @@ public final class ProducerTable {
     return end == null ? -1 : end.epoch();
   }
 
+  /** Returns whether {@code producerId} is known, and has not written since {@code timeMs}. */
+  public boolean hasLastWrittenBefore(long producerId, long timeMs) {
+    ArrayDeque<Batch> batches = batchesByProducer.get(producerId);
+    IdleProducers.Row row = batches == null ? idleProducers.findRow(producerId) : null;
+    return batches != null
+        ? batches.getLast().loggedTimeMs() < timeMs
+        : row != null && row.loggedTimeMs() < timeMs;
+  }
+
   public boolean isActive(long producerId) {
     return batchesByProducer.containsKey(producerId);
   }

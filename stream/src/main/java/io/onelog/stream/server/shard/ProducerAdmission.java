@@ -5,6 +5,7 @@ import io.onelog.stream.record.RecordBatch;
 import io.onelog.stream.server.producer.PinnedBatches;
 import io.onelog.stream.server.producer.ProducerPart;
 import io.onelog.stream.server.producer.ProducerTable;
+import io.onelog.stream.server.transaction.TransactionTable;
 import java.time.Duration;
 
 /**
@@ -19,6 +20,12 @@ final class ProducerAdmission {
    * read. It is the default delivery timeout of librdkafka; that of the Java client is 2 minutes.
    */
   private static final long MIN_ACTIVE_MS = Duration.ofMinutes(5).toMillis();
+
+  /**
+   * Between transactions a producer has no batch to retry, and its coordinator refuses a late one.
+   * Flink takes a new producer id for each checkpoint, so these must not stay for days.
+   */
+  private static final long TRANSACTIONAL_EXPIRY_MS = Duration.ofHours(1).toMillis();
 
   /** Bounds the state changes that one batch adds to its entry. */
   private static final int MAX_CHANGES_PER_BATCH = 64;
@@ -124,13 +131,19 @@ final class ProducerAdmission {
     return shrunkId >= 0;
   }
 
+  /** Returns a negative id if no producer may be forgotten. */
   private long findExpiredProducer(long loggedTimeMs) {
-    long producerId =
+    TransactionTable transactions = state.getTransactions();
+    long endedId = transactions.findOldestEndedProducer();
+    if (endedId >= 0
+        && transactions.findOpenTransaction(endedId) == null
+        && producers.hasLastWrittenBefore(endedId, loggedTimeMs - TRANSACTIONAL_EXPIRY_MS)) {
+      return endedId;
+    }
+    long idleId =
         producers.findOldestIdleProducer(
             loggedTimeMs - context.config().producerExpiry().toMillis());
-    return state.getTransactions().findOpenTransaction(producerId) == null
-        ? producerId
-        : RecordBatch.NO_PRODUCER_ID;
+    return transactions.findOpenTransaction(idleId) == null ? idleId : RecordBatch.NO_PRODUCER_ID;
   }
 
   private double getUsedRatio() {

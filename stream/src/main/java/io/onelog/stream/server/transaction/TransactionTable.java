@@ -1,10 +1,13 @@
 package io.onelog.stream.server.transaction;
 
 import io.onelog.replication.TransactionRange;
+import io.onelog.stream.record.RecordBatch;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +25,10 @@ public final class TransactionTable {
 
   private final Map<Long, OpenTransaction> openByProducer = new HashMap<>();
   private final NavigableMap<Long, OpenTransaction> openByFirstOffset = new TreeMap<>();
-  private final NavigableMap<Long, LastMarker> lastMarkersByProducer = new TreeMap<>();
+
+  /** In the order of the markers. */
+  private final SequencedMap<Long, LastMarker> lastMarkersByProducer = new LinkedHashMap<>();
+
   private final TransactionRanges aborted = new TransactionRanges();
 
   /** Those whose markers may be uncommitted. A stored snapshot is committed, and so omits them. */
@@ -74,6 +80,13 @@ public final class TransactionTable {
 
   public @Nullable LastMarker findLastMarker(long producerId) {
     return lastMarkersByProducer.get(producerId);
+  }
+
+  /** Returns the producer whose last marker is the oldest, or a negative id. */
+  public long findOldestEndedProducer() {
+    return lastMarkersByProducer.isEmpty()
+        ? RecordBatch.NO_PRODUCER_ID
+        : lastMarkersByProducer.firstEntry().getKey();
   }
 
   /** Returns whether the log has the marker of this transaction, or of a later one. */
@@ -171,7 +184,7 @@ public final class TransactionTable {
   }
 
   void putLastMarker(LastMarker marker) {
-    lastMarkersByProducer.put(marker.producerId(), marker);
+    lastMarkersByProducer.putLast(marker.producerId(), marker);
   }
 
   void forgetProducer(long producerId) {

@@ -1,0 +1,117 @@
+package io.onelog.stream;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.metadata.Command;
+import io.onelog.metadata.capacity.HeapShare;
+import io.onelog.stream.protocol.TransactionCheck;
+import io.onelog.stream.protocol.TransactionMarker;
+import io.onelog.stream.protocol.TransactionalWrite;
+import io.onelog.stream.record.ProduceError;
+import io.onelog.stream.server.StreamService;
+import io.onelog.stream.server.shard.ProduceResult;
+import io.onelog.stream.server.shard.ProducedBatch;
+import io.onelog.stream.server.shard.ShardConfig;
+import io.onelog.stream.server.shard.ShardTransactions;
+import io.onelog.transport.Messenger;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** A shard with little memory for producers, whose coordinators confirm every transaction. */
+@Tag("slow")
+class TransactionalProducerMemoryTest {
+  private static final long OPEN_PRODUCER_ID = 1;
+
+  private StreamCluster cluster = new StreamCluster(1);
+  private int leaderId;
+
+  @Test
+  void shouldKeepExpiredProducerWhileItsTransactionIsOpen() {
+    cluster =
+        new StreamCluster(
+            1,
+            StreamCluster.PUBLISH_CONFIG,
+            new ShardConfig(
+                300, 1 << 20, Duration.ofHours(1), Duration.ofSeconds(30), 100_000, 1000, 16));
+    startCoordinators();
+    assertThat(openTransaction(OPEN_PRODUCER_ID)).isEqualTo(ProduceError.NONE);
+    long refusedId = fillProducerMemory();
+    cluster.simulator.runFor(Duration.ofMinutes(1));
+
+    openTransaction(refusedId);
+
+    assertThat(listProducerIds()).contains(OPEN_PRODUCER_ID);
+  }
+
+  @Test
+  void shouldForgetProducersOfEndedTransactionsLongBeforeOtherProducers() {
+    startCoordinators();
+    long refusedId = fillProducerMemory();
+    cluster.simulator.runFor(Duration.ofMinutes(61));
+
+    assertThat(openTransaction(refusedId)).isEqualTo(ProduceError.NONE);
+    assertThat(listProducerIds()).doesNotContain(OPEN_PRODUCER_ID + 1);
+  }
+
+  private void startCoordinators() {
+    cluster.metadata.executeCommand(0, new Command.CreateTransactionStream());
+    cluster.shrinkFollower(HeapShare.PRODUCERS.computeRequiredHeapBytes(8_000));
+    for (int nodeId = 0; nodeId < StreamCluster.STORAGE_NODE_COUNT; nodeId++) {
+      Messenger messenger = cluster.storage.getNode(nodeId).messenger();
+      messenger.register(
+          TransactionCheck.class,
+          (sender, check) ->
+              messenger.send(
+                  sender,
+                  new TransactionCheck.Reply(
+                      check.checkId(), check.shard(), TransactionCheck.Status.INCLUDED, 1)));
+    }
+
+    leaderId = cluster.waitForLeader();
+  }
+
+  /** Commits one transaction of each new producer until one is refused, and returns its id. */
+  private long fillProducerMemory() {
+    Messenger messenger = cluster.storage.getNode(leaderId).messenger();
+    long producerId = OPEN_PRODUCER_ID + 1;
+    for (; openTransaction(producerId) == ProduceError.NONE; producerId++) {
+      messenger.send(
+          messenger.getLocalEndpoint(),
+          new TransactionMarker(cluster.shard, producerId, 1, 1, 0, true));
+      assertThat(producerId).isLessThan(200);
+    }
+    assertThat(producerId).isGreaterThan(5);
+    return producerId;
+  }
+
+  private ProduceError openTransaction(long producerId) {
+    StreamService service = cluster.getService(leaderId);
+    ByteBuffer bytes =
+        MemoryRecords.withTransactionalRecords(
+                Compression.NONE, producerId, (short) 0, 0, new SimpleRecord(1, new byte[1]))
+            .buffer();
+    ProducedBatch batch =
+        service
+            .createValidator(KafkaBatches.DECOMPRESSOR, (_, records) -> records, Integer.MAX_VALUE)
+            .validateBatch(cluster.metadata.getLatestMetadata(), cluster.shard, bytes)
+            .withTransaction(new TransactionalWrite("id-" + producerId, true));
+    return cluster
+        .<ProduceResult>waitForResult(done -> service.appendValidated(batch, done::accept))
+        .error();
+  }
+
+  private List<Long> listProducerIds() {
+    return requireNonNull(ShardTransactions.fromReplica(cluster.getReplica(leaderId)))
+        .listProducers()
+        .stream()
+        .map(ShardTransactions.ProducerDescription::producerId)
+        .toList();
+  }
+}
