@@ -19,7 +19,8 @@ So publishes now wait for the shared round whenever they are under 50 ms apart. 
 
 **Confirmation.** A Fetch confirms the leadership of each partition that is at its end, which took an append and an acknowledgment per follower. Now each follower loop counts how often one of its replicas has left an epoch,
 and sends that count with its acknowledgments. If one `RoleQuery` returns the same count and incarnation, no replica has voted since, which is all that the append proved. Otherwise the append follows.
-No clock is involved. Without the comparison, `ConfirmationTest.shouldNotConfirmThroughFollowerThatHasVoted` fails.
+No clock is involved. Without the comparison, `ConfirmationTest.shouldNotConfirmThroughFollowerThatHasVoted` fails, and so does the focused scenario `deposed-leader` in 5 of 8 seeds.
+300 seeds of `RandomFaultTest` did not, probably because its shards are never idle.
 
 **Without a gain, and reverted.** Skipping four of five ticks of an idle follower left the ticks at 4.4%, because the test touches the same cold objects. Validating idle key indexes every 2 s saved 0.4%.
 

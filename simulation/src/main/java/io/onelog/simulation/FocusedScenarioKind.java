@@ -19,6 +19,7 @@ record FocusedScenarioKind(
           createSeparated(2, ReplicationFactorScenario::new),
           createSeparated(3, UnreadReportScenario::new),
           createSeparated(3, FullWalScenario::new),
+          createSeparated(3, DeposedLeaderScenario::new),
           createSeparated(3, IdleConnectionScenario::new),
           createSeparated(6, ReadIntentScenario::new),
           new FocusedScenarioKind(
