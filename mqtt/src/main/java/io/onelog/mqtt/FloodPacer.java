@@ -75,7 +75,9 @@ final class FloodPacer {
         connectionCount <= FLOOD_FACTOR
             ? 0
             : (long)
-                Math.min(MAX_FAIR_GAP_NANOS, (double) gapNanos * connectionCount / FLOOD_FACTOR);
+                Math.min(
+                    (double) MAX_FAIR_GAP_NANOS,
+                    (double) gapNanos * connectionCount / FLOOD_FACTOR);
     long ordinaryCount = Math.max(1, publishCount - turnCount * PUBLISHES_PER_TURN);
     maxIntervalNanos = elapsedNanos / ordinaryCount * PUBLISHES_PER_TURN * MIN_RATE_DIVISOR;
     windowStartNanos = nowNanos;
