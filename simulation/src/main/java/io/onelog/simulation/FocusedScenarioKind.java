@@ -35,6 +35,7 @@ record FocusedScenarioKind(
           new FocusedScenarioKind(ClusterShape::drawShape, SparkplugOrderScenario::new),
           new FocusedScenarioKind(ClusterShape::drawShape, GrowthScenario::new),
           new FocusedScenarioKind(TransactionLossScenario::drawShape, TransactionLossScenario::new),
+          new FocusedScenarioKind(ClusterShape::drawShape, TransactionScenario::new),
           new FocusedScenarioKind(
               _ -> ClusterShape.createFixedShape().withObjectStore(), StreamRestoreScenario::new),
           new FocusedScenarioKind(ClusterShape::drawShape, TopicTakeoverScenario::new));

@@ -81,7 +81,7 @@ final class TransactionLossScenario extends FocusedScenario {
     simulator.runFor(SETTLE_DURATION);
     simulation.recover();
 
-    List<String> values = producer.readCommittedValues(0);
+    List<String> values = producer.readCommittedValues(kafka.readStartOffset(partition.topic()));
     require(
         committedValues.containsAll(values),
         "aborted read after the loss of offset=" + damagedOffset);
