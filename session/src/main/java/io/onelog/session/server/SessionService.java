@@ -112,7 +112,7 @@ public final class SessionService {
             index,
             new Router(environment, config, messenger, metadataView, controller, index),
             new LogReader(environment, config, messenger, metadataView, index),
-            new CommitOffsetConfirmer(environment.loop(), messenger, metadataView, replicas),
+            new CommitOffsetConfirmer(environment, messenger, metadataView, replicas),
             fenceClients,
             new StateBudget(
                 HeapShare.SESSIONS, StreamInfo::holdsSessions, metadataView, environment),

@@ -1,8 +1,9 @@
 package io.onelog.session.server.source;
 
+import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.ClusterVersion;
-import io.onelog.core.loop.EventLoop;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.ShardInfo;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * subscription its start in a shard whose leader did not answer the barrier.
  */
 public final class CommitOffsetConfirmer {
+  private final VersionGate versionGate;
   private final Messenger messenger;
   private final MetadataView metadataView;
   private final ReplicaManager replicas;
@@ -31,12 +33,16 @@ public final class CommitOffsetConfirmer {
 
   /** Creates the confirmer and registers it with {@code messenger}. */
   public CommitOffsetConfirmer(
-      EventLoop loop, Messenger messenger, MetadataView metadataView, ReplicaManager replicas) {
+      Environment environment,
+      Messenger messenger,
+      MetadataView metadataView,
+      ReplicaManager replicas) {
+    this.versionGate = environment.getVersionGate();
     this.messenger = messenger;
     this.metadataView = metadataView;
     this.replicas = replicas;
     // A reply to an earlier boot of this node must not match a query of this one.
-    nextQueryId = loop.getRandom().nextLong(Long.MAX_VALUE / 2);
+    nextQueryId = environment.loop().getRandom().nextLong(Long.MAX_VALUE / 2);
     messenger.register(ConfirmedOffsetQuery.class, this::handleQuery);
     messenger.register(ConfirmedOffsetQuery.Reply.class, (_, reply) -> handleReply(reply));
   }
@@ -93,7 +99,7 @@ public final class CommitOffsetConfirmer {
   }
 
   private ConfirmedOffsetQuery.@Nullable Handoff findHandoff(Replica leader) {
-    if (!leader.getVersionGate().isActive(ClusterVersion.V3)) {
+    if (!versionGate.isActive(ClusterVersion.V3)) {
       return null;
     }
     leader.getStateMachine().flush();
@@ -109,13 +115,13 @@ public final class CommitOffsetConfirmer {
   private void handleReply(ConfirmedOffsetQuery.Reply reply) {
     ConfirmedOffsetQuery query = reply.query();
     if (query.origin() != null) {
+      // A node with an empty disk has yet to learn the version. The origin repeats the query.
+      ConfirmedOffsetQuery.Handoff handoff =
+          versionGate.isActive(ClusterVersion.V3) ? reply.handoff() : null;
       messenger.send(
           query.origin(),
           new ConfirmedOffsetQuery.Reply(
-              query.withOrigin(null),
-              reply.offset(),
-              reply.firstInheritingStreamId(),
-              reply.handoff()));
+              query.withOrigin(null), reply.offset(), reply.firstInheritingStreamId(), handoff));
     } else if (query.queryId() < nextQueryId) {
       latestReplies.merge(
           query.source(),
