@@ -4,8 +4,10 @@ import static io.onelog.kafka.testing.KafkaCluster.TOPIC;
 import static io.onelog.kafka.testing.Requests.assertError;
 import static io.onelog.kafka.testing.TransactionalProducer.ID;
 import static io.onelog.kafka.testing.TransactionalProducer.TIMEOUT_MS;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.onelog.core.ShardId;
 import io.onelog.kafka.testing.GroupClient;
 import io.onelog.kafka.testing.KafkaCluster;
 import io.onelog.kafka.testing.Requests;
@@ -13,6 +15,8 @@ import io.onelog.kafka.testing.TransactionalProducer;
 import io.onelog.kafka.testing.WireClient;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.StreamKind;
+import io.onelog.replication.Replica;
+import io.onelog.stream.protocol.TransactionCheck;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -195,6 +199,24 @@ class TransactionTest {
     cluster.runFor(COMPLETION_TIME);
 
     assertThat(producer.fetchOffset(true).committedOffset()).isEqualTo(9);
+  }
+
+  @Test
+  void shouldLogCompletionWithNextTransaction() {
+    TransactionalProducer producer = TransactionalProducer.start(cluster, 0, false);
+    ShardId shardId =
+        requireNonNull(TransactionCheck.findCoordinatorShard(cluster.getNodes().getMetadata(), ID));
+    Replica leader = requireNonNull(cluster.getNodes().findLeader(shardId));
+    long startIndex = leader.getLastIndex();
+
+    for (int count = 0; count < 100; count++) {
+      producer.sendValue(0, "value");
+      assertThat(producer.endTransaction(true)).isEqualTo(Errors.NONE);
+      cluster.runFor(Duration.ofMillis(20));
+    }
+
+    // One entry begins each transaction, and one decides it.
+    assertThat(leader.getLastIndex() - startIndex).isBetween(200L, 220L);
   }
 
   @Test

@@ -264,6 +264,7 @@ final class Coordinator {
   }
 
   private void checkTimeouts() {
+    log.requestPendingFlush();
     completer.expireOperations(context.getLoop().getMonotonicNanos());
     if (!replica.isWritable()) {
       return;

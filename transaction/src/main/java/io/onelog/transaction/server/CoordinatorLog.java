@@ -36,19 +36,31 @@ final class CoordinatorLog {
   }
 
   void putId(TransactionalId id) {
+    putIdLazily(id);
+    replica.requestFlush();
+  }
+
+  /** As {@link #putId}, but leaves the entry to the next round that is requested for any reason. */
+  void putIdLazily(TransactionalId id) {
     table.putId(id);
     recordChange(id.name());
+  }
+
+  void requestPendingFlush() {
+    if (!changedNames.isEmpty()) {
+      replica.requestFlush();
+    }
   }
 
   void removeId(String name) {
     table.removeId(name);
     recordChange(name);
+    replica.requestFlush();
   }
 
   private void recordChange(String name) {
     checkInvariant(!isClosed, "transactionalId=%s changed without leadership", name);
     changedNames.add(name);
-    replica.requestFlush();
   }
 
   /** Tells {@code callback}, possibly at once, whether the present state has been committed. */
@@ -57,6 +69,7 @@ final class CoordinatorLog {
       callback.onResult(false);
     } else if (!changedNames.isEmpty()) {
       unflushedCallbacks.add(callback);
+      replica.requestFlush();
     } else if (replica.getLastIndex() <= replica.getCommitIndex()) {
       callback.onResult(true);
     } else {

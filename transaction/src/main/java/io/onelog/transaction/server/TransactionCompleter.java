@@ -134,7 +134,8 @@ final class TransactionCompleter {
   }
 
   private void finishCompletion(String name) {
-    log.putId(createTransitions().completeTransaction(requireNonNull(table.getId(name))));
+    // If this row is lost, the next leader repeats the decision.
+    log.putIdLazily(createTransitions().completeTransaction(requireNonNull(table.getId(name))));
     Queue<HeldOperation> held = heldByName.remove(name);
     if (held != null) {
       heldCount -= held.size();

@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class CoordinatorFailoverTest {
+class TransactionFailoverTest {
   private static final Duration RECOVERY_TIME = Duration.ofSeconds(8);
 
   /** The crash falls on each step between the request's arrival and the last marker. */
