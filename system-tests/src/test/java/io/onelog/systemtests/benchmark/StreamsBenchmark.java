@@ -117,7 +117,9 @@ public final class StreamsBenchmark implements Callable<Integer> {
     reader.join();
     streams.close(Duration.ofSeconds(5));
     boolean isExact = Arrays.equals(totals, sentCounts);
-    System.out.printf("Totals of %,d records: %s%n", sentCount.get(), isExact ? "exact" : "WRONG");
+    System.out.printf(
+        "Counted %,d of %,d records; the totals are %s%n",
+        committedCount.get(), sentCount.get(), isExact ? "exact" : "NOT exact");
     return isExact ? 0 : 1;
   }
 
