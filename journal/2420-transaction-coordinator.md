@@ -35,3 +35,6 @@ A request without it gets a retriable error, and the retry proves that the clien
 With 20,000 records/s on a machine with a load average near 90, three nodes used 0.85 cores: 0.43 on the loops, 0.22 for the compilers, 0.09 for the write-ahead log and about 0.1 for Raft.
 A profile of 89 samples showed no hot method. The one avoidable cost that the code showed was the row that completes a transaction: it had a commit round, and so three syncs, of its own.
 It now joins the id's next entry, so a transaction on one partition takes two entries instead of three. Its gain in CPU was not measured by itself.
+
+At 50,000 records/s, in three alternating pairs under the same overload, Onelog served 1.5, 1.3 and 1.3 times the records per broker CPU-second of Kafka with fsync, while it made about four times as many commits.
+The goal was 2 times. The next step is a profile on a quiet machine.
