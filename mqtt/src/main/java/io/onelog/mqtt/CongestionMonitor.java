@@ -20,16 +20,19 @@ final class CongestionMonitor {
   /** Bulk work may raise the latency to this multiple of its baseline. */
   private static final double MAX_INFLATION = 1.5;
 
+  /** A single publish may take this multiple of the limit of the mean. */
+  private static final double TAIL_FACTOR = 2.5;
+
   private static final int BASELINE_WINDOW_COUNT = 256;
 
   private final PacingInterval mebibyteInterval =
-      new PacingInterval(Duration.ofMillis(500), Duration.ofSeconds(2));
+      new PacingInterval(Duration.ofMillis(500), Duration.ofSeconds(2), false);
   private final PacingInterval sessionInterval =
-      new PacingInterval(Duration.ofMillis(20), Duration.ofMillis(50));
+      new PacingInterval(Duration.ofMillis(20), Duration.ofMillis(50), false);
   private final PacingInterval floodTurnInterval =
-      new PacingInterval(Duration.ofMillis(8), Duration.ofMillis(64));
+      new PacingInterval(Duration.ofMillis(8), Duration.ofMillis(64), true);
   private final PacingInterval reconnectInterval =
-      new PacingInterval(Duration.ofMillis(20), Duration.ofMillis(200));
+      new PacingInterval(Duration.ofMillis(20), Duration.ofMillis(200), false);
   private final List<PacingInterval> intervals =
       List.of(mebibyteInterval, sessionInterval, floodTurnInterval, reconnectInterval);
 
@@ -38,12 +41,14 @@ final class CongestionMonitor {
 
   private long windowStartNanos;
   private long latencySumNanos;
+  private long maxLatencyNanos;
   private int sampleCount;
   private long pacingEndNanos = Long.MIN_VALUE;
 
   /** Records the commit latency of a small publish whose connection has no bulk work pending. */
   void recordLatency(long nowNanos, long latencyNanos) {
     latencySumNanos += latencyNanos;
+    maxLatencyNanos = Math.max(maxLatencyNanos, latencyNanos);
     sampleCount++;
     pacingEndNanos = nowNanos + SAMPLE_TIMEOUT_NANOS;
     endWindowIfDue(nowNanos);
@@ -93,10 +98,11 @@ final class CongestionMonitor {
           (Math.min(meanNanos, 2 * limitNanos) - baselineNanos) / BASELINE_WINDOW_COUNT;
     }
     for (PacingInterval interval : intervals) {
-      interval.adjustInterval(nowNanos, meanNanos > limitNanos, windowCount);
+      interval.adjustInterval(nowNanos, meanNanos > limitNanos, maxLatencyNanos > TAIL_FACTOR * limitNanos, windowCount);
     }
     windowStartNanos = nowNanos;
     latencySumNanos = 0;
+    maxLatencyNanos = 0;
     sampleCount = 0;
   }
 }

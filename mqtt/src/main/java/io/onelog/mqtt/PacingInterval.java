@@ -10,6 +10,9 @@ final class PacingInterval {
   private static final double INCREASE_FACTOR = 1.5;
   private static final double DECREASE_FACTOR = 0.85;
 
+  /** With this, about one window in twenty is congested, instead of one in three. */
+  private static final double SLOW_DECREASE_FACTOR = 0.98;
+
   /** The ratio of the longest interval to the shortest, which is too short to delay anything. */
   private static final int RANGE = 1000;
 
@@ -17,11 +20,18 @@ final class PacingInterval {
 
   private final double initialNanos;
   private final double maxNanos;
+  private final boolean protectsTail;
   private double intervalNanos;
+  private boolean hasMetCongestion;
   private long activeUntilNanos = Long.MIN_VALUE;
 
-  /** Work starts at {@code initial}, because its effect on latency shows only afterwards. */
-  PacingInterval(Duration initial, Duration max) {
+  /**
+   * Work starts at {@code initial}, because its effect on latency shows only afterwards.
+   *
+   * @param protectsTail whether one slow publish counts as congestion, and the interval shrinks slowly once it has met any
+   */
+  PacingInterval(Duration initial, Duration max, boolean protectsTail) {
+    this.protectsTail = protectsTail;
     initialNanos = (double) initial.toNanos();
     maxNanos = (double) max.toNanos();
     intervalNanos = initialNanos;
@@ -44,12 +54,16 @@ final class PacingInterval {
   }
 
   /** Applies the latency that was measured during the last {@code windowCount} windows. */
-  void adjustInterval(long nowNanos, boolean isCongested, double windowCount) {
+  void adjustInterval(long nowNanos, boolean isMeanHigh, boolean isTailHigh, double windowCount) {
     if (nowNanos >= activeUntilNanos) {
+      hasMetCongestion = false;
       intervalNanos = initialNanos;
       return;
     }
-    double factor = isCongested ? INCREASE_FACTOR : StrictMath.pow(DECREASE_FACTOR, windowCount);
+    boolean isCongested = isMeanHigh || (protectsTail && isTailHigh);
+    hasMetCongestion |= isCongested;
+    double decrease = protectsTail && hasMetCongestion ? SLOW_DECREASE_FACTOR : DECREASE_FACTOR;
+    double factor = isCongested ? INCREASE_FACTOR : StrictMath.pow(decrease, windowCount);
     intervalNanos = Math.clamp(intervalNanos * factor, maxNanos / RANGE, maxNanos);
   }
 }

@@ -1,5 +1,7 @@
 package io.onelog.mqtt;
 
+import org.junit.jupiter.params.provider.CsvSource;
+
 import static io.onelog.mqtt.codec.ProtocolVersion.MQTT_5;
 import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -142,6 +144,22 @@ class FloodPacingTest {
 
     fixture.advanceSeconds(9);
     assertThat(getFloodTopics()).hasSize(4000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, false", "40, true"})
+  void shouldSlowFloodIfOnePublishPerSecondIsSlow(int slowestMillis, boolean expectsSlowdown) {
+    CongestionMonitor monitor = new CongestionMonitor();
+    long stepNanos = Duration.ofMillis(5).toNanos();
+    long initialNanos = Duration.ofMillis(8).toNanos();
+    long intervalNanos = 0;
+    for (int step = 1; step <= 4000; step++) {
+      int latencyMillis = step % 200 == 50 ? slowestMillis : 5;
+      monitor.recordLatency(step * stepNanos, Duration.ofMillis(latencyMillis).toNanos());
+      intervalNanos = monitor.chargeFloodTurn(step * stepNanos, stepNanos);
+    }
+
+    assertThat(intervalNanos > initialNanos).isEqualTo(expectsSlowdown);
   }
 
   @Test
