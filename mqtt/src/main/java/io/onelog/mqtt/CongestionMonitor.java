@@ -98,7 +98,11 @@ final class CongestionMonitor {
           (Math.min(meanNanos, 2 * limitNanos) - baselineNanos) / BASELINE_WINDOW_COUNT;
     }
     for (PacingInterval interval : intervals) {
-      interval.adjustInterval(nowNanos, meanNanos > limitNanos, maxLatencyNanos > TAIL_FACTOR * limitNanos, windowCount);
+      interval.adjustInterval(
+          nowNanos,
+          meanNanos > limitNanos,
+          maxLatencyNanos > TAIL_FACTOR * limitNanos,
+          windowCount);
     }
     windowStartNanos = nowNanos;
     latencySumNanos = 0;

@@ -28,7 +28,8 @@ final class PacingInterval {
   /**
    * Work starts at {@code initial}, because its effect on latency shows only afterwards.
    *
-   * @param protectsTail whether one slow publish counts as congestion, and the interval shrinks slowly once it has met any
+   * @param protectsTail whether one slow publish counts as congestion, and the interval shrinks
+   *     slowly once it has met any
    */
   PacingInterval(Duration initial, Duration max, boolean protectsTail) {
     this.protectsTail = protectsTail;

@@ -1,7 +1,5 @@
 package io.onelog.mqtt;
 
-import org.junit.jupiter.params.provider.CsvSource;
-
 import static io.onelog.mqtt.codec.ProtocolVersion.MQTT_5;
 import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class FloodPacingTest {
