@@ -315,7 +315,7 @@ class AdminCommandsIT {
           POST /v1/streams/s                | {'template': 'a/+'}       | 400 | {key}
           POST /v1/streams/a%2Fb            | {}                        | 400 | invalid_request
           POST /v1/streams/readings         | {}                        | 409 | conflict
-          PUT /v1/streams/readings/settings | {'shard_count': 99}       | 40  | ""
+          PUT /v1/streams/mqtt/settings     | {'shard_count': 99}       | 40  | cannot get more
           DELETE /v1/streams/__sessions     | ""                        | 404 | does not exist
           POST /v1/streams/__sessions/read  | {}                        | 404 | does not exist
           POST /v1/streams/mqtt/read        | {'offsets': {'99': 0}}    | 404 | no shard 99
