@@ -44,3 +44,12 @@ An inbox with one entry has no array, and a record's headers are parsed twice in
 
 **What failed.** Prefetching the inboxes of an entry on followers gained nothing that the profile could resolve. Caching a record only at its second read made
 resumes after a broadcast read 348 times, against a bound of 300.
+
+**Result: the aim of half the previous release's CPU is missed.** [Side by side](../docs/performance-paths.md#commands), QoS 1 and QoS 2 take about 0.85 of it, although that release has no events.
+Broadcasts are unchanged, and a wide subscriber's gain is within the noise. System calls per command fell from 3.1 to 2.4, and context switches from 0.57 to 0.36, at 20,000 commands/s.
+Draining 100 commands to each of 1,500 sessions takes about 16 µs per message against 12.5, measured before reads skipped records. Its events are about 3 µs of that.
+
+The final design had 1,000 syncs/s where C had 600 to 700, and its 2.5 cores on another host are more than C's 2.1. The two were not run side by side. A node syncs about seven times per bulk round. Having the `SyncBarrier` expect the peers of the previous bulk round did not change that; a longer wait in those rounds is untried.
+
+**What is left above the floor**, in µs of a profile of 62 on a saturated machine: the gateways' system calls 9, which are the floor; the write-ahead log 5; the produce path 5;
+the followers' work 5; outcome events 5; routing and dispatch 6; wake-ups and frames between loops about 10. No method of Onelog's own exceeds 1.3.
