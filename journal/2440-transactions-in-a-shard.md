@@ -69,3 +69,4 @@ An event about an undecided record holds back the later events of its session sh
 | A batch is appended although no transaction includes the shard | hanging transaction |
 | The search for markers takes each for an abort | lost commit, in the scenario of accepted losses |
 | A response continues past a placeholder | Not caught in 30 seeds |
+| A shard confirms a marker before its commit | Not caught in 15 seeds with 1,133 commits: a crash must fall within that millisecond |
