@@ -201,13 +201,14 @@ class PermissionsTest {
   void shouldGiveInitialRolesNoPayloadAndNoChange() {
     Permissions viewer = fixture.authorizer.getPermissions(fixture.addUser("v", "viewer"));
     Permissions scraper = fixture.authorizer.getPermissions(fixture.addUser("s", "metrics"));
+    List<Resource> hiddenResources = List.of(Resource.ACCESS, Resource.TRANSACTION);
 
     for (Resource resource : Resource.values()) {
       for (AccessOperation operation : AccessOperation.values()) {
         boolean isMetrics = resource == METRICS && READ.implies(operation);
         assertThat(scraper.isAllowed(operation, resource)).isEqualTo(isMetrics);
         assertThat(viewer.isAllowed(operation, resource))
-            .isEqualTo(isMetrics || (operation == DESCRIBE && resource != Resource.ACCESS));
+            .isEqualTo(isMetrics || (operation == DESCRIBE && !hiddenResources.contains(resource)));
       }
     }
   }
