@@ -1,6 +1,7 @@
 package io.onelog.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.onelog.systemtests.client.Device;
 import io.onelog.systemtests.client.KafkaClients;
@@ -73,6 +74,10 @@ class GatewayFailureIT {
       device.subscribe(device.getCommandsTopic(), 2);
       producer.send(new ProducerRecord<>("commands", device.getId(), "first")).get();
       assertThat(device.takePayloads(1)).containsExactly("first");
+      // The next connection has no client-side state, so it would take a resend for a new message.
+      await()
+          .atMost(LocalCluster.TIMEOUT)
+          .until(() -> CLUSTER.getNode(0).fetchPendingCount(device.getId()) == 0);
       var expiring = new ProducerRecord<>("commands", device.getId(), "stale");
       expiring.headers().add("mqtt.message-expiry", new byte[] {'2'});
 

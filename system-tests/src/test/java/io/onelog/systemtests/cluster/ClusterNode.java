@@ -207,6 +207,14 @@ public final class ClusterNode {
         .asInt();
   }
 
+  /** Returns the number of messages that wait for {@code clientId} or its acknowledgment. */
+  public int fetchPendingCount(String clientId) throws IOException, InterruptedException {
+    return new ObjectMapper()
+        .readTree(fetchPath("/v1/sessions/" + clientId).body())
+        .path("pending_count")
+        .asInt(-1);
+  }
+
   /** Returns whether {@code nodeId} leads the controller or a shard, in this node's view. */
   public boolean isLeading(int nodeId) throws IOException, InterruptedException {
     return fetchControllerId() == nodeId
