@@ -12,3 +12,10 @@ stalled once in about 1,000 runs: the test stopped a voter before the third one 
 It stays, and is a known issue. The tests now wait for each founder's first entry.
 
 **Ephemeral ports.** The same loop once failed to bind a port that it had found free. Each test of real voters now has its own loopback address.
+
+**Saturation.** With transactions in their load, the 14 fault jobs together put 570 threads in the run queue. Three missed a timeout of 60 s: one still moved leaderships, one had a lagging group before its first fault,
+and one did not demote a paused node, probably because its peers were as slow. The tests are unchanged. A fault job now starts after every five other jobs. The run queue then stayed near 200, all 14 passed,
+and 117 jobs took 1,182 s, of which `simulation` took 1,160. Their sum was 15,112 s. Since that job gets only idle CPU time, the slots went from 15 to 12 on 32 cores.
+
+**A test without a precondition.** `GatewayFailureIT` froze a gateway as soon as the device had a QoS 2 command, and reconnected without client-side state. If the PUBREC was not committed yet, the correct resend looked like
+a duplicate. The test now waits for the end of that exchange.
