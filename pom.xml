@@ -230,7 +230,7 @@
   </build>
 
   <profiles>
-    <!-- The brokers that Onelog is compared with. See docs/benchmarking.md. -->
+    <!-- The brokers that Onelog is compared with. See docs/reference/benchmarking.md. -->
     <profile>
       <id>peers</id>
       <modules>

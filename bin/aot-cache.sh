@@ -41,7 +41,7 @@ select_aot_options() {
 
 # Records the nodes of one demo of launcher $3, and writes the caches for class path $2 to directory $1.
 create_aot_cache() {
-  local cache_file gateway_file recording_file create_options
+  local cache_file gateway_file recording_files create_options
   cache_file=$(get_aot_cache_file "$1" "$2")
   gateway_file=$(get_aot_cache_file "$1" "$2" gateway)
   recording_directory=$(mktemp -d "$1/recording.XXXXXX")
@@ -52,14 +52,15 @@ create_aot_cache() {
   (
     # The demo's own process is no node.
     echo "pid$BASHPID.recording" >excluded-name
-    JAVA_OPTS="$AOT_OPTIONS -XX:AOTMode=record -XX:AOTConfiguration=%p.recording -Xlog:aot*=error" exec "$3" demo
+    # The gateway uses a relay, as those of a large fleet do.
+    export ONELOG_TUNING_RELAY_MIN_PUBLISH_GAP=0ms ONELOG_TUNING_RELAY_MIN_BATCHES_PER_ROUND=0
+    JAVA_OPTS="$AOT_OPTIONS -XX:AOTMode=record -XX:AOTConfiguration=%p.recording -Xlog:aot*=error" exec "$3" demo --with-gateway
   )
-  # The node that the demo kills leaves an empty file.
-  recording_file=$(find . -name '*.recording' ! -name "$(<excluded-name)" -size +0 -print -quit)
-  create_options="$AOT_OPTIONS -XX:AOTMode=create -XX:AOTConfiguration=$recording_file -Xlog:aot*=error"
-  JAVA_OPTS="$create_options -XX:AOTCache=cache" "$3" server
-  # Linking would load a storage node's classes into every gateway, and make their pages private.
-  JAVA_OPTS="$create_options -XX:AOTCache=gateway-cache -XX:-AOTClassLinking" "$3" server
+  # The node that the demo kills leaves an empty file, and the gateway the smallest of the others.
+  mapfile -t recording_files < <(find . -name '*.recording' ! -name "$(<excluded-name)" -size +0 -printf '%s %p\n' | sort -n | cut -d' ' -f2)
+  create_options="$AOT_OPTIONS -XX:AOTMode=create -Xlog:aot*=error"
+  JAVA_OPTS="$create_options -XX:AOTConfiguration=${recording_files[-1]} -XX:AOTCache=cache" "$3" server
+  JAVA_OPTS="$create_options -XX:AOTConfiguration=${recording_files[0]} -XX:AOTCache=gateway-cache" "$3" server
   rm -f "$1"/onelog-*.aot
   chmod 644 cache gateway-cache
   mv cache "$cache_file"

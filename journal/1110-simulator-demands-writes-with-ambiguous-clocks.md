@@ -5,7 +5,7 @@ A developer (a model) found this in seed 9301698, one of 2,000 new seeds: `P5: n
 All three voters' clocks had stepped apart, and then all three restarted, so no node had seen an agreement. Two crashed, and one of them returned.
 It refused writes with "the restarted nodes' clocks disagree; correct them or start another voter".
 
-That wait is the [stated limit](../docs/time.md#limits) of cluster time: the absent clock may be the right one, and a command stamped by an earlier clock would expire early.
+That wait is the [stated limit](../docs/operations/time.md#limits) of cluster time: the absent clock may be the right one, and a command stamped by an earlier clock would expire early.
 The check was wrong, since it demanded writes in a state in which P8 forbids them. The returning node could have copied the survivor's choice of clock, but not the bounds by which
 expiry is decided, so the system was left as it is.
 

@@ -5,7 +5,7 @@
 The simulator runs the production state machines, but with its own clients, its own consensus log and a network whose
 connections end cleanly. It cannot show what Paho does after a reconnect, what Ratis does after a purge, or what TCP
 delivers after a partition. The audit therefore uses real processes and stock clients, and a checker that was written
-from the promises alone. [Guarantees](../docs/guarantees.md) describes how to run it.
+from the promises alone. [Guarantees](../docs/concepts/guarantees.md) describes how to run it.
 
 ## Design
 

@@ -8,7 +8,7 @@ and `accept-loss` refused the running nodes.
 **Fix.** An older copy gives up its id only while a majority follows a leader without it. Otherwise health names it (`disks_outdated`), and
 `accept-loss` takes it although it runs. Only the newest copies that a majority needs keep their votes; with all three votes, the two older
 ones could elect each other. The command also restarts the elections of shards whose running replicas are damaged (`shards_damaged`).
-[Operations](../docs/operations.md#backup-and-restore) now has the procedure.
+[Operations](../docs/operations/recovery.md#backup-and-restore) now has the procedure.
 
 Continuing without a command was rejected. Two wrong volumes look the same, and the operator may still have the right ones.
 

@@ -6,7 +6,7 @@ acknowledged and dropped as a duplicate.
 **Cause.** The controller's counters went back with its log, while the shards kept their state.
 
 **Fix.** A voter that starts after an accepted loss stores a flag until it has registered. The leader answers its heartbeats only after committing
-`SkipIdentifiers`, which raises [the counters](../docs/internals/disk-verification.md#identifiers-after-a-loss) of producer ids, stream ids,
+`SkipIdentifiers`, which raises [the counters](../docs/internals/disk-verification.md#accepted-losses) of producer ids, stream ids,
 incarnations and leader epochs. Asking the nodes for their greatest values was rejected, because the node that knows them may be absent.
 
 **Test.** `IdentifierReuseTest` fails without the fix.

@@ -9,7 +9,6 @@ request bodies, so a device import got 503.
 
 **Cost.** Up to 4 MiB more heap.
 
-**Still open** as `users-fill-body-budget`: three users can still block other users' bodies above 16 KiB. Closing the connections of the
-users who hold the most would end that, and was not attempted.
+Three users could still block other users' bodies above 16 KiB, until [2742](2742-shared-budgets-by-principal.md).
 
 **Test.** `HttpApiTest.shouldAdmitOnlyAdministratorsBodyWhileBudgetIsFull`.

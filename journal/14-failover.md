@@ -5,7 +5,7 @@ Timestamps on each step of the election, and stack samples of the main loop, sho
 went. The load was 9,000 devices at 20,000 readings/s unless stated. "Loaded" means that other work
 kept the 32-vCPU machine at a load average of 30 to 140. "Quiet" means two clusters on 16 vCPUs each
 of an otherwise idle machine. The final figures are in
-[docs/performance-failover.md](../docs/performance-failover.md).
+[journal/2781-measurements-of-failover.md](2781-measurements-of-failover.md).
 
 ## The kernel closes a killed process's sockets last
 

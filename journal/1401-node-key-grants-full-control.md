@@ -4,6 +4,6 @@
 
 **Cause.** The controller trusts each node to have authorized its commands, and sends each node all password hashes. A fix needs end-to-end credentials in commands.
 
-**Open** as `node-key-grants-full-control`. No fix was attempted, because worse bugs came first.
+**Fixed** by [privileges of node keys](2740-node-key-privileges.md).
 
-**Test.** `AccessEnforcementTest`, expected to fail.
+**Test.** `NodePrivilegeTest`, `GatewayPrivilegeIT`.

@@ -4,6 +4,11 @@
 
 **Cause.** A StatefulSet has one template for all its pods. A `subPath` mount of one key would not receive renewed certificates.
 
-**Open** as `helm-pods-share-node-keys`. No fix was attempted, because worse bugs came first.
+**Fix.** Only a sidecar without sockets mounts the Secret. Every 10 s it copies one key to a volume in memory. Gateways have a Secret of their own,
+without the administrator's password and with another ticket secret.
 
-**Test.** `HelmSecretsTest`, expected to fail.
+**Rejected.** One StatefulSet per node would update all brokers at once. A CSI driver issues a key per pod, but needs cert-manager.
+
+**Limit.** Root on a broker's host still reads all brokers' keys, which have the same privilege. The chart has not run on Kubernetes.
+
+**Test.** `HelmSecretsTest`.

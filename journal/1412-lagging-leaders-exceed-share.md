@@ -4,6 +4,8 @@
 
 **Cause.** A leader does not see the sessions that other leaders have admitted and not yet replicated to its node.
 
-**Open** as `lagging-leaders-exceed-share`. No fix was attempted, because worse bugs came first.
+**Fix.** A leader admits at most its shard's equal part of the free memory ahead of a commit. Further requests wait for that commit, and are not refused. See [2742](2742-shared-budgets-by-principal.md).
 
-**Test.** `IsolationKnownIssuesTest`, expected to fail.
+**Remains.** A node that is catching up in other shards also misses their committed growth.
+
+**Test.** `IsolationKnownIssuesTest`.

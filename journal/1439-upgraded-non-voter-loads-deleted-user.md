@@ -4,6 +4,7 @@
 
 **Cause.** Release dc5d4cc left the outdated `metadata-image` in place, and a non-voter has no consensus log to compare it with.
 
-**Open** as `upgraded-non-voter-loads-deleted-user`; no fix was attempted.
+**Fix.** A file in that release's format counts only on a node whose consensus log can be replayed. Such a non-voter therefore serves nothing
+in its first boot after the upgrade until it has reached the controller.
 
-**Test.** `SavedImageTest.shouldNotLoadDeletedUserOnNonVoterThatRegainsStorageRole` is expected to fail.
+**Test.** `SavedImageTest.shouldLoadFileOfOldestReleaseOnlyOnVoter`, with a file that dc5d4cc wrote. The earlier test put back a file of the current format, which is an undeclared older copy.

@@ -138,7 +138,7 @@ to 170,000 messages/s, and the rate limit never paused it.
 |---|---|
 | Paho's 3.1.1 suite, three times | 10 of 10 each |
 | Paho's MQTT 5 suite, first | 26 of 27: a refused filter got 0x87, and the suite accepts only 0x80. Changed. |
-| Second and third | 25 and 27 of 27; docs/compatibility.md explains the two timing failures |
+| Second and third | 25 and 27 of 27; docs/reference/compatibility.md explains the two timing failures |
 | Both suites after the quota, the rate limit and the review | 10 of 10, and 25 of 27: the two tests that publish before SUBACK |
 | Those two alone | one of them failed in four of six runs. With the wait corrected, 1 of 26 executions failed, and its assertion was not captured. |
 | Behind HAProxy 2.6.12: PROXY 1, 2, and 2 with TLVs, each over TCP and WebSocket | messages delivered, client addresses logged; a direct connection without a header is closed |

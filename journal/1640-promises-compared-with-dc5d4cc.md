@@ -1,6 +1,6 @@
 # The promises compared with release dc5d4cc
 
-A developer (a model) compared `docs/guarantees.md` with that release's, and read each changed sentence of the other user pages. This compares texts; it does not test the promises.
+A developer (a model) compared `docs/concepts/guarantees.md` with that release's, and read each changed sentence of the other user pages. This compares texts; it does not test the promises.
 
 ## Weakened without a fix
 

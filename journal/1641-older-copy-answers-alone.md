@@ -4,6 +4,6 @@
 
 **Cause.** A node that reaches no peer serves by its saved users and rules, because P5 requires reads after a power loss.
 
-**Open** as `older-copy-answers-alone`. [The model](../docs/internals/models.md#saved-access) shows that such a copy equals the directory that a power loss leaves, so no rule can refuse it and keep P5.
+**Open** as `older-copy-answers-alone`. [The model](../docs/internals/models.md#what-no-broker-can-decide) shows that such a copy equals the directory that a power loss leaves, so no rule can refuse it and keep P5.
 
 **Test.** `SavedImageTest.shouldNotLoadDeletedUserFromOlderCopyThatStartsAlone` is expected to fail.

@@ -96,7 +96,7 @@ they are noisy: the gateways of rows 3 and 6 have the same settings and differ b
   in one pause.
 - The shipped options are only `-XX:MaxNewSize=256m` and four collector threads. `-Xms` would refuse to
   start below a smaller `-Xmx`, and pre-touching moves page faults into the pause that grows the heap.
-  The [final figures](../docs/performance.md) use the shipped options.
+  The [final figures](2780-measurements-on-one-machine.md) use the shipped options.
 
 ## What failed
 
@@ -121,7 +121,7 @@ they are noisy: the gateways of rows 3 and 6 have the same settings and differ b
 
 At 50,000/s, side by side and with the same generator, the baseline takes 4.5 cores and the final
 defaults 3.7, for 2 ms more on the acknowledgment p99. The larger gain is capacity: the baseline
-saturated at 100,000/s, and 150,000/s is now within the gates. [Performance](../docs/performance.md)
+saturated at 100,000/s, and 150,000/s is now within the gates. [Performance](2780-measurements-on-one-machine.md)
 has every run.
 
 What remains is the cost per cycle. The main loops and the write-ahead log take 1.8 cores at 50,000/s

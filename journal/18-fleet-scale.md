@@ -1,7 +1,7 @@
 # 18. Two million devices
 
 A process may open 20,000 files, so the fleet is 128 gateway processes with 1,560 readings/s each. That is the opposite of the
-one-machine benchmark, where a few gateways are busy. [Performance at scale](../docs/performance-scale.md) has the results. Each
+one-machine benchmark, where a few gateways are busy. [Performance at scale](2782-measurements-at-scale.md) has the results. Each
 comparison here is a single run, and those on one machine shared it with other heavy jobs.
 
 ## Many slow gateways do not batch

@@ -1,6 +1,6 @@
 # Other paths: payload sizes, shard counts, fan-out and idle
 
-[The table](../docs/performance-paths.md) has every case. The 32-vCPU machine was shared, with a load average of 20-160, so we
+[The table](2784-measurements-of-other-paths.md) has every case. The 32-vCPU machine was shared, with a load average of 20-160, so we
 looked for gaps in profiles and CPU time, and compared versions in alternating runs.
 
 ## 1 MiB payloads: receive buffers

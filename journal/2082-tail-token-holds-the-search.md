@@ -9,6 +9,6 @@ request it counted offsets as records. A shard whose search began in a later pag
 
 **Rejected.** A second field beside numeric offsets: a client that only copies `next_offsets` would silently get too few records. With a string it gets the exact result, or a type error.
 
-**Checks.** `TailOffsetSearchTest` passes every token through JSON, and `AdminCommandsIT` repeats one on real processes. The simulator has no HTTP API, and so no checker for this rule.
+**Checks.** `TailOffsetSearchTest` passes every token through JSON, and `AdminCommandsIT` repeats one on real processes. The simulator has [a scenario](2726-missing-checkers.md) below the HTTP API.
 
 **Size.** Lines of production code: about 132 added and 144 deleted.

@@ -22,7 +22,7 @@ its lock file at each start and deletes it at exit, so a closed voter keeps that
 **Limits.** A new voter needs about 20 MiB to start. On a full disk the state can grow by about one segment. A copy-on-write file system allocates on every write.
 
 **Tests.** `VoterFullDiskTest` elects, commits 250 entries through 1 KiB segments, installs a snapshot and restarts all voters on a tmpfs from which a thread takes every free block.
-The simulator has a stand-in for Ratis, so it has no checker for this rule.
+The simulator has a stand-in for Ratis, and [runs only the files](2726-missing-checkers.md).
 
 ## Four smaller defects
 

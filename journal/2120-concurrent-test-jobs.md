@@ -28,6 +28,12 @@ run in simulated time have the lowest priority. The longest jobs were `simulatio
 | c52b533d, beside other builds | 90 | 11 | 1,204 s | 11,528 s |
 | 63230a99, on a fresh machine | 94 | 15 | 1,085 s | |
 | 47e26efe, beside other builds | 104 | 15 | 1,097 s | 13,922 s |
+| With the fault jobs [spread among the others](2600-intermittent-test-failures.md) | 117 | 15 | 1,182 s | 15,112 s |
+| 48f9505d: that, with fewer slots | 117 | 12 | 1,533 s | 15,797 s |
 
 With 15 slots that sum cannot take less than 928 s. The fault jobs saturate the cores, with a run queue of 250, while the later system tests mostly wait.
-More slots for those alone are untried. `simulation` takes 854 s, because its seeds run at the lowest priority beside the fault jobs. No complete run has been made on a small machine.
+More slots for those alone are untried. `simulation` takes 854 s, because its seeds run at the lowest priority beside the fault jobs.
+
+**A small machine.** On a0cc6ad1, the 122 jobs ran one at a time on each of eight sets of four cores, with the memory of the whole machine. 117 passed. Two failed for reasons that no machine changes, and are fixed,
+and the linters rejected the temporary script that pinned the jobs. `simulation` was stopped unfinished after 35 minutes. **The fault job with four secured storage nodes and MinIO failed:** `onelog node wait` timed out after a drain,
+because a node was demoted just as the last leaderships returned. That is open. One set of four cores would need about five hours.

@@ -21,3 +21,5 @@ A source saves a timeline once most sources have it. If all nodes lose the file,
 A step back while every host reboots remains undecidable, and ages then omit the outage.
 
 **Checker.** The focused scenario `lost-timeline`. Its seeds 11, 23, 35, 47 and 59 failed when the copy was ignored.
+
+**Size.** 116 lines of production code added and 9 deleted.

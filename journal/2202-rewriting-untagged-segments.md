@@ -16,3 +16,5 @@ The scrubber reads every entry anyway, so the cost is one write of the old data 
 **Remains.** Damage that precedes the first pass is judged by the old rules, once.
 
 **Tests.** `FormatVersionsTest.shouldReplaceUntaggedFileThroughConsecutiveRepairs` and `StoredDataIT.shouldRewriteSegmentFilesWithoutTags`. The simulator has no old files, and so no checker.
+
+**Size.** 103 lines of production code added and 33 deleted.

@@ -16,3 +16,5 @@ The copies are not freed: they stay until the pass completes, as those of a runn
 
 **Tests.** `CompactionRemovalTest.shouldCompleteFailedPassInTheSpaceOfItsRemainder` fails without the change, with and without restarts. It replaces an expected failure which
 required that the copies be freed. `shouldNotContinuePassThatHasRemovedRecordsOfLongerRetention` fails if the inputs omit the ages.
+
+**Size.** 235 lines of production code added and 23 deleted.

@@ -47,7 +47,7 @@ The two rows on CONNECT lose only the false refusal. What the CONNECT has done s
 
 ## The other 20 rows
 
-Each has a test that asserts the behavior in [the list](../docs/known-issues.md), and none turned out to be Onelog's own. `retry-across-upgrade-refused` is fixed anyway.
+Each has a test that asserts the behavior in [the list](../docs/reference/known-issues.md), and none turned out to be Onelog's own. `retry-across-upgrade-refused` is fixed anyway.
 The assertions and the stated evidence were read. Kafka and Mosquitto were not run again.
 
 ## Replaced tests

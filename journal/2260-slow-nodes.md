@@ -39,7 +39,7 @@ With three nodes, such a demotion also blocks that of a node which is really slo
 
 Before those two changes, one run each with packet loss and with delay, at load averages of 80 and 116, never returned within the gates. Their logs were not kept.
 
-[The failover results](../docs/performance-failover.md#slow-and-lost-nodes) have the gain. On a quiet machine with `slow-cpu` at 200,000 readings/s, three runs each, commands missed their gate
+[The failover results](2781-measurements-of-failover.md#slow-and-lost-nodes) have the gain. On a quiet machine with `slow-cpu` at 200,000 readings/s, three runs each, commands missed their gate
 until second 9, 5 and 11 of 12 before, and until second 3 in each run after. That set-up, with three gateway processes, was overloaded: on both builds, some acknowledgments were over 14 s late, also after the fault.
 
 **Checker.** `SlowNodePhase`. Of seeds 0 to 119, 12 fail without the handover (15, 26, 30, ...), and seed 110 fails without the comparison with peers.

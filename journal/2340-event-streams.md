@@ -37,4 +37,4 @@ They would have been reported as `delivered`. Waiting for each drop's commit wou
 | The gateway's failures in `Attach` | 9, 59, 63 and 67 of 80 |
 | `MarkMatched` | None of 20 until the probe's `no_subscriber` was checked; then 5 and 6 of 12 |
 
-[The cost](../docs/events.md#cost) is about 0.1 ms of CPU per command on three nodes.
+[The cost](2783-measurements-of-features.md#events) is about 0.1 ms of CPU per command on three nodes.

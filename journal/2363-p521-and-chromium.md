@@ -12,7 +12,7 @@ and its library exports only the JNI entry points.
 | An own build of the library (reasoned) | A native tool chain for two architectures |
 | Calling the function by its address in the library's ELF symbol table (built; the tests passed on x86-64) | It is no API. A stripped library would stop every TLS listener, and a changed signature would corrupt memory. |
 
-The last was removed in review. The fix is a setter in netty-tcnative.
+The last was removed in review. The fix is a setter in netty-tcnative. [2741](2741-p521-through-the-jdk.md) later added the JDK's engine as an option.
 
 ## Chromium
 

@@ -13,7 +13,7 @@
 | 0 records/s | Rates summed the nodes that had answered. | A total needs every node that is not dead. |
 | 20 pending commands | The API had no paging. | `pending_start_index` |
 | Payloads cut inside an emoji | The cut counted UTF-16 code units, and joiners were escaped. | The preview ends at a grapheme boundary, gives the size, and opens. |
-| Advice to drain a node that was down for 2 s | `nodes_dead` predates the [automatic repair](../docs/operations.md#replace-a-dead-node). | It names `cluster.repair_delay` and no drain. This reverses [507](507-health-omits-drain-of-dead-node.md). |
+| Advice to drain a node that was down for 2 s | `nodes_dead` predates the [automatic repair](../docs/operations/maintenance.md#replace-a-dead-node). | It names `cluster.repair_delay` and no drain. This reverses [507](507-health-omits-drain-of-dead-node.md). |
 | Broken names, overflowing tables | Code could wrap anywhere. | It wraps beyond 64 characters. On a phone, a row is a block. |
 
 Discarding every slow answer was rejected: a frozen peer makes each answer slow, and the page would never show it.

@@ -70,3 +70,5 @@ An event about an undecided record holds back the later events of its session sh
 | The search for markers takes each for an abort | lost commit, in the scenario of accepted losses |
 | A response continues past a placeholder | Not caught in 30 seeds |
 | A shard confirms a marker before its commit | Not caught in 15 seeds with 1,133 commits: a crash must fall within that millisecond |
+
+[Entry 2761](2761-planted-faults-of-transactions.md) has the scenarios that now catch these two.

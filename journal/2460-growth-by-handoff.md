@@ -61,3 +61,6 @@ Each rule was disabled in turn, and the focused scenario `growth` run for up to 
 | The copy of retained messages | a message is missing, in 5 of 8 |
 | A scan's shard count | an outdated or repeated retained message, in 6 of 6 |
 | `SplitOrder`; the waiting offset | a subscriber or a group reads the child first, each in 4 of 6 |
+
+A later run of `scripts/benchmark dense --devices 3000 --rate 3000 --shards 12 --interference growth --interference-scale 4` split `readings` to 60 shards under its consumer groups, with a clean audit.
+Its machine was saturated, so it gives no latency, and it had 38 unplanned elections. At 1,000 readings/s the audit was clean with none.

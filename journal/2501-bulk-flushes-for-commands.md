@@ -45,7 +45,7 @@ An inbox with one entry has no array, and a record's headers are parsed twice in
 **What failed.** Prefetching the inboxes of an entry on followers gained nothing that the profile could resolve. Caching a record only at its second read made
 resumes after a broadcast read 348 times, against a bound of 300.
 
-**Result: the aim of half the previous release's CPU is missed.** [Side by side](../docs/performance-paths.md#commands), QoS 1 and QoS 2 take about 0.85 of it, although that release has no events.
+**Result: the aim of half the previous release's CPU is missed.** [Side by side](2784-measurements-of-other-paths.md#commands), QoS 1 and QoS 2 take about 0.85 of it, although that release has no events.
 Broadcasts are unchanged, and a wide subscriber's gain is within the noise. System calls per command fell from 3.1 to 2.4, and context switches from 0.57 to 0.36, at 20,000 commands/s.
 Draining 100 commands to each of 1,500 sessions takes about 16 µs per message against 12.5, measured before reads skipped records. Its events are about 3 µs of that.
 

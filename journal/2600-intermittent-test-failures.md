@@ -19,3 +19,6 @@ and 117 jobs took 1,182 s, of which `simulation` took 1,160. Their sum was 15,11
 
 **A test without a precondition.** `GatewayFailureIT` froze a gateway as soon as the device had a QoS 2 command, and reconnected without client-side state. If the PUBREC was not committed yet, the correct resend looked like
 a duplicate. The test now waits for the end of that exchange.
+
+**A worker that rejoined too late.** `ExactlyOnceConnectIT` killed the successor before the thawed worker had rejoined. That worker's task had rightly been fenced, it got its old assignment back, and Connect does not restart a failed task.
+The test now waits until the group has both workers, which revokes that assignment. A second model read the log and the change, and found it as strict.

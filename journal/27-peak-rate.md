@@ -5,7 +5,7 @@
 `dense` met its gates at 150,000 readings/s against a target of 400,000. Five gateway threads acknowledged more, with a
 tail of seconds that had never been profiled. CPU was 7% short of three times the peer, and a leader's crash stalled
 devices for up to 264 ms. Unless stated, a figure is one run on an idle 32-vCPU machine. Two such runs differ by about
-5%, and by more if the host steals time, so the small gains below are indications. [Performance](../docs/performance.md)
+5%, and by more if the host steals time, so the small gains below are indications. [Performance](2780-measurements-on-one-machine.md)
 has the repeated runs.
 
 ## The tail had four causes
@@ -99,7 +99,7 @@ An MQTT subscriber of 100,000 readings/s likewise meets its gate once a ramp spa
 
 ## Replaced figures
 
-Runs at commit 1bf9537 replaced these in [Performance](../docs/performance.md). The rows at 100,000/s are from 186d27b,
+Runs at commit 1bf9537 replaced these in [Performance](2780-measurements-on-one-machine.md). The rows at 100,000/s are from 186d27b,
 and those at 50,000/s from c2508a3. They gave 2.7 (2.7) times the peer, and 1.17 (1.12) times the baseline.
 
 | Readings/s | System | Per CPU-second | Cores | Acknowledgment p99, ms | Command p99, ms | Steal, % | Within the gates |

@@ -1,7 +1,7 @@
 # 28. The fleet within its gates
 
 [The first runs](18-fleet-scale.md) with 2,000,000 devices never met the 50 ms gate. This entry is the second attempt.
-[Performance at scale](../docs/performance-scale.md) has the results. Every comparison is one run against one run, on virtual
+[Performance at scale](2782-measurements-at-scale.md) has the results. Every comparison is one run against one run, on virtual
 machines whose speed changed by the minute, so only large differences mean anything.
 
 ## Devices next to their gateways

@@ -43,7 +43,7 @@ uptime. Each is one volatile read and one read of the monotonic clock.
 The hard case is a restart of every node with one absent and one clock wrong. Clocks that show T and T + D fit two
 histories: a short outage with one clock ahead, or a long one with one clock behind. Always taking the later clock
 never expires anything early, but one segment stamped 40 days ahead blocks its shard's retention for 40 days. Always taking the
-clock nearest to the saved time is wrong whenever a clock loses less than the outage lasted. The rule in docs/time.md
+clock nearest to the saved time is wrong whenever a clock loses less than the outage lasted. The rule in docs/operations/time.md
 combines them, and deletes nothing in this state.
 
 ## What failed

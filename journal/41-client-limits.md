@@ -38,7 +38,7 @@ replicas that share one disk, and nothing gives other streams priority in the wr
 
 ## Counts
 
-The limits are in [docs/limits.md](../docs/limits.md). Too many user properties get a negative acknowledgment and not a
+The limits are in [docs/reference/limits.md](../docs/reference/limits.md). Too many user properties get a negative acknowledgment and not a
 DISCONNECT, because a persistent client would resend the packet forever. A batch with too many records gets
 `MESSAGE_TOO_LARGE`, which makes the Java producer split it. A stored record above the header limit is delivered with its first
 user properties, and its `mqtt.*` headers count wherever they stand. Kafka consumers get all of it.

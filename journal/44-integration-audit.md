@@ -74,6 +74,6 @@ virtual machines. We suspected garbage collection, but in repetitions with a log
 | `byte-flood` | 901, 422 ms | 387, 356 ms |
 
 So the loops probably stall in page faults when they allocate in new regions. Each cell is a different machine. The launcher still does not
-touch the whole heap, because that would lengthen every restart; [the manual](../docs/limits.md) recommends it. `byte-flood` has a second cause, which
+touch the whole heap, because that would lengthen every restart; [the manual](../docs/reference/limits.md) recommends it. `byte-flood` has a second cause, which
 we did not trace: gateway cycles reached 579 ms, and commands have no priority in the write-ahead log.
 [Entry 47](47-flood-pacing.md) traces both causes and changes the launcher.

@@ -6,7 +6,7 @@ After [entry 44](44-integration-audit.md), `byte-flood`, `new-sessions` and `ret
 devices' command p99 above 200 ms, and a node with only `-Xmx2g` stalled under large messages.
 
 Every run below had three nodes and the generator on one of six 8-vCPU virtual machines, the command of
-[the manual](../docs/limits.md#other-devices-beside-a-disruptive-client), and a clean audit. "Before" is 21fcfec. "After" is the three
+[the manual](2785-measurements-of-disruptive-clients.md), and a clean audit. "Before" is 21fcfec. "After" is the three
 commits that end with c4860a2, applied to 73e1870. The workload alone keeps such a machine 60% busy.
 
 The simulator and the fault tests missed all of this, because the causes are CPU contention, page faults and compilation. The simulator

@@ -44,7 +44,7 @@ no totals of frames or entries. Of the rates, only publish frames, replication f
 ## Orchestration
 
 `scripts/benchmark`, `scripts/compare` and their four shell and jq files had 832 lines, and are now two scripts of three lines.
-The old and the new summary of `docs/charts/performance-rows.txt` agree in rates, cores, the three latencies and the gates.
+The old and the new summary of `journal/charts/performance-rows.txt` agree in rates, cores, the three latencies and the gates.
 `scripts/peer` and `scripts/scale` are still shell.
 
 A node chooses its thread counts when it starts, so confining a running node would measure the wrong configuration. Restarting it would

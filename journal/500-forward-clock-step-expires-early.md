@@ -6,7 +6,7 @@ longer than the interval did the same, although no device could have reconnected
 **Cause.** Every age was the difference of two cluster times.
 
 **Fix.** `TimeGapTracker` records steps, restarts and outages as `TimeGaps`, which the nodes save and copy from each other. Every age
-is computed through an `AgeReference`, which [excludes them](../docs/time.md#steps-and-downtime). No log format changes; `agreed-time` has a new version.
+is computed through an `AgeReference`, which [excludes them](../docs/operations/time.md#steps-and-downtime). No log format changes; `agreed-time` has a new version.
 
 **Rejected.** Counting a session's absence by its leader's uptime restarts at each failover. Logging a running time in each shard needs
 periodic entries, and protects neither messages nor records.

@@ -80,7 +80,7 @@ We did not measure those three separately. After it, on an 8-vCPU machine at 40,
 Four loops cost their threads 14% more than none. We kept them, because they are what lets a node use more than one core for its shards.
 
 The whole redesign ([52](52-one-store-for-several-loops.md) to [59](59-jvm-and-codecs.md)) gained only 8% by the full method
-([Performance](../docs/performance.md)). In those runs a reading's stages averaged 0.2 ms until its frame was sent, 4.2-4.8 ms until its entry, 1.9-2.1 ms until the commit,
+([Performance](2780-measurements-on-one-machine.md)). In those runs a reading's stages averaged 0.2 ms until its frame was sent, 4.2-4.8 ms until its entry, 1.9-2.1 ms until the commit,
 and 1.0-1.1 ms in the send queue. A command waited 0.8 ms for its entry, 1.5 ms for its first commit and 2.1 ms for its second. A sync took 1.5-1.6 ms.
 
 Single 12 s runs at 2da0524, which had four gateway loops, showed no gain at higher rates. 300,000/s had an acknowledgment p99 of 111 ms with a gateway loop

@@ -13,4 +13,4 @@ so the timers then wait for the grace period, like [those of a new leader](217-f
 **Cost.** Such a delayed will can be published up to 15 s after the recovery. A session now expires if an outage of only its shard closes its connection
 and outlasts its interval ([fixed later](1524-storage-outage-expires-sessions.md)).
 
-**Result.** The tester's script gets 20 of 20 wills. All 20 sessions resume, because session expiry now [excludes time without a majority](../docs/time.md#steps-and-downtime).
+**Result.** The tester's script gets 20 of 20 wills. All 20 sessions resume, because session expiry now [excludes time without a majority](../docs/operations/time.md#steps-and-downtime).

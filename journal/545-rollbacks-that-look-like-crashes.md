@@ -11,7 +11,7 @@ A holds the commits, B loses them, and C survives.
 
 **Attempt for the first two.** With `mayRunWithoutHolders` always false in `IdentityVerifier`, a booting node waits for every possible holder. Both expected failures
 then pass. But 11 other cases of `DiskVouchingTest` fail, among them `shouldLetEitherReturningNodeJoinSurvivor`: an intact node can no longer join a survivor, which
-[P8](../docs/guarantees.md) promises. The change was reverted. B and C see the same in both columns, so no rule at boot keeps that promise and waits in the faulty history.
+[P8](../docs/concepts/guarantees.md) promises. The change was reverted. B and C see the same in both columns, so no rule at boot keeps that promise and waits in the faulty history.
 
 **Not tried.** A third node's round trip in every commit would give C evidence in the first history. Comparing a file's creation time would catch a restore by `cp`, but not one of a volume.
 

@@ -7,7 +7,7 @@
 **Fix.** A user gets a further body only while as many bytes stay free as it then holds. Bodies up to 16 KiB need no budget, because the
 limit on connections bounds them to 4 MiB.
 
-**Still open** as `users-fill-body-budget`: three users together can block larger bodies, [except those of administrators](1303-users-block-administrator-bodies.md).
+Three users together could still block larger bodies, until [2742](2742-shared-budgets-by-principal.md).
 
 **Cost.** One user, or all clients of a listener without authentication, can have 8 MiB in progress instead of 16.
 

@@ -17,7 +17,7 @@ but that still relies on the scheduler.
 
 **The Mosquitto bridge over MQTT 5** is described in [1425](1425-mqtt5-bridge-loses-commands.md).
 
-**Cold scans, large records without `-Xmx`, and floods of retained topics** are latencies from the [benchmarks](../docs/limits.md#other-devices-beside-a-disruptive-client), which were not run again.
+**Cold scans, large records without `-Xmx`, and floods of retained topics** are latencies from the [benchmarks](2785-measurements-of-disruptive-clients.md), which were not run again.
 They show only as elapsed time on real disks, heaps and CPUs, and no count of work is known that stands for them.
 
 **Heavy Kafka producers, large changes of users or rules, and passes over all streams or replicas.** The first is a latency as well. The second was never measured or reproduced

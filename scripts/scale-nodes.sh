@@ -121,6 +121,7 @@ signal_node() {
   kill "-$1" "${node_pids[$2]}"
   [[ $1 != KILL ]] || unset "node_pids[$2]"
   echo "Fault: $1 of node $2 at $(date +%T.%3N)"
+  printf '%s\t%s\t%s\n' "$EPOCHREALTIME" "$1" "$2" >>"$output_directory/faults.tsv"
 }
 
 restart_node() {
@@ -174,12 +175,26 @@ wait_for_gateways() {
   done
 }
 
-# Saves the metrics of this machine's storage nodes under the name $1.
+# Saves the metrics of this machine's storage nodes and of its first gateway under the name $1.
 save_metrics() {
   local node
   for node in "${local_nodes[@]}"; do
-    ((node < ${#storage_nodes[@]})) || break
     fetch_resource "$node" /metrics >"$output_directory/node-$node.$1.metrics" || true
+    ((node < ${#storage_nodes[@]})) || break
+  done
+}
+
+# Prints the counters of the whole machine every second, for scripts/scale-timing.
+sample_machine() {
+  echo $'time\tcores\tuser\tsystem\tsoftirq\tiowait\tidle\tsteal\tdisk_ms\treceived_bytes\tsent_bytes'
+  while true; do
+    awk -v OFS='\t' -v OFMT=%.0f -v time="$EPOCHREALTIME" '
+      $1 == "cpu" { ticks = $2 + $3 OFS $4 OFS $7 + $8 OFS $6 OFS $5 OFS $9 }
+      $1 ~ /^cpu[0-9]/ { cores++ }
+      FILENAME ~ /diskstats/ && $13 > disk { disk = $13 }
+      FILENAME ~ /net/ && $1 != "lo:" && $1 ~ /:$/ && $2 > received { received = $2; sent = $10 }
+      END { print time, cores, ticks, disk + 0, received + 0, sent + 0 }' /proc/stat /proc/diskstats /proc/net/dev
+    sleep 1
   done
 }
 
@@ -189,14 +204,13 @@ print_usage_row() {
   while read -r pid; do
     files+=("/proc/$pid/"{stat,status,io})
   done < <(awk 1 "$data_directory"/*.pid)
-  { cat "${files[@]}" /proc/stat /proc/net/dev 2>/dev/null || true; } | awk -v OFS='\t' -v OFMT=%.0f -v time="$EPOCHREALTIME" '
+  { cat "${files[@]}" /proc/stat 2>/dev/null || true; } | awk -v OFS='\t' -v OFMT=%.0f -v time="$EPOCHREALTIME" '
     $2 == "(java)" { ticks += $14 + $15 }
     $1 == "VmRSS:" { resident += $2 * 1024 }
     $1 == "read_bytes:" { read += $2 }
     $1 == "write_bytes:" { written += $2 }
-    $1 == "cpu" { busy = $2 + $3 + $4 + $7 + $8; steal = $9 }
-    NF == 17 && $1 ~ /:$/ && $1 != "lo:" && $2 > received { received = $2; sent = $10 }
-    END { print time, ticks + 0, resident + 0, read + 0, written + 0, busy, steal, received + 0, sent + 0 }'
+    $1 == "cpu" { busy = $2 + $3 + $4 + $7 + $8 }
+    END { print time, ticks + 0, resident + 0, read + 0, written + 0, busy }'
 }
 
 # Writes usage.tsv, with a row per second of the measurement, and prints the averages. A row in
@@ -205,7 +219,7 @@ sample_usage() {
   local end_seconds=$((SECONDS + options[duration]))
   save_metrics start
   {
-    echo $'time\tnode_ticks\tresident_bytes\tdisk_read_bytes\tdisk_written_bytes\tbusy_ticks\tsteal_ticks\treceived_bytes\tsent_bytes'
+    echo $'time\tnode_ticks\tresident_bytes\tdisk_read_bytes\tdisk_written_bytes\tbusy_ticks'
     while ((SECONDS < end_seconds - 1)) && kill -0 "$monitor_pid" 2>/dev/null; do
       print_usage_row
       sleep 1

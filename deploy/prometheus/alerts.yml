@@ -1,4 +1,4 @@
-# Alert rules for a scrape job named "onelog". docs/monitoring.md says what to do about each.
+# Alert rules for a scrape job named "onelog". docs/operations/runbooks.md says what to do about each.
 groups:
   - name: onelog-availability
     rules:

@@ -1,4 +1,4 @@
-# docs/monitoring.md shows how to create the user.
+# docs/operations/monitoring.md shows how to create the user.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s

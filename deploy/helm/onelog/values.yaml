@@ -1,7 +1,7 @@
 # An image built from deploy/docker/Dockerfile.
 image: onelog:0.2.0
 
-# A Secret with ca.pem, ticket.secret, admin.password, and node-ID.pem and node-ID.key for every node.
+# A Secret with ca.pem, ticket.secret, admin.password, and node-ID.pem and node-ID.key for every broker.
 secretName: onelog
 
 # Three values of the label topology.kubernetes.io/zone, or none. Each zone gets a third of the brokers, a third
@@ -25,6 +25,9 @@ brokers:
 # Gateway-only nodes, with ids from 1000. If there are any, the MQTT Service selects only them.
 gateways:
   count: 0
+  # A Secret with ca.pem, a ticket.secret of their own, and gateway-ID.pem and gateway-ID.key for every gateway.
+  # The brokers' Secret would put their keys on the gateways' hosts.
+  secretName: onelog-gateways
   javaOptions: -Xmx384m
   resources:
     requests: {cpu: 250m, memory: 768Mi}

@@ -73,6 +73,33 @@ template:
                 {{- include "onelog.labels" .root | nindent 16 }}
                 app.kubernetes.io/component: broker
     {{- end }}
+    # A StatefulSet has one template, so its Secret has the keys of all its pods. Only this sidecar, which
+    # opens no socket, mounts it.
+    initContainers:
+      - name: secrets
+        image: {{ .root.Values.image }}
+        restartPolicy: Always
+        command: [bash, /config/copy-node-secrets.sh, /all-secrets, /secrets, "$(NODE_ID)", "10"]
+        env:
+          - name: NODE_ID
+            valueFrom:
+              fieldRef:
+                fieldPath: metadata.labels['apps.kubernetes.io/pod-index']
+        startupProbe:
+          exec: {command: [test, -s, /secrets/node.key]}
+          periodSeconds: 1
+          failureThreshold: 120
+        resources:
+          requests: {cpu: 1m, memory: 32Mi}
+          limits: {memory: 32Mi}
+        securityContext:
+          allowPrivilegeEscalation: false
+          readOnlyRootFilesystem: true
+          capabilities: {drop: [ALL]}
+        volumeMounts:
+          - {name: config, mountPath: /config}
+          - {name: all-secrets, mountPath: /all-secrets}
+          - {name: node-secrets, mountPath: /secrets}
     containers:
       - name: onelog
         image: {{ .root.Values.image }}
@@ -92,8 +119,6 @@ template:
           - {name: ONELOG_MQTT_ADVERTISE, value: "$(NODE_HOST):8883"}
           - {name: ONELOG_KAFKA_ADVERTISE, value: "$(NODE_HOST):9092"}
           - {name: ONELOG_HTTP_ADVERTISE, value: "$(NODE_HOST):8080"}
-          - {name: ONELOG_TLS_CERTIFICATE, value: "/secrets/node-$(ONELOG_NODE_ID).pem"}
-          - {name: ONELOG_TLS_KEY, value: "/secrets/node-$(ONELOG_NODE_ID).key"}
           - {name: JAVA_OPTS, value: {{ .settings.javaOptions | quote }}}
           {{- if eq .component "broker" }}
           - {name: ONELOG_DATA_DIR, value: /var/lib/onelog/data}
@@ -135,13 +160,14 @@ template:
           capabilities: {drop: [ALL]}
         volumeMounts:
           - {name: config, mountPath: /config}
-          - {name: secrets, mountPath: /secrets}
+          - {name: node-secrets, mountPath: /secrets, readOnly: true}
           - {name: temporary, mountPath: /tmp}
           {{- if eq .component "broker" }}
           - {name: data, mountPath: /var/lib/onelog}
           {{- end }}
     volumes:
       - {name: config, configMap: {name: {{ .root.Release.Name }}}}
-      - {name: secrets, secret: {secretName: {{ .root.Values.secretName }}, defaultMode: 288}}
+      - {name: all-secrets, secret: {secretName: {{ .settings.secretName | default .root.Values.secretName }}, defaultMode: 288}}
+      - {name: node-secrets, emptyDir: {medium: Memory, sizeLimit: 1Mi}}
       - {name: temporary, emptyDir: {}}
 {{- end }}

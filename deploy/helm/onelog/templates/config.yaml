@@ -7,6 +7,8 @@ metadata:
 data:
   wait-until-stoppable.sh: |
     {{- .Files.Get "files/wait-until-stoppable.sh" | trim | nindent 4 }}
+  copy-node-secrets.sh: |
+    {{- .Files.Get "files/copy-node-secrets.sh" | trim | nindent 4 }}
   onelog.toml: |
     cluster.controllers = [
       {{- $sites := include "onelog.sites" . | fromYamlArray }}
@@ -23,6 +25,8 @@ data:
     kafka.site_ports = [{{ range $index, $zone := . }}"{{ $zone }}={{ add 9101 $index }}", {{ end }}]
     {{- end }}
     http.listen = "0.0.0.0:8080"
+    tls.certificate = "/secrets/node.pem"
+    tls.key = "/secrets/node.key"
     tls.ca = "/secrets/ca.pem"
     tls.ticket_secret = "/secrets/ticket.secret"
     security.enabled = true

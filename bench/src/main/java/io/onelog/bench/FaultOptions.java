@@ -49,7 +49,7 @@ final class FaultOptions {
       paramLabel = "KIND",
       description =
           "Inject one fault, then report the longest stalls and the needless elections: kill,"
-              + " freeze, stop (SIGTERM), restart, partition, silent-site, slow-cpu, packet-loss, packet-delay,"
+              + " freeze, stop (SIGTERM), restart, partition, silent-site, freeze-site, slow-cpu, packet-loss, packet-delay,"
               + " cut-link, kill-two or none.")
   private SingleFault.@Nullable Kind kind;
 
@@ -58,7 +58,7 @@ final class FaultOptions {
       paramLabel = "TARGET",
       description =
           "follower (leads nothing), leader (leads shards; the default), controller (also leads"
-              + " the controller) or all (for restart).")
+              + " the controller) or all (every node for restart, every storage node for freeze).")
   private SingleFault.Target target = SingleFault.Target.LEADER;
 
   @Option(

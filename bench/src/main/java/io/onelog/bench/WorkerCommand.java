@@ -49,10 +49,20 @@ public final class WorkerCommand implements Callable<Integer> {
   private List<String> mqttAddresses = List.of();
 
   @Option(
+      names = "--kafka",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "The bootstrap servers for this worker. Default: the coordinator's --kafka.")
+  private List<String> kafkaAddresses = List.of();
+
+  @Option(
       names = "--timeout",
       paramLabel = "SECONDS",
       description = "How long to wait for the coordinator. Default: ${DEFAULT-VALUE}.")
   private int timeoutSeconds = 600;
+
+  @Option(names = "--log-progress", description = "Print the set-up and each second as JSON lines.")
+  private boolean logsProgress;
 
   @Mixin private final MonitorOptions monitorOptions = new MonitorOptions();
 
@@ -68,9 +78,9 @@ public final class WorkerCommand implements Callable<Integer> {
           Addresses.resolve(coordinatorAddress),
           role,
           monitorOptions.createMonitor(List.of()),
-          mqttAddresses,
+          plan -> plan.withAddresses(mqttAddresses, kafkaAddresses),
           Duration.ofSeconds(timeoutSeconds),
-          () -> spec.commandLine().getOut().println("Measuring"));
+          new WorkerLog(spec.commandLine().getOut(), logsProgress));
       return BenchCommand.EXIT_OK;
     } catch (IllegalArgumentException e) {
       spec.commandLine().getErr().println("onelog bench worker: " + e.getMessage());

@@ -3,6 +3,8 @@ package io.onelog.cli;
 import io.onelog.bench.Benchmark;
 import io.onelog.bench.DeploymentOptions;
 import io.onelog.bench.WorkloadOptions;
+import io.onelog.bench.audit.AuditResult;
+import io.onelog.bench.audit.Finding;
 import io.onelog.bench.report.Report;
 import io.onelog.bench.report.SummaryFormatter;
 import io.onelog.bench.workload.Workload;
@@ -13,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -43,11 +46,16 @@ final class DemoCommand implements Callable<Integer> {
       description = "Added to every port. Default: ${DEFAULT-VALUE}.")
   private int portOffset = 20_000;
 
+  /** The ahead-of-time cache of gateway-only nodes is recorded from one. */
+  @Option(names = "--with-gateway", hidden = true)
+  private boolean hasGateway;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Path directory = Files.createTempDirectory("onelog-demo");
     LocalLayout layout =
-        new LocalLayout(directory, NODE_COUNT, 0, 0, SHARD_COUNT, portOffset, false, null);
+        new LocalLayout(
+            directory, NODE_COUNT, hasGateway ? 1 : 0, 0, SHARD_COUNT, portOffset, false, null);
     System.out.printf("Starting %d nodes in %s%n", NODE_COUNT, directory);
     Report report;
     try (LocalCluster cluster = LocalCluster.start(layout)) {
@@ -69,13 +77,29 @@ final class DemoCommand implements Callable<Integer> {
                   CompletableFuture.delayedExecutor(KILL_DELAY.toMillis(), TimeUnit.MILLISECONDS)
                       .execute(() -> killNode(cluster, leaderId)));
     }
-    System.out.print(SummaryFormatter.format(report));
-    if (!report.audit().isClean()) {
+    System.out.print(SummaryFormatter.formatAudit(report));
+    boolean isClean = report.audit().isClean();
+    if (isClean) {
+      deleteDirectory(directory);
+    } else {
       System.out.println("The nodes' logs and data are in " + directory);
-      return CommandLine.ExitCode.SOFTWARE;
     }
-    deleteDirectory(directory);
-    return CommandLine.ExitCode.OK;
+    System.out.printf("%n%s%n", formatVerdict(report.audit()));
+    return isClean ? CommandLine.ExitCode.OK : CommandLine.ExitCode.SOFTWARE;
+  }
+
+  /** The latency gates are no part of the verdict, because the kill is meant to delay messages. */
+  static String formatVerdict(AuditResult audit) {
+    if (!audit.isClean()) {
+      return "A promise was BROKEN: the audit found "
+          + audit.findings().stream().map(Finding::fault).distinct().toList();
+    }
+    return String.format(
+        Locale.ROOT,
+        "The promises held through the kill: %,d readings and %,d commands were acknowledged, and"
+            + " none was lost, reordered or, at QoS 2, duplicated.",
+        audit.readings().acknowledgedCount(),
+        audit.commands().acknowledgedCount());
   }
 
   private static int findShardLeader(ClusterStatus status) {

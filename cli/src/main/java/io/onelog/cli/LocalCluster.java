@@ -69,7 +69,7 @@ final class LocalCluster implements AutoCloseable {
     }
     Files.deleteIfExists(layout.getClusterFile());
     if (layout.isSecure()) {
-      LocalSecurity.createFiles(layout.directory(), layout.listNodes().size());
+      LocalSecurity.createFiles(layout.directory(), layout.listNodes());
     }
     ClusterCommand.declareNewClusterUnlessFormed(
         layout.listNodes().stream().map(node -> Path.of(node.dataDir())).toList());

@@ -167,7 +167,7 @@ record LocalLayout(
                                                 + "="
                                                 + HostPort.parse(site.getValue()).port()))))
         + (objectStoreUrl == null ? "" : "\n[object_store]\nurl = \"" + objectStoreUrl + "\"\n")
-        + (isSecure ? LocalSecurity.formatConfig(node.id()) : "");
+        + (isSecure ? LocalSecurity.formatConfig(node) : "");
   }
 
   private Node describeNode(int id) {

@@ -3,6 +3,7 @@ package io.onelog.cli;
 import io.onelog.bench.workload.Credentials;
 import io.onelog.cli.tls.CertificateDirectory;
 import io.onelog.core.net.PeerIdentity;
+import io.onelog.metadata.NodeRole;
 import io.onelog.transport.tls.CertificateAuthority;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -36,7 +37,7 @@ record LocalSecurity(
   }
 
   /** Keeps the existing CA and secrets, and renews the certificates of the nodes. */
-  static void createFiles(Path clusterDirectory, int nodeCount) throws IOException {
+  static void createFiles(Path clusterDirectory, List<LocalLayout.Node> nodes) throws IOException {
     CertificateDirectory files = getCertificateDirectory(clusterDirectory);
     if (!Files.exists(files.getCaFile())) {
       files.createAuthority("Onelog local CA", CA_LIFETIME);
@@ -53,14 +54,14 @@ record LocalSecurity(
               .formatted(CertificateDirectory.generateSecret()));
     }
     CertificateAuthority authority = files.readAuthority();
-    for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
+    for (LocalLayout.Node node : nodes) {
       files.issueCertificate(
-          authority, PeerIdentity.Kind.NODE, Integer.toString(nodeId), HOSTS, CERTIFICATE_LIFETIME);
+          authority, selectKind(node), Integer.toString(node.id()), HOSTS, CERTIFICATE_LIFETIME);
     }
   }
 
   /** Returns the node's TOML tables, whose paths are relative to the cluster's directory. */
-  static String formatConfig(int nodeId) {
+  static String formatConfig(LocalLayout.Node node) {
     CertificateDirectory files = new CertificateDirectory(Path.of(TLS_DIRECTORY));
     return """
 
@@ -84,13 +85,19 @@ record LocalSecurity(
         """
         .formatted(
             PASSWORD_FILE,
-            files.getCertificateFile(PeerIdentity.Kind.NODE, Integer.toString(nodeId)),
-            files.getKeyFile(PeerIdentity.Kind.NODE, Integer.toString(nodeId)),
+            files.getCertificateFile(selectKind(node), Integer.toString(node.id())),
+            files.getKeyFile(selectKind(node), Integer.toString(node.id())),
             files.getCaFile(),
             files.getTicketSecretFile(),
             JWT_KEYS_FILE,
             Credentials.JWT_PARTY,
             Credentials.JWT_PARTY);
+  }
+
+  private static PeerIdentity.Kind selectKind(LocalLayout.Node node) {
+    return node.roles().equals(List.of(NodeRole.GATEWAY))
+        ? PeerIdentity.Kind.GATEWAY
+        : PeerIdentity.Kind.NODE;
   }
 
   private static CertificateDirectory getCertificateDirectory(Path clusterDirectory) {

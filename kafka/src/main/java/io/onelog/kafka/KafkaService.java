@@ -5,12 +5,14 @@ import io.onelog.core.HostPort;
 import io.onelog.core.loop.Cancellable;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.core.net.Network;
-import io.onelog.kafka.access.AclRefusalHandler;
 import io.onelog.kafka.access.Guards;
 import io.onelog.kafka.access.QuotaTracker;
 import io.onelog.kafka.admin.AlterConfigsHandler;
+import io.onelog.kafka.admin.BrokerSettings;
+import io.onelog.kafka.admin.ClusterAdminApis;
 import io.onelog.kafka.admin.ConfigHandler;
 import io.onelog.kafka.admin.DeleteRecordsHandler;
+import io.onelog.kafka.admin.LocalNode;
 import io.onelog.kafka.admin.TopicDeletionTimes;
 import io.onelog.kafka.admin.TopicHandler;
 import io.onelog.kafka.cluster.ClusterView;
@@ -111,7 +113,8 @@ public final class KafkaService {
       MetadataClient metadata,
       MetadataView view,
       List<ShardLoop> shardLoops,
-      Executor validationWorkers) {
+      Executor validationWorkers,
+      LocalNode node) {
     this.nodeId = metadata.getNodeId();
     this.config = config;
     this.view = view;
@@ -148,11 +151,13 @@ public final class KafkaService {
     new ProducerAdminHandler(loop, cluster, shards, errors).registerApis(registry);
     TopicDeletionTimes deletionTimes = new TopicDeletionTimes(loop, view);
     new TopicHandler(cluster, config.topics(), deletionTimes, errors).registerApis(registry);
-    new ConfigHandler(cluster, errors).registerApis(registry);
+    BrokerSettings settings =
+        new BrokerSettings(cluster, config.connections(), config.groups(), config.topics(), node);
+    new ConfigHandler(cluster, settings, errors).registerApis(registry);
     new AlterConfigsHandler(cluster, errors).registerApis(registry);
     new DeleteRecordsHandler(loop, cluster, shards, deletionTimes, errors).registerApis(registry);
     coordinator.registerApis(registry, errors, locator, transactions);
-    new AclRefusalHandler(errors).registerApis(registry);
+    ClusterAdminApis.registerApis(registry, cluster, node, errors);
     guards.registerGuards(registry, quotas, cluster, config.topics());
     Authorizer authorizer = new Authorizer(view);
     mainLoopApis = new MainLoopApis(loop, registry, metadata, authorizer);

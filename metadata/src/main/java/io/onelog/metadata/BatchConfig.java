@@ -1,6 +1,8 @@
 package io.onelog.metadata;
 
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.ProtocolConstant;
+import io.onelog.core.codec.Since;
 
 /**
  * How a stream stores its record batches.
@@ -15,8 +17,13 @@ import io.onelog.core.codec.ProtocolConstant;
  */
 public record BatchConfig(
     CompressionType compression, boolean useLogAppendTime, int maxBatchBytes) {
-  /** The greatest value of {@code maxBatchBytes}. */
+  /** The default of {@code maxBatchBytes}, and a size that every node can store and deliver. */
   @ProtocolConstant public static final int MAX_BATCH_BYTES = 2 << 20;
+
+  /** The greatest value of {@code maxBatchBytes}, which leaves room in a request of 16 MiB. */
+  @Since(ClusterVersion.V4)
+  @ProtocolConstant
+  public static final int MAX_LARGE_BATCH_BYTES = 15 << 20;
 
   public static final BatchConfig DEFAULT =
       new BatchConfig(CompressionType.PRODUCER, false, MAX_BATCH_BYTES);

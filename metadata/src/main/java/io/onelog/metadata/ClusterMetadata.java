@@ -419,4 +419,14 @@ public final class ClusterMetadata {
   public void forEachShard(BiConsumer<ShardId, ShardInfo> visitor) {
     storedStreams.forEach(stream -> stream.forEachShard(visitor));
   }
+
+  /**
+   * Returns {@link #getRestorePoint}, or null if the stream's latest restore followed its deletion.
+   */
+  public @Nullable RestorePoint findRestorePoint(int streamId) {
+    StreamInfo stream = getStoredStream(streamId);
+    return stream != null && !stream.gaps().isEmpty() && stream.gaps().getLast().followsDeletion()
+        ? null
+        : getRestorePoint();
+  }
 }

@@ -193,6 +193,11 @@ public sealed interface Command {
   record CompleteHandoff(ShardId parent, int leaderEpoch, int shardCount, long endOffset)
       implements Command {}
 
+  /** Stores the {@code ends} of the records below a {@code handoffOffset} of {@code parent}. */
+  @Since(ClusterVersion.V4)
+  @TypeId(2370)
+  record ReportRecordEnds(ShardId parent, long handoffOffset, RecordEnds ends) implements Command {}
+
   /** Adds streams to the {@link ReadIntent} of each session shard index. */
   @TypeId(1151)
   record ExtendReadIntents(Map<Integer, Set<Integer>> streamIdsByShardIndex) implements Command {}

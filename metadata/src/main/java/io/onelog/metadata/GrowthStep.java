@@ -4,7 +4,10 @@ import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.ProtocolConstant;
 import io.onelog.core.codec.Since;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * One increase of the shard count of a stream that has MQTT topics.
@@ -14,9 +17,14 @@ import java.util.List;
  *
  * @param handoffOffsets by parent, the offset from which it has no publish of a child's key, or
  *     {@link #PENDING}. It is empty unless the step is a split.
+ * @param recordEnds by parent. Each reports them once its earlier transactions have ended.
  */
 @Since(ClusterVersion.V3)
-public record GrowthStep(int previousCount, int shardCount, List<Long> handoffOffsets) {
+public record GrowthStep(
+    int previousCount,
+    int shardCount,
+    List<Long> handoffOffsets,
+    @Since(ClusterVersion.V4) Map<Integer, RecordEnds> recordEnds) {
   public static final long PENDING = -1;
 
   /**
@@ -29,6 +37,7 @@ public record GrowthStep(int previousCount, int shardCount, List<Long> handoffOf
 
   public GrowthStep {
     handoffOffsets = List.copyOf(handoffOffsets);
+    recordEnds = Collections.unmodifiableMap(new TreeMap<>(recordEnds));
   }
 
   public boolean isSplit() {
@@ -45,6 +54,21 @@ public record GrowthStep(int previousCount, int shardCount, List<Long> handoffOf
   public GrowthStep withHandoffOffset(int parentIndex, long offset) {
     List<Long> offsets = new ArrayList<>(handoffOffsets);
     offsets.set(parentIndex, offset);
-    return new GrowthStep(previousCount, shardCount, offsets);
+    Map<Integer, RecordEnds> ends = new TreeMap<>(recordEnds);
+    ends.remove(parentIndex);
+    return new GrowthStep(previousCount, shardCount, offsets, ends);
+  }
+
+  /** Returns whether the shard is a parent that has handed off, and has yet to report its ends. */
+  public boolean lacksRecordEnds(int shardIndex) {
+    return shardIndex < handoffOffsets.size()
+        && !isPending(shardIndex)
+        && !recordEnds.containsKey(shardIndex);
+  }
+
+  public GrowthStep withRecordEnds(int parentIndex, RecordEnds parentEnds) {
+    Map<Integer, RecordEnds> ends = new TreeMap<>(recordEnds);
+    ends.put(parentIndex, parentEnds);
+    return new GrowthStep(previousCount, shardCount, handoffOffsets, ends);
   }
 }

@@ -128,6 +128,11 @@ public record NodeDescriptor(
     return roles.contains(role);
   }
 
+  /** Returns whether the node has no role that needs a data directory. */
+  public boolean isGatewayOnly() {
+    return !hasRole(NodeRole.STORAGE) && !hasRole(NodeRole.CONTROLLER);
+  }
+
   /** Returns whether both nodes name the same rack. A node without a rack shares none. */
   public boolean sharesRack(NodeDescriptor other) {
     return !rack.isEmpty() && rack.equals(other.rack);

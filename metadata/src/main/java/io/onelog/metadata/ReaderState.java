@@ -1,5 +1,7 @@
 package io.onelog.metadata;
 
+import static java.util.Objects.requireNonNull;
+
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.AddedIn;
 import io.onelog.core.codec.ClusterVersion;
@@ -10,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /**
  * What the controller knows about readers, apart from the groups themselves.
@@ -37,6 +40,12 @@ public record ReaderState(
 
   public ReadIntent getReadIntent(int sessionShardIndex) {
     return readIntents.getOrDefault(sessionShardIndex, ReadIntent.UNKNOWN);
+  }
+
+  /** A session shard extends its intent before it starts to read, so none can start unnoticed. */
+  public boolean mayHaveSubscribers(int streamId, ClusterMetadata metadata) {
+    return IntStream.range(0, requireNonNull(metadata.getSessionStream()).getShardCount())
+        .anyMatch(index -> getReadIntent(index).mayReadStream(streamId, metadata));
   }
 
   public ReaderState withReadIntents(Map<Integer, ReadIntent> intents) {

@@ -10,7 +10,16 @@ import io.onelog.core.codec.Since;
  * @param fenceGeneration the owner generation that fenced the source, and whose successor this
  *     cluster may claim; 0 for a rehearsal, which never owns the store
  * @param firstOffset no shard of the source has reached it, and no new record gets a lower one
+ * @param cutName the cut that the shards load, or empty if each loads its latest backup
  */
 @Since(ClusterVersion.V3)
 public record RestorePoint(
-    String sourceClusterId, long timeMillis, int fenceGeneration, long firstOffset) {}
+    String sourceClusterId,
+    long timeMillis,
+    int fenceGeneration,
+    long firstOffset,
+    @Since(ClusterVersion.V4) String cutName) {
+  public boolean isCut() {
+    return !cutName.isEmpty();
+  }
+}

@@ -16,8 +16,17 @@ public record ShardRouting(int shardCount, List<GrowthStep> steps) {
    * The shard that had a child's keys before it.
    *
    * @param handoffOffset as in {@link GrowthStep#handoffOffsets}
+   * @param recordEnds null until the parent has reported them
    */
-  public record Parent(int index, long handoffOffset) {}
+  public record Parent(int index, long handoffOffset, @Nullable RecordEnds recordEnds) {
+    /** Returns the position from which a consumer gets no record from before the hand-off. */
+    public long getRecordEndOffset(boolean isReadCommitted) {
+      if (recordEnds == null) {
+        return handoffOffset;
+      }
+      return isReadCommitted ? recordEnds.committedOffset() : recordEnds.uncommittedOffset();
+    }
+  }
 
   /** {@code keyHash} is not negative. */
   public int selectShard(int keyHash) {
@@ -32,6 +41,12 @@ public record ShardRouting(int shardCount, List<GrowthStep> steps) {
   /** Returns whether a writer with older metadata may send the shard a key that it does not own. */
   public boolean mayHaveLostKeys(int shardIndex) {
     return !steps.isEmpty() && shardIndex < steps.getLast().previousCount();
+  }
+
+  /** Returns whether any split, complete or not, has given the shard children. */
+  public boolean isParent(int shardIndex) {
+    return !steps.isEmpty()
+        && steps.stream().anyMatch(step -> step.isSplit() && shardIndex < step.previousCount());
   }
 
   /** See {@link GrowthStep#isPending}. */
@@ -66,7 +81,10 @@ public record ShardRouting(int shardCount, List<GrowthStep> steps) {
     for (GrowthStep step : steps) {
       if (step.isSplit() && shardIndex >= step.previousCount() && shardIndex < step.shardCount()) {
         int parentIndex = shardIndex % step.previousCount();
-        return new Parent(parentIndex, step.handoffOffsets().get(parentIndex));
+        return new Parent(
+            parentIndex,
+            step.handoffOffsets().get(parentIndex),
+            step.recordEnds().get(parentIndex));
       }
     }
     return null;
@@ -86,7 +104,7 @@ public record ShardRouting(int shardCount, List<GrowthStep> steps) {
             && (isAncestor(shardIndex, otherIndex) || isAncestor(otherIndex, shardIndex)));
   }
 
-  private boolean isAncestor(int candidateIndex, int shardIndex) {
+  public boolean isAncestor(int candidateIndex, int shardIndex) {
     return listAncestors(shardIndex).stream().anyMatch(parent -> parent.index() == candidateIndex);
   }
 }

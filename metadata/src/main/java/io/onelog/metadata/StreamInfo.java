@@ -127,6 +127,11 @@ public record StreamInfo(
     return !isSealed() && (!isInternal() || holdsSessions());
   }
 
+  /** Returns whether a cut includes the stream. Coordinators are of use only as part of a cut. */
+  public boolean isInCuts() {
+    return !isSealed();
+  }
+
   /**
    * Returns the id with which the stream was created. It gets a new one when it is restored after
    * its deletion.

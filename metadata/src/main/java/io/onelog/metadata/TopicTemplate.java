@@ -193,6 +193,15 @@ public record TopicTemplate(
     return matchPattern(beforeKey, topic, 0);
   }
 
+  /** Returns the {@link Match#key} of {@code topic}, which must fit this template. */
+  public String getKeyText(String topic) {
+    if (isCatchAll) {
+      return topic;
+    }
+    int keyStart = findKeyStart(topic);
+    return topic.substring(keyStart, findLevelEnd(topic, keyStart));
+  }
+
   /** Returns whether two topics that fit this template have the same key level. */
   public boolean haveSameKey(String topic, String otherTopic) {
     int start = findKeyStart(topic);

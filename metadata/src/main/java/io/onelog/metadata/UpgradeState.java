@@ -24,6 +24,10 @@ public record UpgradeState(
     return new UpgradeState(version, version, List.of());
   }
 
+  public boolean isActive(ClusterVersion version) {
+    return activeVersion >= version.getNumber();
+  }
+
   /** Returns whether the activation of {@link #targetVersion} waits for {@code nodeId}. */
   public boolean isWaitingFor(int nodeId) {
     return activeVersion < targetVersion && !preparedIds.contains(nodeId);

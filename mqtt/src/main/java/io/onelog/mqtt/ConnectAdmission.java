@@ -1,10 +1,9 @@
 package io.onelog.mqtt;
 
 import io.micrometer.core.instrument.Counter;
+import io.onelog.core.loop.AdaptiveLifoQueue;
 import io.onelog.core.loop.EventLoop;
 import java.time.Duration;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 
 /**
  * Bounds the CONNECT packets that wait for a session shard, so that a reconnect storm queues in the
@@ -25,8 +24,9 @@ final class ConnectAdmission {
   private final EventLoop loop;
   private final MqttConfig.Capacity capacity;
   private final PauseDetector pauseDetector;
-  private final SequencedSet<ConnectAttempt> queue = new LinkedHashSet<>();
+  private final AdaptiveLifoQueue<ConnectAttempt> queue = new AdaptiveLifoQueue<>();
   private final CongestionMonitor congestion;
+  private final ResumePacer resumePacer;
   private final Counter delayCounter;
   private final TurnSchedule reconnectTurns = new TurnSchedule();
   private long lastNewSessionNanos;
@@ -41,7 +41,9 @@ final class ConnectAdmission {
       MqttConfig.Capacity capacity,
       PauseDetector pauseDetector,
       CongestionMonitor congestion,
+      ResumePacer resumePacer,
       Counter delayCounter) {
+    this.resumePacer = resumePacer;
     this.loop = loop;
     this.capacity = capacity;
     this.pauseDetector = pauseDetector;
@@ -50,7 +52,7 @@ final class ConnectAdmission {
   }
 
   /**
-   * Calls {@link ConnectAttempt#onAdmitted} now or later, in arrival order.
+   * Calls {@link ConnectAttempt#onAdmitted} now or in its turn.
    *
    * @return false if the queue is full
    */
@@ -59,7 +61,11 @@ final class ConnectAdmission {
       admit(attempt);
       return true;
     }
-    return queue.size() < capacity.maxQueuedConnects() && queue.add(attempt);
+    boolean hasCapacity = queue.getSize() < capacity.maxQueuedConnects();
+    if (hasCapacity) {
+      queue.addRequest(attempt, attempt.getArrivalNanos());
+    }
+    return hasCapacity;
   }
 
   /** Returns the delay before {@link #enqueue} for a client whose last connection was brief. */
@@ -79,7 +85,7 @@ final class ConnectAdmission {
 
   /** Removes a connection that has not been admitted. */
   void cancel(ConnectAttempt attempt) {
-    queue.remove(attempt);
+    queue.cancelRequest(attempt, loop.getMonotonicNanos());
   }
 
   /**
@@ -114,7 +120,10 @@ final class ConnectAdmission {
   }
 
   private boolean checkOrAwaitPacing(ConnectAttempt attempt) {
-    long dueNanos = Math.min(pausedUntilNanos, attempt.getArrivalNanos() + MAX_PACING_DELAY_NANOS);
+    long dueNanos =
+        Math.max(
+            resumePacer.getNextTurnNanos(),
+            Math.min(pausedUntilNanos, attempt.getArrivalNanos() + MAX_PACING_DELAY_NANOS));
     long nowNanos = loop.getMonotonicNanos();
     if (dueNanos > nowNanos && !isDelayScheduled) {
       isDelayScheduled = true;
@@ -136,13 +145,19 @@ final class ConnectAdmission {
   private void admitQueued() {
     isAdmissionScheduled = false;
     pauseDetector.check();
-    while (hasFreeSlot() && !queue.isEmpty() && checkOrAwaitPacing(queue.getFirst())) {
-      admit(queue.removeFirst());
+    while (hasFreeSlot() && !queue.isEmpty()) {
+      ConnectAttempt attempt = queue.selectRequest(loop.getMonotonicNanos());
+      if (!checkOrAwaitPacing(attempt)) {
+        return;
+      }
+      queue.removeRequest(attempt);
+      admit(attempt);
     }
   }
 
   private void admit(ConnectAttempt attempt) {
     admittedCount++;
+    resumePacer.takeTurn(loop.getMonotonicNanos());
     attempt.onAdmitted();
   }
 }

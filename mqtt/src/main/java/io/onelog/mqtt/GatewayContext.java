@@ -33,6 +33,7 @@ final class GatewayContext {
 
   final CongestionMonitor congestion = new CongestionMonitor();
   final FloodPacer floodPacer = new FloodPacer(congestion);
+  final ResumePacer resumePacer = new ResumePacer();
   final BufferBudget bufferBudget;
   final ConnectSequencer sequencer;
   final ConnectAdmission admission;
@@ -82,7 +83,7 @@ final class GatewayContext {
         new RateLimiter.Shared(loop, config.client().deviceRate(), metrics.throttledConnections);
     admission =
         new ConnectAdmission(
-            loop, config.capacity(), pauseDetector, congestion, metrics.pacedConnects);
+            loop, config.capacity(), pauseDetector, congestion, resumePacer, metrics.pacedConnects);
     sequencer = new ConnectSequencer(loop);
   }
 }

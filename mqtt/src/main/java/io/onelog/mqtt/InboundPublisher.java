@@ -40,6 +40,8 @@ final class InboundPublisher implements PublishListener {
    */
   private static final long RESENDABLE_WRITE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  private static final long NEVER = Long.MIN_VALUE;
+
   private final GatewayContext context;
   private final MqttConnection connection;
   private final PacketOutput output;
@@ -74,7 +76,7 @@ final class InboundPublisher implements PublishListener {
   /** When the oldest pending acknowledgment became the oldest. */
   private long waitStartNanos;
 
-  private long lastPublishNanos;
+  private long lastPublishNanos = NEVER;
 
   /** See {@link FloodPacer}. */
   private long bucketEmptyNanos;
@@ -99,7 +101,6 @@ final class InboundPublisher implements PublishListener {
       qos2 = new InboundQos2(connection, sessionId, connectionEpoch, info.usedShards());
     }
     this.firstUnknownStreamId = context.publishClient.getNextStreamId();
-    this.lastPublishNanos = context.loop.getCycleNanos();
   }
 
   /** Returns since when an acknowledgment has been waiting, or {@code nowNanos} if none is. */
@@ -220,8 +221,14 @@ final class InboundPublisher implements PublishListener {
     if (hasDueWill(shard)) {
       return WaitReason.PREDECESSORS;
     }
+    int nextStreamId = context.publishClient.getNextStreamId();
+    if (!session.isStreamKnownToShard(shard.streamId())
+        || (nextStreamId < session.getInheritedNextStreamId()
+            && context.publishClient.isCatchAll(shard))) {
+      return awaitMetadata();
+    }
     if (!hasWritesInFlight()) {
-      firstUnknownStreamId = context.publishClient.getNextStreamId();
+      firstUnknownStreamId = nextStreamId;
     }
     // A publish to a new stream must not overtake one that the catch-all stream then refuses.
     if (shard.streamId() >= firstUnknownStreamId) {
@@ -415,7 +422,8 @@ final class InboundPublisher implements PublishListener {
   private void append(ShardId shard, Publication publication, int packetId) {
     int qos = publication.getQos();
     long nowNanos = context.loop.getCycleNanos();
-    publication.setGapNanos(nowNanos - lastPublishNanos);
+    publication.setGapNanos(
+        lastPublishNanos == NEVER ? Publication.NO_GAP : nowNanos - lastPublishNanos);
     lastPublishNanos = nowNanos;
     // A flood's samples would displace those of the clients that its pacing protects.
     boolean maySample = !context.floodPacer.isPaced(bucketEmptyNanos, nowNanos);

@@ -199,6 +199,8 @@ final class MqttConnection extends PacketInput {
 
   @Override
   void onInputEnded() {
+    long nowNanos = context.loop.getCycleNanos();
+    context.resumePacer.recordClientClose(nowNanos, nowNanos - getHoldStartNanos(nowNanos));
     close(CloseCause.SOCKET_CLOSED);
   }
 
@@ -314,10 +316,7 @@ final class MqttConnection extends PacketInput {
       return checkTimeout(getLastPacketNanos(), timeoutNanos, nowNanos, CloseCause.CONNECT_TIMEOUT);
     }
     long loginExpiryNanos = access.checkToken(context, this, nowNanos);
-    long holdStartNanos =
-        Math.min(
-            getWaitStartNanos(nowNanos),
-            publisher == null ? nowNanos : publisher.getWaitStartNanos(nowNanos));
+    long holdStartNanos = getHoldStartNanos(nowNanos);
     long holdNanos = timeouts.holdTimeout().toNanos();
     long lastReadNanos = output.sampleLastReadNanos(nowNanos);
     long writeNanos = timeouts.writeTimeout().toNanos();
@@ -374,6 +373,13 @@ final class MqttConnection extends PacketInput {
       scheduleProgressCheck(nowNanos);
     }
     return work;
+  }
+
+  /** Returns since when the client has waited for the cluster, or {@code nowNanos}. */
+  private long getHoldStartNanos(long nowNanos) {
+    return Math.min(
+        getWaitStartNanos(nowNanos),
+        publisher == null ? nowNanos : publisher.getWaitStartNanos(nowNanos));
   }
 
   private String getClientId() {

@@ -29,6 +29,7 @@ record SamplingListener(
         nowNanos - startNanos, TimeUnit.NANOSECONDS);
     if (isOrdinary) {
       context.congestion.recordLatency(nowNanos, nowNanos - startNanos);
+      context.resumePacer.recordLatency(nowNanos, nowNanos - startNanos);
     }
     delegate.onComplete(token, outcome);
   }

@@ -29,7 +29,7 @@ enum WaitReason {
   /** The {@link CongestionMonitor} delays large publishes. */
   PACING,
 
-  /** The gateway has no stream for the topic, or only outdated rules that deny it. */
+  /** The gateway or the session shard may lack the topic's stream, or outdated rules deny it. */
   METADATA,
 
   /** The session's QoS 2 state is being opened in a stream shard. */

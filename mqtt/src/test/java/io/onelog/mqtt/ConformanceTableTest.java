@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Keeps docs/mqtt-conformance.md complete, and the tests that it names in existence. */
+/** Keeps docs/reference/mqtt-conformance.md complete, and the tests that it names in existence. */
 class ConformanceTableTest {
   private static final Path ROOT = Path.of("..");
   private static final Pattern TEST_NAME = Pattern.compile("([a-z-]+) `(\\w+)\\.(\\w+)`");
@@ -94,7 +94,7 @@ class ConformanceTableTest {
   /** Returns the cells of each table row that names a statement. */
   private static List<List<String>> readRows() throws IOException {
     List<List<String>> rows = new ArrayList<>();
-    for (String line : Files.readAllLines(ROOT.resolve("docs/mqtt-conformance.md"))) {
+    for (String line : Files.readAllLines(ROOT.resolve("docs/reference/mqtt-conformance.md"))) {
       if (line.startsWith("|") && STATEMENTS.matcher(line).find()) {
         rows.add(List.of(line.substring(1, line.length() - 1).split("\\|", -1)));
       }

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** The statements of docs/mqtt-conformance.md that no test of a feature covers. */
+/** The statements of docs/reference/mqtt-conformance.md that no test of a feature covers. */
 class ConformanceTest {
   private final GatewayFixture fixture = new GatewayFixture();
 

@@ -45,6 +45,8 @@ final class FakePublishClient implements PublishClient {
   boolean hasStreams = true;
 
   /** The newest stream, which has every topic. */
+  boolean isCatchAll;
+
   int streamId = 1;
 
   Runnable onNextPublish = () -> {};
@@ -144,6 +146,11 @@ final class FakePublishClient implements PublishClient {
   @Override
   public boolean mayShareTopic(ShardId shard, ShardId otherShard) {
     return olderShards.contains(otherShard);
+  }
+
+  @Override
+  public boolean isCatchAll(ShardId shard) {
+    return isCatchAll;
   }
 
   @Override

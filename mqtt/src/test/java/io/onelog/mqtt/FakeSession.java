@@ -33,6 +33,8 @@ final class FakeSession implements SessionHandle {
   boolean hasOpenDelivery;
   int progressCount;
   boolean arePublishesHeld;
+  int knownNextStreamId = Integer.MAX_VALUE;
+  int inheritedNextStreamId;
   List<String> dueWillTopics = List.of();
   private boolean isDisconnected;
 
@@ -150,6 +152,16 @@ final class FakeSession implements SessionHandle {
   @Override
   public long getOwnershipEpoch() {
     return CONNECTION_EPOCH;
+  }
+
+  @Override
+  public boolean isStreamKnownToShard(int streamId) {
+    return streamId < knownNextStreamId;
+  }
+
+  @Override
+  public int getInheritedNextStreamId() {
+    return inheritedNextStreamId;
   }
 
   @Override

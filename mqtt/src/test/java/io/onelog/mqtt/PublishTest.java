@@ -400,6 +400,36 @@ class PublishTest {
   }
 
   @Test
+  void shouldPublishToNewStreamOnlyOnceSessionShardKnowsIt() {
+    TestClient client = fixture.connect(MQTT_5);
+    fixture.getSession().knownNextStreamId = fixture.publisher.streamId;
+
+    client.publish("a", 1, 1);
+    fixture.advanceSeconds(1);
+
+    assertThat(writes).isEmpty();
+    fixture.getSession().knownNextStreamId++;
+    fixture.advanceSeconds(1);
+    assertThat(writes).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldHoldOnlyCatchAllPublishUntilGatewayKnowsStreamsOfPredecessor(boolean isCatchAll) {
+    TestClient client = fixture.connect(MQTT_5);
+    fixture.publisher.isCatchAll = isCatchAll;
+    fixture.getSession().inheritedNextStreamId = fixture.publisher.getNextStreamId() + 1;
+
+    client.publish("a", 1, 1);
+    fixture.advanceSeconds(1);
+
+    assertThat(writes).hasSize(isCatchAll ? 0 : 1);
+    fixture.publisher.streamId++;
+    fixture.advanceSeconds(1);
+    assertThat(writes).hasSize(1);
+  }
+
+  @Test
   void shouldRefuseOversizedRecordWithoutPositiveAcknowledgment() {
     fixture.publisher.maxPayloadBytes = 10;
     TestClient version5 = fixture.connect(MQTT_5);

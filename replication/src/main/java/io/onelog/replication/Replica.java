@@ -100,6 +100,14 @@ public interface Replica extends RecordSource {
   }
 
   /**
+   * Returns a detector that shares its rate with the node's other session shards, or other stream
+   * shards.
+   */
+  default BulkWriteDetector createBulkWriteDetector() {
+    return new BulkWriteDetector(null);
+  }
+
+  /**
    * As {@link #requestDeferredFlush}, for writers that do not wait for the commit before their next
    * write. A lightly loaded node defers these too, unless they are rare.
    */
@@ -222,6 +230,11 @@ public interface Replica extends RecordSource {
    */
   default long skipRestoreGap(long offset) {
     return offset;
+  }
+
+  /** Returns the offsets that restores have skipped, as far as this log has reached them. */
+  default SkippedOffsets getSkippedOffsets() {
+    return SkippedOffsets.NONE;
   }
 
   /** Returns the committed entries that a read has found damaged, and that no live peer has. */

@@ -174,6 +174,30 @@ class ElectionTest {
   }
 
   @Test
+  void shouldKeepChangesThatFollowResignation() {
+    cluster.getNode(oldLeaderId).replication().handOverLeaderships(() -> {});
+    long valueCount = 0;
+    while (oldLeader.isLeader()) {
+      cluster.getStateMachine(oldLeaderId).bufferValue(++valueCount);
+      cluster.runFor(Duration.ofMillis(1).dividedBy(10));
+    }
+
+    assertThat(cluster.waitForWritableLeader().getCommitOffset()).isEqualTo(valueCount);
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(cluster.getEventCount(oldLeaderId, ReplicationEvent.TRUNCATIONS)).isZero();
+  }
+
+  @Test
+  void shouldElectSuccessorIfResignedLeaderSendsNoFinalAppend() {
+    cluster.getCluster().delayMetadata(oldLeaderId);
+
+    cluster.getNode(oldLeaderId).replication().handOverLeaderships(() -> {});
+    cluster.runFor(Duration.ofMillis(500));
+
+    assertThat(followerIds).anyMatch(id -> cluster.getReplica(id).isLeader());
+  }
+
+  @Test
   void shouldReturnLeadershipToPreferredReplica() {
     cluster.crashNode(oldLeaderId);
     cluster.writeBatches(5);

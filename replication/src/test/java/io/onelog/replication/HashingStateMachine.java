@@ -55,11 +55,16 @@ final class HashingStateMachine implements ShardStateMachine {
     if (!replica.isWritable()) {
       return false;
     }
+    bufferValue(value);
+    flushRequester.run();
+    return true;
+  }
+
+  /** Accepts {@code value} even if the leader is not writable, as session shards do. */
+  void bufferValue(long value) {
     assertThat(leading).isTrue();
     addValue(value);
     bufferedValues.add(value);
-    flushRequester.run();
-    return true;
   }
 
   long getRecordCount() {

@@ -198,6 +198,38 @@ class ScrubTest {
     verifyAllReplicasAreReadable();
   }
 
+  /** The later leader gets the placeholders by a repair, and needs a snapshot after them too. */
+  @Test
+  void shouldRebuildReplicaFromLaterLeaderAfterAcceptedLoss() {
+    ReplicationConfig withoutSnapshots =
+        ReplicationConfig.SMALL.withLimits(
+            new ReplicationConfig.Limits(
+                8 << 10, 64 << 10, 32 << 10, 8, 8 << 10, 2 << 10, 2, 1 << 30));
+    TestCluster idle =
+        new TestCluster(
+            new Options(
+                Options.DEFAULT.settings(), Options.DEFAULT.storage(), withoutSnapshots, true));
+    idle.writeBatches(1500);
+    idle.runFor(Duration.ofSeconds(3));
+    idle.getShard().replicas().forEach(id -> idle.damageFiles(id, ".segment", 1));
+    Replica leader = idle.waitForWritableLeader();
+    readAllBatches(idle, leader);
+    assertThat(leader.listUnreadableSpans()).isNotEmpty();
+    leader.acceptSpanLoss(leader.listUnreadableSpans(), List.of());
+    idle.runFor(Duration.ofSeconds(10));
+    idle.getFollowerIds().forEach(id -> readAllBatches(idle, idle.getReplica(id)));
+    idle.runFor(Duration.ofSeconds(3));
+
+    int erasedId = idle.getLeaderId();
+    idle.crashNode(erasedId);
+    idle.getHost(erasedId).getDisk().erase();
+    idle.getCluster().startNode(erasedId);
+    idle.runFor(Duration.ofMinutes(1));
+
+    assertThat(idle.getShard().replicas()).allMatch(idle.getShard()::isIntactIsrMember);
+    assertThat(idle.getReplica(erasedId).isStateCurrent()).isTrue();
+  }
+
   @Test
   void shouldNotGiveUpSpanThatUnnamedDeadReplicaHolds() throws IOException {
     cluster.writeBatches(1500);
@@ -227,6 +259,12 @@ class ScrubTest {
       TreeMap<Long, Long> values = new TreeMap<>();
       cluster.readOnce(cluster.waitForWritableLeader(), offset, values);
       assertThat(values).containsKey(offset);
+    }
+  }
+
+  private static void readAllBatches(TestCluster source, Replica replica) {
+    for (long offset = 0; offset < replica.getCommitOffset(); offset += 10) {
+      source.readOnce(replica, offset, new TreeMap<>());
     }
   }
 

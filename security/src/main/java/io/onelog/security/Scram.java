@@ -72,10 +72,21 @@ public final class Scram {
 
   /** Returns whether {@code password} matches {@code credential}. Blocks while it hashes. */
   public static boolean verifyPassword(ScramCredential credential, String password) {
+    return verifyStoredKey(credential, deriveStoredKey(credential, password));
+  }
+
+  /** Returns the key that {@code credential} has if {@code password} matches it. Blocks. */
+  static String deriveStoredKey(ScramCredential credential, String password) {
     Mechanism mechanism = credential.mechanism();
     byte[] salt = Base64.getDecoder().decode(credential.salt());
     byte[] saltedPassword = saltPassword(mechanism, password, salt, credential.iterationCount());
-    return verifyClientKey(credential, computeHmac(mechanism, saltedPassword, "Client Key"));
+    return createCredential(mechanism, salt, credential.iterationCount(), saltedPassword)
+        .storedKey();
+  }
+
+  /** Returns whether {@code credential} has {@code storedKey}, in constant time. It is fast. */
+  public static boolean verifyStoredKey(ScramCredential credential, String storedKey) {
+    return MessageDigest.isEqual(storedKey.getBytes(UTF_8), credential.storedKey().getBytes(UTF_8));
   }
 
   static boolean verifyClientKey(ScramCredential credential, byte[] clientKey) {

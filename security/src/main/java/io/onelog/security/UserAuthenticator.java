@@ -3,6 +3,7 @@ package io.onelog.security;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.access.ScramCredential;
@@ -10,6 +11,7 @@ import io.onelog.metadata.access.ScramCredential.Mechanism;
 import io.onelog.metadata.access.User;
 import io.onelog.security.AuthenticationResult.Accepted;
 import io.onelog.security.AuthenticationResult.Refused;
+import io.onelog.security.StoredKeyVerifier.Verdict;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
@@ -29,11 +31,6 @@ import org.jspecify.annotations.Nullable;
  * the wrong guesses of others.
  */
 public final class UserAuthenticator {
-  /** Beyond this, only a host without a pending hash gets one. */
-  static final int MAX_PENDING_HASHES = 64;
-
-  static final int MAX_PENDING_HOSTS = 1024;
-
   private static final int MAX_WAITERS_PER_HASH = 1024;
   private static final int SECRET_BYTES = 32;
   private static final int NONCE_BYTES = 24;
@@ -42,21 +39,36 @@ public final class UserAuthenticator {
   private final MetadataView view;
   private final Executor workers;
   private final RandomGenerator random;
+  private final @Nullable StoredKeyVerifier remoteVerifier;
   private final Map<String, AcceptedPassword> acceptedPasswords = new HashMap<>();
   private final Map<String, List<Consumer<AuthenticationResult>>> waitersByDigest = new HashMap<>();
-  private final Map<String, Integer> hashCountsByHost = new HashMap<>();
+  private final PasswordCheckQueue checks = new PasswordCheckQueue();
   private final byte[] secret = new byte[SECRET_BYTES];
+  private boolean isHashing;
 
   private record AcceptedPassword(long loginVersion, String digest) {}
+
+  /** Creates an authenticator whose {@code view} has the keys of the passwords. */
+  public UserAuthenticator(
+      EventLoop loop, MetadataView view, Executor workers, RandomGenerator random) {
+    this(loop, view, workers, random, null);
+  }
 
   /**
    * Creates the authenticator of {@code loop}.
    *
    * @param workers runs password hashes
    * @param random a cryptographically strong source that any thread may use
+   * @param remoteVerifier null unless the node has only the gateway role, and so has no keys from
+   *     cluster version 4 on
    */
   public UserAuthenticator(
-      EventLoop loop, MetadataView view, Executor workers, RandomGenerator random) {
+      EventLoop loop,
+      MetadataView view,
+      Executor workers,
+      RandomGenerator random,
+      @Nullable StoredKeyVerifier remoteVerifier) {
+    this.remoteVerifier = remoteVerifier;
     this.loop = loop;
     this.view = view;
     this.workers = workers;
@@ -110,18 +122,53 @@ public final class UserAuthenticator {
     List<Consumer<AuthenticationResult>> waiters = waitersByDigest.get(attempt.digest());
     if (waiters != null && waiters.size() < MAX_WAITERS_PER_HASH) {
       waiters.add(callback);
-    } else if (waiters != null || !canStartHash(host)) {
-      loop.execute(() -> callback.accept(Refused.UNAVAILABLE));
-    } else {
+    } else if (waiters == null && tryQueueCheck(name, password, host, attempt)) {
       waitersByDigest.put(attempt.digest(), new ArrayList<>(List.of(callback)));
-      hashCountsByHost.merge(host, 1, Integer::sum);
-      ScramCredential credential = selectPasswordCredential(name, user);
+      startNextHash();
+    } else {
+      loop.execute(() -> callback.accept(Refused.UNAVAILABLE));
+    }
+  }
+
+  private boolean tryQueueCheck(
+      String name, String password, String host, AcceptedPassword attempt) {
+    ScramCredential credential = selectPasswordCredential(name, findUser(name));
+    StoredKeyVerifier verifier = selectVerifier(credential);
+    return checks.tryAddCheck(
+        host,
+        name,
+        () ->
+            verifier.verifyKey(
+                name,
+                attempt.loginVersion(),
+                Scram.deriveStoredKey(credential, password),
+                verdict -> loop.execute(() -> finishHash(name, host, attempt, verdict))));
+  }
+
+  /** With one hash at a time, the loops that share the workers take turns too. */
+  private void startNextHash() {
+    Runnable check = isHashing ? null : checks.pollCheck();
+    if (check != null) {
+      isHashing = true;
       workers.execute(
           () -> {
-            boolean isValid = Scram.verifyPassword(credential, password);
-            loop.execute(() -> finishHash(name, host, attempt, isValid));
+            check.run();
+            loop.execute(
+                () -> {
+                  isHashing = false;
+                  startNextHash();
+                });
           });
     }
+  }
+
+  private StoredKeyVerifier selectVerifier(ScramCredential credential) {
+    return remoteVerifier != null
+            && view.getMetadata().getMembership().upgrade().isActive(ClusterVersion.V4)
+        ? remoteVerifier
+        : (_, _, storedKey, callback) ->
+            callback.accept(
+                Scram.verifyStoredKey(credential, storedKey) ? Verdict.VALID : Verdict.INVALID);
   }
 
   @Nullable User findUser(String name) {
@@ -173,18 +220,14 @@ public final class UserAuthenticator {
         : user.login().credentials().getFirst();
   }
 
-  private boolean canStartHash(String host) {
-    return hashCountsByHost.containsKey(host)
-        ? waitersByDigest.size() < MAX_PENDING_HASHES
-        : hashCountsByHost.size() < MAX_PENDING_HOSTS;
-  }
-
-  private void finishHash(String name, String host, AcceptedPassword attempt, boolean isValid) {
-    hashCountsByHost.compute(host, (_, count) -> count == 1 ? null : count - 1);
+  private void finishHash(String name, String host, AcceptedPassword attempt, Verdict verdict) {
+    checks.finishCheck(host, name);
     AuthenticationResult result =
-        isValid
-            ? createResult(name, attempt.loginVersion())
-            : createRefusal(name, attempt.loginVersion());
+        switch (verdict) {
+          case VALID -> createResult(name, attempt.loginVersion());
+          case INVALID -> createRefusal(name, attempt.loginVersion());
+          case UNKNOWN -> Refused.UNAVAILABLE;
+        };
     if (result instanceof Accepted) {
       acceptedPasswords.keySet().removeIf(known -> !hasUser(known));
       acceptedPasswords.put(name, attempt);

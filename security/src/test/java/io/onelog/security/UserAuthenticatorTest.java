@@ -63,8 +63,7 @@ class UserAuthenticatorTest {
     authenticator.authenticatePassword("u", PASSWORD + "x", HOST, results::add);
     authenticator.authenticatePassword("nobody", PASSWORD, HOST, results::add);
 
-    assertThat(hashTasks).hasSize(2);
-    finishHashes();
+    assertThat(finishHashes()).isEqualTo(2);
     assertThat(results).containsExactly(Refused.BAD_CREDENTIALS, Refused.BAD_CREDENTIALS);
   }
 
@@ -85,17 +84,17 @@ class UserAuthenticatorTest {
   void shouldBoundWaitingHashesAndStillAcceptKnownPassword() {
     authenticator.authenticatePassword("u", PASSWORD, HOST, _ -> {});
     finishHashes();
-    for (int i = 0; i <= UserAuthenticator.MAX_PENDING_HASHES; i++) {
+    for (int i = 0; i <= PasswordCheckQueue.MAX_PENDING_CHECKS; i++) {
       authenticator.authenticatePassword("u", "wrong" + i, HOST, results::add);
     }
     authenticator.authenticatePassword("u", PASSWORD, HOST, results::add);
     simulator.runFor(Duration.ofMillis(10));
 
-    assertThat(hashTasks).hasSize(UserAuthenticator.MAX_PENDING_HASHES);
     assertThat(results)
         .containsExactly(
             Refused.UNAVAILABLE,
             new Accepted(new Principal.AuthenticatedUser(fixture.getUser("u"))));
+    assertThat(finishHashes()).isEqualTo(PasswordCheckQueue.MAX_PENDING_CHECKS);
   }
 
   @Test
@@ -104,15 +103,14 @@ class UserAuthenticatorTest {
       authenticator.authenticatePassword("u", "wrong" + index, "other" + index % 100, _ -> {});
     }
     authenticator.authenticatePassword("u", PASSWORD, HOST, results::add);
-    assertThat(hashTasks).hasSize(101);
-    finishHashes();
+    assertThat(finishHashes()).isEqualTo(101);
 
     assertThat(results).singleElement().isInstanceOf(Accepted.class);
   }
 
   @Test
   void shouldBoundHostsWithWaitingHashes() {
-    for (int index = 0; index <= UserAuthenticator.MAX_PENDING_HOSTS; index++) {
+    for (int index = 0; index <= PasswordCheckQueue.MAX_PENDING_HOSTS; index++) {
       authenticator.authenticatePassword("u", "wrong" + index, "other" + index, results::add);
     }
     simulator.runFor(Duration.ofMillis(10));
@@ -122,8 +120,35 @@ class UserAuthenticatorTest {
 
   @Test
   void shouldAcceptFirstLoginDuringWrongPasswordsForOtherNames() {
-    for (int index = 0; index < UserAuthenticator.MAX_PENDING_HASHES; index++) {
+    for (int index = 0; index < PasswordCheckQueue.MAX_PENDING_CHECKS; index++) {
       authenticator.authenticatePassword("other" + index, "wrong", HOST, _ -> {});
+    }
+    authenticator.authenticatePassword("u", PASSWORD, HOST, results::add);
+    finishHashes();
+
+    assertThat(results).singleElement().isInstanceOf(Accepted.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"client, 1", "other, 1", "other, 1000"})
+  void shouldHashFirstLoginAheadOfFlood(String floodHost, int floodNameCount) {
+    for (int index = 0; index < 1000; index++) {
+      authenticator.authenticatePassword(
+          "name" + index % floodNameCount, "wrong" + index, floodHost, _ -> {});
+    }
+    authenticator.authenticatePassword("u", PASSWORD, HOST, results::add);
+
+    for (int count = 0; count < 3; count++) {
+      finishOneHash();
+    }
+
+    assertThat(results).singleElement().isInstanceOf(Accepted.class);
+  }
+
+  @Test
+  void shouldAcceptFirstLoginDuringWrongPasswordsForItsNameFromItsHost() {
+    for (int index = 0; index < PasswordCheckQueue.MAX_PENDING_CHECKS; index++) {
+      authenticator.authenticatePassword("u", "wrong" + index, HOST, _ -> {});
     }
     authenticator.authenticatePassword("u", PASSWORD, HOST, results::add);
     finishHashes();
@@ -239,10 +264,18 @@ class UserAuthenticatorTest {
     fixture.changeAccess(new AccessChange.UpdateUser(user, user.withLogin(login)));
   }
 
-  private void finishHashes() {
-    while (!hashTasks.isEmpty()) {
-      hashTasks.removeFirst().run();
+  /** Returns the number of hashes. */
+  private int finishHashes() {
+    int hashCount = 0;
+    for (; !hashTasks.isEmpty(); hashCount++) {
+      finishOneHash();
     }
+    simulator.runFor(Duration.ofMillis(10));
+    return hashCount;
+  }
+
+  private void finishOneHash() {
+    hashTasks.remove().run();
     simulator.runFor(Duration.ofMillis(10));
   }
 }

@@ -1,6 +1,9 @@
 package io.onelog.server;
 
+import static io.onelog.core.codec.ClusterVersion.V4;
+
 import io.onelog.core.codec.TypeId;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.loop.Cancellable;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.core.loop.LoopCalls;
@@ -10,6 +13,7 @@ import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.service.MetadataService;
 import io.onelog.server.WriteProgressReporter.Condition;
 import io.onelog.transport.Endpoint;
+import io.onelog.transport.GatewayMessage;
 import io.onelog.transport.Message;
 import io.onelog.transport.Messenger;
 import java.time.Duration;
@@ -43,7 +47,7 @@ public final class AccessEnforcer {
 
   /** Every loop of the sender has done what the request asked. */
   @TypeId(183)
-  public record Confirmation(long requestId) implements Message {}
+  public record Confirmation(long requestId) implements GatewayMessage {}
 
   /** A loop that applies users and rules. */
   private record Enforcer(EventLoop loop, Predicate<Request> handler) {}
@@ -55,16 +59,19 @@ public final class AccessEnforcer {
   private final GatewayLeaseMonitor leaseMonitor;
   private final List<Enforcer> enforcers = new ArrayList<>();
   private final Map<Long, Call> calls = new TreeMap<>();
+  private final VersionGate versionGate;
   private final boolean isGateway;
   private @Nullable WriteBarrier startBarrier;
 
   AccessEnforcer(
       EventLoop loop,
+      VersionGate versionGate,
       Messenger messenger,
       MetadataService service,
       Duration failureTimeout,
       boolean isGateway) {
     this.isGateway = isGateway;
+    this.versionGate = versionGate;
     this.loop = loop;
     this.messenger = messenger;
     this.service = service;
@@ -137,7 +144,10 @@ public final class AccessEnforcer {
   }
 
   private WriteBarrier createBarrier(Condition condition) {
-    return new WriteBarrier(messenger, metadata, loop.getRandom().nextLong(), condition);
+    long incarnation =
+        versionGate.isActive(V4) ? metadata.getMetadata().getIncarnation(metadata.getNodeId()) : 0;
+    return new WriteBarrier(
+        messenger, metadata, loop.getRandom().nextLong(), condition, incarnation);
   }
 
   /** Repeats until the publishes of this node's earlier processes have an outcome. */

@@ -6,6 +6,7 @@ import io.onelog.metadata.MetadataView;
 import io.onelog.mqtt.ClientAuthenticator;
 import io.onelog.security.Authorizer;
 import io.onelog.security.SecurityConfig;
+import io.onelog.security.StoredKeyVerifier;
 import io.onelog.security.device.JwtAuthenticator;
 import io.onelog.security.device.JwtConfig;
 import java.nio.file.Files;
@@ -25,7 +26,10 @@ final class ClientAuthenticators {
 
   /** Returns null if the MQTT listener does not authenticate. */
   static @Nullable ClientAuthenticator create(
-      Environment environment, SecurityConfig config, MetadataView view) {
+      Environment environment,
+      SecurityConfig config,
+      MetadataView view,
+      @Nullable StoredKeyVerifier verifier) {
     if (!config.authenticatesMqtt()) {
       return null;
     }
@@ -33,7 +37,7 @@ final class ClientAuthenticators {
     return new ClientAuthenticator(
         environment,
         new Authorizer(view),
-        UserAuthenticators.create(environment.loop(), view),
+        UserAuthenticators.create(environment.loop(), view, verifier),
         config.devices().passwordDigester(),
         jwt == null
             ? null

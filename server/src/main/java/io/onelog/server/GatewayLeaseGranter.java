@@ -9,6 +9,7 @@ import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.Replica;
 import io.onelog.replication.ReplicaManager;
 import io.onelog.transport.Endpoint;
+import io.onelog.transport.GatewayMessage;
 import io.onelog.transport.Message;
 import io.onelog.transport.Messenger;
 import java.time.Duration;
@@ -26,7 +27,7 @@ final class GatewayLeaseGranter {
 
   /** {@code sentAtNanos} is the gateway's monotonic time, from which the lease counts. */
   @TypeId(470)
-  public record Request(ShardId shardId, long sentAtNanos) implements Message {}
+  public record Request(ShardId shardId, long sentAtNanos) implements GatewayMessage {}
 
   /** Answers the {@link Request} with {@code sentAtNanos}. */
   @TypeId(471)

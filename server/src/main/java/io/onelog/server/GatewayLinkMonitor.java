@@ -7,7 +7,7 @@ import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
 import io.onelog.transport.Endpoint;
-import io.onelog.transport.Message;
+import io.onelog.transport.GatewayMessage;
 import io.onelog.transport.Messenger;
 import java.time.Duration;
 import java.util.List;
@@ -24,10 +24,10 @@ final class GatewayLinkMonitor {
 
   /** The controller's leader relays it, because the gateways may not reach each other. */
   @TypeId(474)
-  record Query(int originId, boolean isRelayed) implements Message {}
+  record Query(int originId, boolean isRelayed) implements GatewayMessage {}
 
   @TypeId(475)
-  record Report(int originId, boolean reachesAllLeaders) implements Message {}
+  record Report(int originId, boolean reachesAllLeaders) implements GatewayMessage {}
 
   private final Messenger messenger;
   private final MetadataClient client;

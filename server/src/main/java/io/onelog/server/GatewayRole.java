@@ -56,7 +56,8 @@ public final class GatewayRole implements DeviceRelease.Gateway {
     MutableMetadataView metadata =
         new MutableMetadataView(node.getMetadataService().getClient()::isUpToDate);
     node.forwardMetadata(environment.loop(), metadata::publish);
-    dispatcher = new WriteDispatcher(environment, modules.publish(), messenger, metadata);
+    dispatcher =
+        new WriteDispatcher(environment, modules.publish(), modules.relay(), messenger, metadata);
     gateway =
         new MqttGateway(
             environment,
@@ -65,7 +66,8 @@ public final class GatewayRole implements DeviceRelease.Gateway {
             metadata,
             dispatcher.getPublishClient(),
             new GatewaySessionClient(environment, modules.session(), messenger, metadata),
-            ClientAuthenticators.create(environment, security, metadata),
+            ClientAuthenticators.create(
+                environment, security, metadata, node.getRemoteKeyVerifier()),
             node.getClientHistory());
     lease =
         new GatewayLease(

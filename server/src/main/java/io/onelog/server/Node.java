@@ -12,6 +12,7 @@ import io.onelog.core.object.ObjectStore;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.MetadataView;
+import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.clock.ClockReport;
 import io.onelog.metadata.clock.ClockSynchronizer;
@@ -20,6 +21,8 @@ import io.onelog.metadata.service.MetadataService;
 import io.onelog.metadata.state.ControllerBackup;
 import io.onelog.mqtt.ClientHistory;
 import io.onelog.replication.ReplicaManager;
+import io.onelog.replication.SkippedOffsets;
+import io.onelog.security.StoredKeyVerifier;
 import io.onelog.server.admin.QueryClient;
 import io.onelog.server.admin.QueryServer;
 import io.onelog.server.admin.RetentionMonitor;
@@ -33,7 +36,9 @@ import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import io.onelog.transport.NetworkMessenger;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -62,6 +67,8 @@ public final class Node {
   private final DeviceRelease deviceRelease;
   private final StopLeaseHolder stopLeaseHolder;
   private final GatewayLinkMonitor linkMonitor;
+  private final @Nullable StoredKeyVerifier remoteKeyVerifier;
+  private @Nullable QueryClient queries;
 
   /**
    * Recovers the data directory, which blocks, then binds the listeners and starts the roles.
@@ -109,6 +116,7 @@ public final class Node {
     accessEnforcer =
         new AccessEnforcer(
             environment.loop(),
+            environment.getVersionGate(),
             messenger,
             metadata,
             config.modules().metadata().failureTimeout(),
@@ -125,14 +133,14 @@ public final class Node {
                 environment,
                 config.modules().tiering(),
                 objectStore,
-                metadata.getClient(),
-                metadata::findCurrentState,
+                messenger,
+                metadata,
                 requireNonNull(fileSystem)::createExecutor,
                 config.objectStore().isReadOnly());
     storage =
         config.hasRole(NodeRole.STORAGE)
             ? new StorageRole(
-                config,
+                this,
                 environment,
                 loopFactory,
                 requireNonNull(fileSystem),
@@ -141,6 +149,7 @@ public final class Node {
                 metadata)
             : null;
     readableView = createReadableView(environment.loop());
+    remoteKeyVerifier = startPasswordChecks();
     deviceRelease =
         new DeviceRelease(
             environment.loop(),
@@ -300,14 +309,24 @@ public final class Node {
             });
   }
 
-  /** Starts answering the HTTP API's queries, and returns the client that sends them. */
+  /**
+   * Starts answering the HTTP API's queries unless it has, and returns the client that sends them.
+   */
   public QueryClient startQueries() {
+    if (queries != null) {
+      return queries;
+    }
     StorageAccess access = storage == null ? null : storage.getAccess();
     RetentionMonitor retention = storage == null ? null : storage.getRetentionMonitor();
     new QueryServer(environment, metadata, clock, access, retention, config.dataDirectory())
         .register(messenger);
+    queries = new QueryClient(environment, messenger);
+    return queries;
+  }
 
-    return new QueryClient(environment, messenger);
+  /** As {@link RetentionMonitor#getSkippedOffsets}; empty without the storage role. */
+  public Map<ShardId, SkippedOffsets> getSkippedOffsets() {
+    return storage == null ? Map.of() : storage.getRetentionMonitor().getSkippedOffsets();
   }
 
   public TransactionClient getTransactionClient() {
@@ -324,6 +343,23 @@ public final class Node {
    */
   public MetadataView getAccessView() {
     return readableView;
+  }
+
+  /** Returns null if this node has the keys of the users' passwords. Thread-safe. */
+  public @Nullable StoredKeyVerifier getRemoteKeyVerifier() {
+    return remoteKeyVerifier;
+  }
+
+  /** Returns the nodes with a data directory. Those that are most likely to answer come first. */
+  public List<NodeInfo> listPrivilegedNodes() {
+    return metadata.getClient().getMetadata().getNodes().stream()
+        .filter(node -> !node.descriptor().isGatewayOnly())
+        .sorted(
+            Comparator.comparing(
+                    (NodeInfo node) ->
+                        !messenger.isConnected(node.id()) || messenger.isSilent(node.id()))
+                .thenComparing(node -> !node.alive()))
+        .toList();
   }
 
   public NodeConfig getConfig() {
@@ -344,6 +380,18 @@ public final class Node {
     ReadableView view = new ReadableView(loop, metadata.getClient());
     view.addLoopView(metadata.getSavedView());
     return view.getView();
+  }
+
+  /** Returns the client on a gateway. Any other node starts the server, and returns null. */
+  private @Nullable StoredKeyVerifier startPasswordChecks() {
+    if (hasDataDirectory()) {
+      new PasswordCheckServer(environment.loop(), messenger, readableView).start();
+      return null;
+    }
+    return new PasswordCheckClient(
+        environment.loop(),
+        messenger,
+        () -> listPrivilegedNodes().stream().map(NodeInfo::id).toList());
   }
 
   private boolean hasDataDirectory() {

@@ -73,6 +73,7 @@ record ShardLoop(
         retentionGuard);
     new WriteProgressReporter(
             messenger,
+            metadata,
             replication,
             new GatewayLeaseGranter(environment.loop(), messenger, metadata, replication))
         .start();

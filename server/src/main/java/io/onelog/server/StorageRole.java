@@ -13,6 +13,7 @@ import io.onelog.metadata.identity.DiskIdentity;
 import io.onelog.metadata.identity.IdentityManager;
 import io.onelog.metadata.load.ReplicaSample;
 import io.onelog.metadata.service.MetadataService;
+import io.onelog.replication.context.SharedReplicationState;
 import io.onelog.server.admin.LogProbe;
 import io.onelog.server.admin.RetentionMonitor;
 import io.onelog.server.admin.ShardLoopAccess;
@@ -22,6 +23,7 @@ import io.onelog.server.config.NodeConfig;
 import io.onelog.session.server.source.UnreadRecordGuard;
 import io.onelog.storage.log.SharedStore;
 import io.onelog.storage.log.WalMark;
+import io.onelog.stream.server.relay.WriteRelay;
 import io.onelog.tiering.TieringService;
 import io.onelog.tiering.keys.KeyIndexFiles;
 import io.onelog.transport.Endpoint;
@@ -59,7 +61,7 @@ final class StorageRole {
   private final RetentionMonitor retentionMonitor;
 
   StorageRole(
-      NodeConfig config,
+      Node node,
       Environment environment,
       LoopFactory loopFactory,
       FileSystem fileSystem,
@@ -67,6 +69,7 @@ final class StorageRole {
       NetworkMessenger messenger,
       MetadataService metadata)
       throws IOException {
+    NodeConfig config = node.getConfig();
     ModuleConfigs modules = config.modules();
     mainLoop = environment.loop();
     readableView = new ReadableView(mainLoop, metadata.getClient());
@@ -120,6 +123,7 @@ final class StorageRole {
       shardLoops.add(shardLoop);
       loopAccesses.add(shardLoop.startQueryAccess(modules.tiering().keys(), keyIndexFiles));
     }
+    startRelay(config, environment, messenger);
     access =
         new StorageAccess(
             mainLoop,
@@ -139,13 +143,28 @@ final class StorageRole {
             metadata.getClient(),
             getReadableView(),
             shardLoops.stream().map(ShardLoop::describeForKafka).toList(),
-            loopFactory.getWorkers());
+            loopFactory.getWorkers(),
+            new KafkaLocalNode(node, fileSystem, this::sampleReplicas));
     identity.addDivergenceListener(kafka::close);
     metadata.setReplicaSource(this::sampleReplicas);
     for (int number = 1; number <= config.kafkaThreadCount(); number++) {
       startKafkaLoop(config, environment, loopFactory.createKafkaLoop("kafka-" + number));
     }
     kafkaLoops.forEach(io -> metadata.watchLoop(io.loop()));
+  }
+
+  /** The relay runs on the main loop, which all of its frames cross anyway. */
+  private static void startRelay(NodeConfig config, Environment main, NetworkMessenger messenger) {
+    SharedReplicationState replication =
+        main.getShared(
+            SharedReplicationState.class,
+            () -> new SharedReplicationState(config.modules().replication()));
+    new WriteRelay(
+            main,
+            config.modules().relay(),
+            messenger.attachEndpoint(main, Endpoint.ofRelay(config.nodeId()).instance()),
+            replication.getRoundClock())
+        .start();
   }
 
   private void startKafkaLoop(NodeConfig config, Environment main, LoopFactory.IoLoop io) {
@@ -155,7 +174,7 @@ final class StorageRole {
             io.network(),
             config.kafka().bind(),
             config.security().authenticatesKafka()
-                ? view -> UserAuthenticators.create(io.loop(), view)
+                ? view -> UserAuthenticators.create(io.loop(), view, null)
                 : null);
     kafkaLoops.add(new KafkaLoop(io.loop(), hasBatchesUnderOlderAccess));
   }

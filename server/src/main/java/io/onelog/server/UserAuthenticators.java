@@ -2,10 +2,12 @@ package io.onelog.server;
 
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.MetadataView;
+import io.onelog.security.StoredKeyVerifier;
 import io.onelog.security.UserAuthenticator;
 import java.security.SecureRandom;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
 
 /** Gives authenticators the process's hashing thread and a strong random source. */
 public final class UserAuthenticators {
@@ -16,8 +18,13 @@ public final class UserAuthenticators {
 
   private UserAuthenticators() {}
 
-  /** Returns an authenticator for {@code loop}, to which {@code view} is confined. */
-  public static UserAuthenticator create(EventLoop loop, MetadataView view) {
-    return new UserAuthenticator(loop, view, HASHING_THREAD, new SecureRandom());
+  /**
+   * Returns an authenticator for {@code loop}, to which {@code view} is confined.
+   *
+   * @param verifier {@link Node#getRemoteKeyVerifier}
+   */
+  public static UserAuthenticator create(
+      EventLoop loop, MetadataView view, @Nullable StoredKeyVerifier verifier) {
+    return new UserAuthenticator(loop, view, HASHING_THREAD, new SecureRandom(), verifier);
   }
 }

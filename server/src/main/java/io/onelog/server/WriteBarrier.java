@@ -29,11 +29,19 @@ final class WriteBarrier {
   private final MetadataView view;
   private final long requestId;
   private final Condition condition;
+  private final long incarnation;
   private final NavigableSet<ShardId> sessionShardIds = new TreeSet<>();
   private final NavigableSet<ShardId> streamShardIds = new TreeSet<>();
   private final Map<ShardId, Progress> firstProgressByShardId = new HashMap<>();
 
-  WriteBarrier(Messenger messenger, MetadataView view, long requestId, Condition condition) {
+  /** Only leaders that know {@code incarnation} of this node report. */
+  WriteBarrier(
+      Messenger messenger,
+      MetadataView view,
+      long requestId,
+      Condition condition,
+      long incarnation) {
+    this.incarnation = incarnation;
     this.messenger = messenger;
     this.view = view;
     this.requestId = requestId;
@@ -85,7 +93,8 @@ final class WriteBarrier {
       }
     }
     shardIdsByLeader.forEach(
-        (leader, shardIds) -> messenger.send(leader, new Query(requestId, shardIds, condition)));
+        (leader, shardIds) ->
+            messenger.send(leader, new Query(requestId, shardIds, condition, incarnation)));
   }
 
   void handleReport(WriteProgressReporter.Report report) {

@@ -1,12 +1,17 @@
 package io.onelog.server;
 
+import static io.onelog.core.codec.ClusterVersion.V4;
+
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.Since;
 import io.onelog.core.codec.TypeId;
+import io.onelog.metadata.MetadataView;
 import io.onelog.replication.Replica;
 import io.onelog.replication.ReplicaManager;
 import io.onelog.session.server.shard.leader.SessionAdministration;
 import io.onelog.session.server.shard.leader.SessionShard;
 import io.onelog.transport.Endpoint;
+import io.onelog.transport.GatewayMessage;
 import io.onelog.transport.Message;
 import io.onelog.transport.Messenger;
 import java.util.ArrayList;
@@ -24,10 +29,16 @@ final class WriteProgressReporter {
     static final Condition NONE = new Condition(List.of(), false);
   }
 
-  /** Asks for the {@link Progress} of {@code shardIds}. */
+  /**
+   * Asks for the {@link Progress} of {@code shardIds}.
+   *
+   * @param incarnation the sender's. A leader that knows it refuses the batches of the sender's
+   *     earlier processes, which a relay may still hold.
+   */
   @TypeId(472)
-  public record Query(long requestId, List<ShardId> shardIds, Condition condition)
-      implements Message {}
+  public record Query(
+      long requestId, List<ShardId> shardIds, Condition condition, @Since(V4) long incarnation)
+      implements GatewayMessage {}
 
   /** The offsets of a ready leader. {@code endOffset} follows every record that it has accepted. */
   public record Progress(ShardId shardId, int leaderEpoch, long commitOffset, long endOffset) {}
@@ -37,12 +48,17 @@ final class WriteProgressReporter {
   public record Report(long requestId, List<Progress> shards) implements Message {}
 
   private final Messenger messenger;
+  private final MetadataView view;
   private final ReplicaManager replicas;
   private final GatewayLeaseGranter leaseGranter;
 
   WriteProgressReporter(
-      Messenger messenger, ReplicaManager replicas, GatewayLeaseGranter leaseGranter) {
+      Messenger messenger,
+      MetadataView view,
+      ReplicaManager replicas,
+      GatewayLeaseGranter leaseGranter) {
     this.messenger = messenger;
+    this.view = view;
     this.replicas = replicas;
     this.leaseGranter = leaseGranter;
   }
@@ -52,6 +68,9 @@ final class WriteProgressReporter {
   }
 
   private void handleQuery(Endpoint peer, Query query) {
+    if (view.getMetadata().getIncarnation(peer.nodeId()) < query.incarnation()) {
+      return;
+    }
     List<Progress> shards = new ArrayList<>();
     for (ShardId shardId : query.shardIds()) {
       Replica replica = replicas.getReplica(shardId);

@@ -104,6 +104,18 @@ public interface SessionHandle {
   List<String> getDueWillTopics();
 
   /**
+   * Returns whether the session shard knows {@code streamId}. A publish there must wait for that,
+   * or the next connection could put a later one into the catch-all stream.
+   */
+  boolean isStreamKnownToShard(int streamId);
+
+  /**
+   * Returns an id above every stream that earlier connections have published to. A publish to the
+   * catch-all stream must wait until the gateway knows those streams.
+   */
+  int getInheritedNextStreamId();
+
+  /**
    * Ends the connection after a DISCONNECT.
    *
    * @param publishWill false after a normal DISCONNECT, which discards the will

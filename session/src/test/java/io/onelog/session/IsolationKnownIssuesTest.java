@@ -1,6 +1,5 @@
 package io.onelog.session;
 
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
@@ -74,9 +73,10 @@ class IsolationKnownIssuesTest {
     long admittedBytes =
         devices.stream().filter(device -> device.session != null).count() * WILL_BYTES;
     assertThat(devices).anyMatch(device -> device.closeReason == CloseReason.MEMORY_LIMIT);
-    expectFailure(
-        "lagging-leaders-exceed-share",
-        () -> assertThat(admittedBytes).isLessThanOrEqualTo(SHARE_BYTES));
+    assertThat(devices)
+        .allMatch(
+            device -> device.session != null || device.closeReason == CloseReason.MEMORY_LIMIT);
+    assertThat(admittedBytes).isBetween(SHARE_BYTES * 3L / 4, (long) SHARE_BYTES);
   }
 
   private List<Device> startConnects(IntStream indexes) {

@@ -9,6 +9,7 @@ import io.onelog.session.testing.Device;
 import io.onelog.session.testing.InMemoryShard;
 import io.onelog.session.testing.SessionCluster;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,7 +31,7 @@ class OutageExpiryTest {
   @ParameterizedTest
   @CsvSource({"false, 0, 9", "false, 0, 11", "false, 3, 7", "true, 0, 7", "true, 0, 13"})
   void shouldCountExpiryFromRecovery(boolean hasNewLeader, int failoverCount, int offlineSeconds) {
-    disconnectDuringOutage();
+    disconnectDuringOutage(false);
     if (hasNewLeader) {
       cluster.failOver(shard, shard.getUncommittedCount());
     }
@@ -44,9 +45,43 @@ class OutageExpiryTest {
     assertThat(device.connect(1).session.sessionPresent()).isEqualTo(offlineSeconds < 10);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 9", "false, 11", "true, 9", "true, 11"})
+  void shouldCountExpiryFromStalledCommit(boolean hasNewLeader, int offlineSeconds) {
+    disconnectDuringOutage(true);
+    if (hasNewLeader) {
+      cluster.failOver(shard, 0);
+    }
+    endOutage();
+    cluster.runForSeconds(offlineSeconds);
+
+    assertThat(device.connect(1).session.sessionPresent()).isEqualTo(offlineSeconds < 10);
+  }
+
   @Test
-  void shouldResumeSessionForConnectThatAwaitsRecovery() {
-    disconnectDuringOutage();
+  void shouldExpireSessionWhileAnotherDisconnectStalls() {
+    Device other =
+        new Device(
+            cluster,
+            IntStream.range(0, 100)
+                .mapToObj(index -> "client" + index)
+                .filter(id -> cluster.getSessionShard(id).equals(shard))
+                .findFirst()
+                .orElseThrow());
+    other.expirySeconds = 10;
+    other.connect(0).disconnect();
+    cluster.runForSeconds(1);
+    disconnectDuringOutage(true);
+    endOutage();
+
+    assertThat(other.connect(1).session.sessionPresent()).isFalse();
+    assertSessionResumes(device);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldResumeSessionForConnectThatAwaitsRecovery(boolean isWritable) {
+    disconnectDuringOutage(isWritable);
     device.startConnect(1);
     cluster.runForSeconds(1);
     endOutage();
@@ -57,7 +92,7 @@ class OutageExpiryTest {
 
   @Test
   void shouldExpireSessionThatIsNotResumed() {
-    disconnectDuringOutage();
+    disconnectDuringOutage(false);
     endOutage();
     cluster.runForSeconds(11);
 
@@ -66,7 +101,7 @@ class OutageExpiryTest {
 
   @Test
   void shouldNotExtendExpiryOfNextDisconnect() {
-    disconnectDuringOutage();
+    disconnectDuringOutage(false);
     endOutage();
     device.connect(0).disconnect();
     cluster.runForSeconds(11);
@@ -117,7 +152,7 @@ class OutageExpiryTest {
   @CsvSource({"1, 0", "3, 0", "1, 7", "1, 13", "3, 13"})
   void shouldExcludeOutageFromExpiryDespiteCanceledConnects(int connectCount, int offlineSeconds) {
     reconnectWithDelayedWill();
-    disconnectDuringOutage();
+    disconnectDuringOutage(true);
     for (int count = 0; count < connectCount; count++) {
       abortConnectAfterTimeout();
     }
@@ -143,14 +178,14 @@ class OutageExpiryTest {
 
   /** The shard is available for 1 s of the session's 60 s before the outage. */
   @ParameterizedTest
-  @ValueSource(ints = {53, 65})
-  void shouldExcludeOutageBeforeAndBetweenCanceledConnects(int offlineSeconds) {
+  @CsvSource({"false, 53", "false, 65", "true, 53", "true, 65"})
+  void shouldExcludeOutageBeforeAndBetweenCanceledConnects(boolean isWritable, int offlineSeconds) {
     device.expirySeconds = 60;
     reconnectWithDelayedWill();
     device.dropConnection();
     cluster.runForSeconds(1);
     shard.setCommitsHeld(true);
-    shard.setWritable(false);
+    shard.setWritable(isWritable);
     for (int count = 0; count < 2; count++) {
       cluster.runForSeconds(10);
       abortConnectAfterTimeout();
@@ -403,9 +438,9 @@ class OutageExpiryTest {
     cluster.runForSeconds(outageSeconds);
   }
 
-  private void disconnectDuringOutage() {
+  private void disconnectDuringOutage(boolean isWritable) {
     shard.setCommitsHeld(true);
-    shard.setWritable(false);
+    shard.setWritable(isWritable);
     device.dropConnection();
     cluster.runForSeconds(20);
   }

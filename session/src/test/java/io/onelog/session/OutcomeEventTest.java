@@ -86,6 +86,29 @@ class OutcomeEventTest {
   }
 
   @Test
+  void shouldForwardEventsBeforeEarlierOnesAreConfirmed() {
+    events.setRepliesLost(true);
+    sendCommand("a", 1, NO_EXPIRY);
+    sendCommand("b", 1, NO_EXPIRY);
+    cluster.settle();
+
+    assertThat(events.formatOutcomes()).containsExactly("d1 a delivered", "d1 b delivered");
+  }
+
+  @Test
+  void shouldNotLetEventsOvertakeLostBatch() {
+    events.dropNextBatch();
+    sendCommand("a", 1, NO_EXPIRY);
+    sendCommand("b", 1, NO_EXPIRY);
+    sendCommand("c", 1, NO_EXPIRY);
+    cluster.runForSeconds(2);
+
+    assertThat(events.formatOutcomes())
+        .containsExactly("d1 a delivered", "d1 b delivered", "d1 c delivered");
+    assertThat(cluster.getCount("onelog.session.events.backlog")).isZero();
+  }
+
+  @Test
   void shouldReportEachQosOnceAndOnlyForCommands() {
     device.subscribe("other", 1);
     cluster.publish("other", 1, "");

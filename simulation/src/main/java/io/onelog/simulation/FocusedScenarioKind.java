@@ -21,6 +21,15 @@ record FocusedScenarioKind(
           createSeparated(3, FullWalScenario::new),
           createSeparated(3, DeposedLeaderScenario::new),
           createSeparated(3, IdleConnectionScenario::new),
+          createSeparated(3, StalledDisconnectScenario::new),
+          new FocusedScenarioKind(
+              _ -> StaleGatewayScenario.createShape(), StaleGatewayScenario::new),
+          createSeparated(6, StaleProducerScenario::new),
+          createSeparated(3, SplitAfterTransactionScenario::new),
+          createSeparated(3, ReferencedWillScenario::new),
+          createSeparated(3, TailSearchScenario::new),
+          createSeparated(6, WillAcrossSplitScenario::new),
+          new FocusedScenarioKind(_ -> ClusterShape.createFixedShape(), VoterFilesScenario::new),
           createSeparated(6, ReadIntentScenario::new),
           new FocusedScenarioKind(
               _ -> ClusterShape.createFixedShape(), DeletedCommandScenario::new),
@@ -34,6 +43,8 @@ record FocusedScenarioKind(
           new FocusedScenarioKind(ClusterShape::drawShape, LostTimelineScenario::new),
           new FocusedScenarioKind(ClusterShape::drawShape, SparkplugOrderScenario::new),
           new FocusedScenarioKind(ClusterShape::drawShape, GrowthScenario::new),
+          createSeparated(
+              TransactionCrashScenario.STORAGE_NODE_COUNT, TransactionCrashScenario::new),
           new FocusedScenarioKind(TransactionLossScenario::drawShape, TransactionLossScenario::new),
           new FocusedScenarioKind(ClusterShape::drawShape, TransactionScenario::new),
           new FocusedScenarioKind(

@@ -63,6 +63,7 @@ final class RandomScenario {
   }
 
   void run() {
+    cluster.issueCertificates();
     boolean needsUpgrade = Draws.drawChance(random, 20);
     if (needsUpgrade) {
       cluster.getNodes().forEach(node -> node.installBuild(UpgradePhase.PREVIOUS_VERSION));

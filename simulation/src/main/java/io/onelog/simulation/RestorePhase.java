@@ -65,6 +65,9 @@ final class RestorePhase {
     simulation.recover();
     source.getSimulator().runUntil(() -> copy != null, MAX_COPY_DELAY);
     RestoredCluster restored = requireNonNull(copy);
+    if (Draws.drawChance(random, 25)) {
+      restored.selection = RestorePlanner.Selection.LATEST;
+    }
     RestorePlanner.Report report = restored.prepareVoters(Draws.drawChance(random, 20));
     restored.startNodesWithFaults();
     for (TopicPartition partition : source.getShape().getPartitions()) {
@@ -74,6 +77,9 @@ final class RestorePhase {
       checkPositions(restored, partition);
     }
     simulation.getCoverage().increment("phase.restore");
+    if (report.plan().point().isCut()) {
+      simulation.getCoverage().increment("restore.cuts");
+    }
   }
 
   private void checkRecords(RestoredCluster restored, TopicPartition partition, long timeMillis) {

@@ -3,6 +3,7 @@ package io.onelog.simulation;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.HostPort;
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.metadata.NodeRole;
 import io.onelog.simulation.client.kafka.ScriptedKafkaClient;
 import io.onelog.simulation.client.mqtt.ScriptedDevice;
@@ -36,6 +37,7 @@ final class RestoredCluster {
   final SimulatedCluster cluster;
   final ScriptedKafkaClient kafka;
   final SimulatedObjectStore store;
+  RestorePlanner.Selection selection = RestorePlanner.Selection.CUT;
 
   /**
    * The nodes of {@code shape} are stopped and empty. The store has what that of {@code source} has
@@ -65,10 +67,12 @@ final class RestoredCluster {
     try {
       RestorePlanner.Report report =
           new RestorePlanner(source)
-              .planRestore(isRehearsal, SimulatedHost.toTrueTimeMillis(simulator.getNowNanos()));
+              .planRestore(
+                  isRehearsal, selection, SimulatedHost.toTrueTimeMillis(simulator.getNowNanos()));
       process
           .getFileSystem()
-          .replaceFile(RestorePlanFile.PATH, ByteBuffer.wrap(report.plan().encode()));
+          .replaceFile(
+              RestorePlanFile.PATH, ByteBuffer.wrap(report.plan().encode(ClusterVersion.NEWEST)));
       return report;
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);

@@ -4,6 +4,7 @@ import io.onelog.core.ShardId;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.server.Node;
 import io.onelog.simulation.check.Checker;
+import io.onelog.simulation.check.NodeQueries;
 import io.onelog.simulation.client.Client;
 import io.onelog.simulation.client.Workload;
 import io.onelog.simulation.cluster.ClusterShape;
@@ -40,6 +41,7 @@ public final class Simulation {
 
   private final Simulator simulator;
   private final Coverage coverage;
+  private final NodeQueries queries = new NodeQueries();
   private final History history;
   private final SimulatedCluster cluster;
   private final Workload workload;
@@ -55,7 +57,7 @@ public final class Simulation {
     cluster = new SimulatedCluster(simulator, shape, history, coverage);
     workload = new Workload(simulator, cluster, history, coverage);
     faults = new FaultInjector(simulator, cluster, workload, coverage);
-    checkers = Checker.createAll(history, cluster, coverage);
+    checkers = Checker.createAll(history, cluster, queries, coverage);
     checkers.forEach(checker -> history.addListener(checker::onEvent));
     faults.repairAllFaults();
   }
@@ -66,6 +68,10 @@ public final class Simulation {
 
   public Coverage getCoverage() {
     return coverage;
+  }
+
+  NodeQueries getQueries() {
+    return queries;
   }
 
   public History getHistory() {
@@ -200,10 +206,16 @@ public final class Simulation {
   /** A backlog may take any time to drain, so the timeout restarts whenever the problem changes. */
   void waitWhileProgressing(String checker, Supplier<@Nullable String> problem) {
     long deadlineNanos = simulator.getNowNanos() + DRAIN_TIMEOUT.toNanos();
-    for (String current = problem.get(); current != null; current = problem.get()) {
-      checkDeadline(checker, current, deadlineNanos);
-      String awaited = current;
-      waitUntilResolved(checker, () -> awaited.equals(problem.get()) ? awaited : null);
+    long stallDeadlineNanos = simulator.getNowNanos() + RECOVERY_TIMEOUT.toNanos();
+    // A checker may raise its target at each call, so the first null ends the wait.
+    for (String current = problem.get(); current != null; ) {
+      checkDeadline(checker, current, Math.min(deadlineNanos, stallDeadlineNanos));
+      simulator.runFor(POLL_INTERVAL);
+      String previous = current;
+      current = problem.get();
+      if (!previous.equals(current)) {
+        stallDeadlineNanos = simulator.getNowNanos() + RECOVERY_TIMEOUT.toNanos();
+      }
     }
   }
 
@@ -224,7 +236,7 @@ public final class Simulation {
             .toList();
     for (SimulatedNode node : cluster.getNodes()) {
       Node running = node.getNode();
-      if (running != null && !destroyedIds.isEmpty()) {
+      if (running != null && !destroyedIds.isEmpty() && node.equals(cluster.followRedirect(node))) {
         MetadataClient client = running.getMetadataService().getClient();
         node.getProcess().execute(() -> client.stopWaitingFor(destroyedIds));
       }

@@ -1,8 +1,10 @@
 package io.onelog.simulation;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.ShardId;
+import io.onelog.metadata.Command;
 import io.onelog.metadata.NodeRole;
 import io.onelog.replication.ReadListener;
 import io.onelog.replication.Replica;
@@ -10,13 +12,16 @@ import io.onelog.simulation.client.kafka.ScriptedTransactions;
 import io.onelog.simulation.cluster.ClusterShape;
 import io.onelog.simulation.cluster.Draws;
 import io.onelog.simulation.cluster.SimulatedNode;
+import io.onelog.simulation.fault.Fault;
 import io.onelog.storage.Entry;
 import io.onelog.storage.IoClass;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import org.apache.kafka.common.TopicPartition;
 
@@ -35,6 +40,9 @@ final class TransactionLossScenario extends FocusedScenario {
     SortedMap<String, String> tuning = new TreeMap<>(shape.tuning());
     tuning.put(
         "stream.shards.max_aborted_transaction_count", Draws.drawValue(random, 0, 1_024) + "");
+    // Each chunk that bypasses the write-ahead log would become a segment, and so end a read.
+    tuning.put("replication.limits.bulk_write_bytes", "16KiB");
+    tuning.put("storage.segment_bytes", "32KiB");
     return new ClusterShape(shape.nodeRoles(), 1, 1, 0, tuning);
   }
 
@@ -56,7 +64,11 @@ final class TransactionLossScenario extends FocusedScenario {
       committedValues.addAll(isCommit ? values : List.of());
     }
     // Each transaction has two records and a marker, each in its own entry.
-    long damagedOffset = random.nextInt(3 * (transactions.size() - 1));
+    // Half of the seeds lose an abort marker, which is the last entry of an even transaction.
+    long damagedOffset =
+        random.nextBoolean()
+            ? 6L * random.nextInt(transactions.size() / 2) + 2
+            : random.nextInt(3 * (transactions.size() - 1));
     List<String> damagedValues =
         transactions.get(transactionIndexesByFirstOffset.floorEntry(damagedOffset).getValue());
     forceCheckpoint("filler");
@@ -81,14 +93,43 @@ final class TransactionLossScenario extends FocusedScenario {
     simulator.runFor(SETTLE_DURATION);
     simulation.recover();
 
-    List<String> values = producer.readCommittedValues(kafka.readStartOffset(partition.topic()));
-    require(
-        committedValues.containsAll(values),
-        "aborted read after the loss of offset=" + damagedOffset);
-    committedValues.removeAll(damagedValues);
-    require(
-        values.containsAll(committedValues),
-        "lost commit after the loss of offset=" + damagedOffset);
+    Runnable check =
+        () -> {
+          List<String> values =
+              producer.readCommittedValues(kafka.readStartOffset(partition.topic()));
+          require(
+              committedValues.containsAll(values),
+              "aborted read after the loss of offset=" + damagedOffset);
+          require(
+              committedValues.stream()
+                  .allMatch(value -> values.contains(value) || damagedValues.contains(value)),
+              "lost commit after the loss of offset=" + damagedOffset);
+        };
+    check.run();
+    // On a repaired replica, every read ends at the damaged bytes. Only a rebuilt one has the
+    // placeholder between its neighbors. Its source gets the placeholder by a repair.
+    SimulatedNode rebuilt = faults.getDataLossTarget();
+    int firstLeaderId = cluster.getMetadata().getLeaderId(shardId);
+    executeCommand(new Command.SetBalancing(false));
+    electLeader(shardId, id -> id != firstLeaderId && id != rebuilt.getId());
+    check.run();
+    faults.injectFault(Fault.ERASED_DISK, rebuilt);
+    faults.runNode(rebuilt);
+    simulation.recover();
+    forceCheckpoint("second-filler");
+    electLeader(shardId, id -> id == rebuilt.getId());
+    check.run();
+  }
+
+  private void electLeader(ShardId shardId, IntPredicate isEligible) {
+    List<Integer> replicas =
+        requireNonNull(cluster.getMetadata().getShard(shardId)).replicas().stream()
+            .sorted(Comparator.comparing(id -> !isEligible.test(id)))
+            .toList();
+    executeCommand(new Command.MoveShard(shardId, replicas));
+    waitUntil(
+        () -> cluster.getMetadata().getLeaderId(shardId) == replicas.getFirst(),
+        () -> "node " + replicas.getFirst() + " does not lead shard " + shardId);
   }
 
   private record BatchCopier(List<String> target) implements ReadListener {

@@ -72,15 +72,10 @@ final class UnreadableSpanScenario extends FocusedScenario {
                         requireNonNull(node.getReplica(shardId)).listUnreadableSpans().isEmpty()),
         () -> "a span is still reported");
 
-    // Until the followers read the span, only the accepting leader holds its replacement.
-    SimulatedNode follower =
-        Draws.drawElement(
-            random,
-            cluster.getNodes(NodeRole.STORAGE).stream()
-                .filter(node -> !leader.equals(node.getReplica(shardId)))
-                .toList());
-    stopNodes(List.of(follower));
-    follower.getHost().getDisk().erase();
+    // Once no span is reported, every replica has the replacement.
+    SimulatedNode erased = Draws.drawElement(random, cluster.getNodes(NodeRole.STORAGE));
+    stopNodes(List.of(erased));
+    erased.getHost().getDisk().erase();
     simulation.recover();
     waitForValues(partition, values);
   }

@@ -101,7 +101,8 @@ final class UpgradePhase {
   }
 
   private void requestFinalization() {
-    drawNode()
+    cluster
+        .followRedirect(drawNode())
         .submitCommand(new Command.FinalizeUpgrade(ClusterVersion.NEWEST.getNumber()), _ -> {});
   }
 

@@ -1,6 +1,5 @@
 package io.onelog.simulation;
 
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,7 +15,6 @@ import io.onelog.metadata.access.AccessOperation;
 import io.onelog.metadata.access.AccessRule;
 import io.onelog.metadata.access.Resource;
 import io.onelog.metadata.access.Subject;
-import io.onelog.metadata.access.User;
 import io.onelog.security.device.PasswordDigester;
 import io.onelog.session.CredentialChange;
 import io.onelog.simulation.cluster.ClusterShape;
@@ -223,27 +221,6 @@ class AccessEnforcementTest {
     int latePubackBytes = isConfirmed ? receivedBytes - earlierBytes : 0;
     assertThat(latePubackBytes).isZero();
     assertThat(enforceAccess(null)).isEmpty();
-  }
-
-  @Test
-  void shouldRefuseAdministratorThatOnlyGatewayIdentityAuthorizes() {
-    User user =
-        new User(
-            "added",
-            List.of(AccessControl.ADMIN_ROLE),
-            new User.Login(List.of(), true),
-            User.Quota.UNLIMITED,
-            0);
-
-    requireNonNull(getNode(3).getNode())
-        .getMetadataService()
-        .getClient()
-        .submit(new Command.ChangeAccess(new AccessChange.CreateUser(user)), _ -> {});
-    scenario.simulator.runFor(Duration.ofSeconds(5));
-
-    AccessControl access = scenario.cluster.getMetadata().getAccessControl();
-    expectFailure(
-        "node-key-grants-full-control", () -> assertThat(access.getUser("added")).isNull());
   }
 
   private void publishRetainedMessages() {

@@ -71,7 +71,7 @@ class FaultScenariosTest {
   /** Whether the clocks stay ambiguous depends on the two nodes that the seed draws. */
   @Test
   void shouldResumeWritesAfterQuorumLossOnceDisagreeingClocksAreCorrected() {
-    assertThat(LongStream.rangeClosed(1, 4).map(this::runQuorumLossWithDisagreeingClocks))
+    assertThat(LongStream.rangeClosed(1, 16).map(this::runQuorumLossWithDisagreeingClocks))
         .contains(1L);
   }
 

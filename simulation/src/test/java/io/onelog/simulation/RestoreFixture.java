@@ -69,9 +69,11 @@ abstract class RestoreFixture extends TieringFixture {
       RestorePlanner.Report report =
           new RestorePlanner(
                   new BlockingMapStore(requireNonNull(source.getObjectStore()).getObjects()))
-              .planRestore(true, timeMillis);
+              .planRestore(true, RestorePlanner.Selection.CUT, timeMillis);
       return report.shardsWithoutBackup().isEmpty()
-          && report.plan().point().timeMillis() > timeMillis;
+          && report.plan().point().isCut()
+          && report.plan().point().timeMillis() > timeMillis
+          && report.latestTimeMillis() > timeMillis;
     } catch (IOException _) {
       // The controller has yet to write its first backup.
       return false;
@@ -123,10 +125,12 @@ abstract class RestoreFixture extends TieringFixture {
   }
 
   /**
-   * Replaces the objects of {@code restored} under {@code keyPrefix} by those of {@code objects}.
+   * Replaces the objects of {@code restored} under {@code keyPrefix} by those of {@code objects},
+   * and selects the latest backups.
    */
   static void replaceObjects(
       RestoredCluster restored, String keyPrefix, NavigableMap<String, byte[]> objects) {
+    restored.selection = RestorePlanner.Selection.LATEST;
     restored.store.getObjects().subMap(keyPrefix, keyPrefix + "~").clear();
     restored.store.getObjects().putAll(objects.subMap(keyPrefix, keyPrefix + "~"));
   }

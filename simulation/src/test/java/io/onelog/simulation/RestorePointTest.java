@@ -33,7 +33,9 @@ class RestorePointTest extends TieringFixture {
       scenario.simulator.runFor(Duration.ofMillis(1_980));
       long nowMillis = SimulatedHost.toTrueTimeMillis(scenario.simulator.getNowNanos());
       RestorePlanner.Report report =
-          new RestorePlanner(new BlockingMapStore(store.getObjects())).planRestore(true, nowMillis);
+          new RestorePlanner(new BlockingMapStore(store.getObjects()))
+              .planRestore(true, RestorePlanner.Selection.CUT, nowMillis);
+      assertThat(report.plan().point().isCut()).isTrue();
       assertThat(report.shardsWithoutBackup()).isEmpty();
       long ageMillis = nowMillis - report.plan().point().timeMillis();
       maxAgeMillis = Math.max(maxAgeMillis, ageMillis);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.CommittedOffset;
@@ -158,7 +159,8 @@ class RestoreTest extends RestoreFixture {
   void shouldStopWritesAndDeletionsOfFencedCluster() throws IOException {
     createEvictedTopic();
 
-    new RestorePlanner(new BlockingMapStore(store.getObjects())).planRestore(false, 0);
+    new RestorePlanner(new BlockingMapStore(store.getObjects()))
+        .planRestore(false, RestorePlanner.Selection.CUT, 0);
     scenario.simulator.runFor(BACKUP_DELAY);
     Map<String, byte[]> expectedObjects = Map.copyOf(store.getObjects());
     appendRecords();
@@ -361,7 +363,9 @@ class RestoreTest extends RestoreFixture {
     restored
         .store
         .getObjects()
-        .put(BackupKeys.formatControllerKey(99, 0, 0, 0, 0), new byte[] {1, 2, 3});
+        .put(
+            BackupKeys.CONTROLLER_PREFIX + BackupKeys.formatSnapshotName(99, 0, 0, 0, 0),
+            new byte[] {1, 2, 3});
 
     restoreCluster(restored);
 
@@ -375,16 +379,20 @@ class RestoreTest extends RestoreFixture {
     NavigableMap<String, byte[]> objects = backUpAndCopyObjects();
     byte[] expected =
         new RestorePlanner(new BlockingMapStore(new TreeMap<>(objects)))
-            .planRestore(false, 0)
+            .planRestore(false, RestorePlanner.Selection.CUT, 0)
             .plan()
-            .encode();
+            .encode(ClusterVersion.NEWEST);
 
     for (int seed = 0; seed < 50; seed++) {
       BlockingMapStore target = new BlockingMapStore(new TreeMap<>(objects));
       RestorePlanner planner =
           new RestorePlanner(new FaultyStore(target, new SplittableRandom(seed)));
 
-      assertThat(planner.planRestore(false, 0).plan().encode())
+      assertThat(
+              planner
+                  .planRestore(false, RestorePlanner.Selection.CUT, 0)
+                  .plan()
+                  .encode(ClusterVersion.NEWEST))
           .as("seed %d", seed)
           .isEqualTo(expected);
       assertThat(target.objects()).hasSize(objects.size() + 1);

@@ -12,6 +12,7 @@ import io.onelog.session.CredentialChange;
 import io.onelog.session.CredentialOutcome;
 import io.onelog.simulation.client.mqtt.ScriptedDevice;
 import io.onelog.simulation.cluster.ClusterShape;
+import io.onelog.simulation.cluster.SimulatedCluster;
 import io.onelog.simulation.cluster.SimulatedNode;
 import io.onelog.tiering.layout.BackupKeys;
 import java.util.ArrayList;
@@ -103,16 +104,7 @@ class SessionRestoreTest extends RestoreFixture {
     List<String> keys = IntStream.range(0, 12).mapToObj(number -> "meter" + number).toList();
     keys.forEach(key -> dispatcher.publish("$streams/" + TOPIC + "/" + key, key, true));
     NavigableMap<String, byte[]> earlierObjects = backUpAndCopyObjects();
-    cluster
-        .getNodes()
-        .getFirst()
-        .submitCommand(new Command.AddShards(TOPIC, 2, false, List.of()), _ -> {});
-    runUntil(
-        () ->
-            requireNonNull(cluster.getMetadata().getStreamByName(TOPIC))
-                    .getRouting()
-                    .getSettledShardCount()
-                == 2);
+    splitTopic(cluster);
     waitForBackups();
     RestoredCluster restored = new RestoredCluster(cluster);
     replaceObjects(
@@ -130,6 +122,38 @@ class SessionRestoreTest extends RestoreFixture {
     restored.simulator.runFor(BACKUP_DELAY);
 
     assertThat(reader.getPayloads()).containsExactlyInAnyOrderElementsOf(keys);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 100})
+  void shouldResumeSessionWithMessagesInShardThatRestoredControllerLacks(int messageCount) {
+    createTopic(Map.of());
+    ScriptedDevice meter = connectDevice("meter");
+    meter.subscribe("$streams/" + TOPIC + "/#");
+    meter.disconnect(false);
+    NavigableMap<String, byte[]> earlierObjects = backUpAndCopyObjects();
+    splitTopic(cluster);
+    ScriptedDevice dispatcher = connectDevice("dispatcher");
+    IntStream.range(0, messageCount)
+        .forEach(number -> dispatcher.publish("$streams/" + TOPIC + "/key" + number, "old", false));
+    waitForBackups();
+    RestoredCluster restored = new RestoredCluster(cluster);
+    replaceObjects(restored, BackupKeys.CONTROLLER_PREFIX, earlierObjects);
+    restoreCluster(restored);
+    int restoredCount = restored.kafka.readAllValues(PARTITION, 0).size();
+    assertThat(restoredCount).isLessThan(messageCount);
+
+    ScriptedDevice publisher = connectDevice(restored, "publisher");
+    publisher.publish(ORDERS, "new", false);
+    ScriptedDevice resumed = connectDevice(restored, "meter");
+
+    restored.simulator.runUntil(() -> resumed.getPayloads().contains("new"), TIMEOUT);
+    assertThat(resumed.getPayloads()).hasSize(restoredCount + 1);
+    splitTopic(restored.cluster);
+    IntStream.range(0, 8)
+        .forEach(
+            number -> publisher.publish("$streams/" + TOPIC + "/key" + number, "later", false));
+    restored.simulator.runUntil(() -> resumed.getPayloads().size() == restoredCount + 9, TIMEOUT);
   }
 
   @Test
@@ -161,6 +185,22 @@ class SessionRestoreTest extends RestoreFixture {
                   .connect(clientId, false, null))
           .isGreaterThanOrEqualTo(0x80);
     }
+  }
+
+  private static void splitTopic(SimulatedCluster target) {
+    target
+        .getNodes()
+        .getFirst()
+        .submitCommand(new Command.AddShards(TOPIC, 2, false, List.of()), _ -> {});
+    target
+        .getSimulator()
+        .runUntil(
+            () ->
+                requireNonNull(target.getMetadata().getStreamByName(TOPIC))
+                        .getRouting()
+                        .getSettledShardCount()
+                    == 2,
+            TIMEOUT);
   }
 
   private RestoredCluster restoreWithOlderPart(

@@ -76,7 +76,7 @@ class SettingExtremesTest {
       segment.bytes 1048576 MAX
       segment.ms 1 MAX
       file.delete.delay.ms MAX
-      max.message.bytes 128 2097152
+      max.message.bytes 128 15728640
       compression.type uncompressed zstd
       message.timestamp.type LogAppendTime
       replicas.pinned true
@@ -165,7 +165,7 @@ class SettingExtremesTest {
   }
 
   private static String readDocument(String fileName) throws IOException {
-    return Files.readString(Path.of("..", "docs", fileName));
+    return Files.readString(Path.of("..", "docs", "reference", fileName));
   }
 
   private static List<String> listQuotedKeys(String markdown) {

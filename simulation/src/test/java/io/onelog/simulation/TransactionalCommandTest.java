@@ -2,6 +2,7 @@ package io.onelog.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.onelog.metadata.NodeRole;
 import io.onelog.simulation.client.kafka.ScriptedKafkaClient;
 import io.onelog.simulation.client.kafka.ScriptedTransactions;
 import io.onelog.simulation.client.mqtt.ScriptedDevice;
@@ -115,6 +116,61 @@ class TransactionalCommandTest {
 
     assertThat(billing.readCommittedValues(0)).containsExactly("first", "second");
     assertThat(child.readCommittedValues(childOffset)).containsExactly("third");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void shouldReportOtherOutcomesWhileTransactionIsOpen(boolean isCommit) {
+    ScriptedDevice monitor = subscribeToOutcomes();
+    ScriptedDevice leaving = subscribeDevice("a", "orders/a");
+    subscribeDevice("b", "orders/b");
+    producer.appendRecord("a", "transactional");
+    producer.appendRecord("nobody", "transactional");
+    scenario.simulator.runFor(COMMAND_DEADLINE);
+    leaving.disconnect(true);
+    scenario.simulator.runFor(Duration.ofSeconds(3));
+    appendCommand("b", "unrelated");
+
+    assertThat(scenario.collectPayloads(monitor)).singleElement().asString().contains("delivered");
+    scenario
+        .cluster
+        .getNodes(NodeRole.STORAGE)
+        .forEach(
+            node -> {
+              node.getHost().losePower();
+              scenario.simulation.recover();
+            });
+    producer.endTransaction(isCommit);
+
+    List<String> outcomes = scenario.collectPayloads(monitor);
+    assertThat(outcomes).hasSize(isCommit ? 3 : 1);
+    assertThat(outcomes)
+        .filteredOn(outcome -> outcome.contains("session_ended"))
+        .hasSize(isCommit ? 1 : 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"connected", "offline", "shared"})
+  void shouldReportNoOutcomeForUndecidedRecordOfDeletedStream(String subscriber) {
+    ScriptedDevice monitor = subscribeToOutcomes();
+    ScriptedDevice device =
+        subscribeDevice("a", subscriber.equals("shared") ? "$share/workers/orders/a" : "orders/a");
+    if (subscriber.equals("offline")) {
+      device.disconnect(false);
+    }
+    producer.appendRecord("a", "undecided");
+    scenario.simulator.runFor(Duration.ofSeconds(1));
+
+    scenario.kafka.deleteTopic(TOPIC);
+    scenario.simulator.runFor(Duration.ofSeconds(10));
+
+    assertThat(scenario.collectPayloads(monitor)).singleElement().asString().contains("gap");
+  }
+
+  private ScriptedDevice subscribeToOutcomes() {
+    scenario.kafka.changeSetting(TOPIC, "events", "on");
+    scenario.simulator.runFor(Duration.ofSeconds(3));
+    return subscribeDevice("monitor", "$onelog/deliveries/+");
   }
 
   private void writeAbortedAndCommitted(String key) {

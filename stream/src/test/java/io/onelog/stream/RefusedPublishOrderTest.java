@@ -13,6 +13,7 @@ import io.onelog.stream.protocol.ConnectionEpochs;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -79,6 +80,28 @@ class RefusedPublishOrderTest {
 
     assertThat(outcomes).containsExactly(FENCED, OWNERSHIP_EXPIRED, COMMITTED);
     assertThat(cluster.readValues()).containsExactly("first", "second");
+  }
+
+  @Test
+  void shouldRefuseOvertakenBatchThatPredatesKnownRefusal() {
+    StreamCluster.Connection ended = createConnection(FIRST_GATEWAY, 1);
+    StreamCluster.Connection healthy = createConnection(FIRST_GATEWAY, 2);
+    String largeValue = "x".repeat(StreamCluster.PUBLISH_CONFIG.frameBytes());
+    healthy.publish("first", NO_PACKET_ID);
+    List<PublishOutcome> outcomes = new ArrayList<>();
+
+    cluster.delayedValue = "overtaken";
+    ended.submitPublish("fenced", 1, outcomes::add);
+    healthy.submitPublish(largeValue, NO_PACKET_ID, outcomes::add);
+    ended.submitPublish("overtaken", NO_PACKET_ID, outcomes::add);
+    cluster.waitUntil(() -> outcomes.size() == 2);
+    cluster.delayedRequests.getFirst().run();
+    cluster.simulator.runFor(Duration.ofMillis(100));
+    cluster.delayedValue = null;
+    cluster.waitUntil(() -> outcomes.size() == 3);
+
+    assertThat(outcomes).containsExactly(FENCED, COMMITTED, OWNERSHIP_EXPIRED);
+    assertThat(cluster.readValues()).containsExactly("first", largeValue);
   }
 
   private void collectFences() {

@@ -1,5 +1,6 @@
 package io.onelog.stream;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -26,6 +27,7 @@ import io.onelog.stream.client.PublishOutcome;
 import io.onelog.stream.mapping.MessageProperties;
 import io.onelog.stream.mapping.MqttMessage;
 import io.onelog.stream.mapping.Publication;
+import io.onelog.stream.protocol.WriteRequest;
 import io.onelog.stream.protocol.WriteResponse;
 import io.onelog.stream.server.StreamService;
 import io.onelog.stream.server.StreamServiceConfig;
@@ -46,6 +48,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Three storage nodes and two gateways, on the real controller, replication and storage, with small
@@ -71,6 +74,12 @@ final class StreamCluster {
 
   /** Each sends one dropped {@link WriteResponse}. */
   final List<Runnable> droppedResponses = new ArrayList<>();
+
+  /** A {@link WriteRequest} that contains this text waits in {@link #delayedRequests}. */
+  @Nullable String delayedValue;
+
+  /** Each sends one request, as a relay does that was frozen. */
+  final List<Runnable> delayedRequests = new ArrayList<>();
 
   /** The answers, if any, to each {@link RetentionGuard#findReferencedEndOffset}. */
   List<Long> referencedEndOffsets = List.of(0L);
@@ -148,6 +157,19 @@ final class StreamCluster {
             getClass().getClassLoader(),
             new Class<?>[] {Messenger.class},
             (_, method, arguments) -> {
+              if (method.getName().equals("send")
+                  && arguments[arguments.length - 1] instanceof WriteRequest request
+                  && delayedValue != null
+                  && ISO_8859_1
+                      .decode(request.shardBatches().duplicate())
+                      .toString()
+                      .contains(delayedValue)) {
+                ByteBuffer batches = request.shardBatches();
+                ByteBuffer copy = ByteBuffer.allocate(batches.remaining()).put(batches).flip();
+                delayedRequests.add(
+                    () -> messenger.send((Endpoint) arguments[0], new WriteRequest(copy, 0)));
+                return null;
+              }
               if (!method.getName().equals("send")
                   || !droppedMessageType.isInstance(arguments[arguments.length - 1])) {
                 return method.invoke(messenger, arguments);
@@ -167,7 +189,10 @@ final class StreamCluster {
     clients.put(
         gatewayId,
         PublishClient.create(
-            node.getEnvironment(), gatewayConfig, node.messenger(), node.getClient()));
+            node.getEnvironment(),
+            gatewayConfig,
+            wrapMessenger(node.messenger()),
+            node.getClient()));
     metadata.waitUntilReady();
   }
 

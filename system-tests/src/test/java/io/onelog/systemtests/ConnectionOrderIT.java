@@ -32,7 +32,10 @@ class ConnectionOrderIT {
   private static final Duration MIN_PAUSE = Duration.ofMillis(700);
   private static final int READ_TIMEOUT_MS = 20_000;
 
-  /** A connection that does not await CONNACK has no order within this time (docs/mqtt.md). */
+  /**
+   * A connection that does not await CONNACK has no order within this time
+   * (docs/reference/mqtt.md).
+   */
   private static final Duration UNORDERED_WINDOW = Duration.ofMillis(300);
 
   @RegisterExtension static final LocalCluster CLUSTER = new LocalCluster(1);

@@ -5,6 +5,7 @@ import io.onelog.core.codec.WireWriter;
 import io.onelog.core.net.Connection;
 import io.onelog.core.net.ConnectionHandler;
 import io.onelog.core.net.InputState;
+import io.onelog.core.net.PeerIdentity;
 import io.onelog.core.net.ReceiveBuffer;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -38,6 +39,7 @@ final class SimulatedConnection implements Connection {
   private final ReceiveBuffer receiveBuffer = new ReceiveBuffer();
   private SimulatedConnection peer = this;
   private @Nullable ConnectionHandler handler;
+  private @Nullable PeerIdentity peerIdentity;
   private int unreadByPeerBytes;
   private long receivedByteCount;
   private long lastInputNanos;
@@ -62,6 +64,20 @@ final class SimulatedConnection implements Connection {
   static void pair(SimulatedConnection first, SimulatedConnection second) {
     first.peer = second;
     second.peer = first;
+  }
+
+  void setPeerIdentity(PeerIdentity identity) {
+    peerIdentity = identity;
+  }
+
+  @Override
+  public @Nullable PeerIdentity getPeerIdentity() {
+    return peerIdentity;
+  }
+
+  @Override
+  public boolean isEncrypted() {
+    return peerIdentity != null;
   }
 
   void open(Function<Connection, ConnectionHandler> handlerFactory) {

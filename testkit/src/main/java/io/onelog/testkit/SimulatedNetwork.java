@@ -2,6 +2,7 @@ package io.onelog.testkit;
 
 import io.onelog.core.HostPort;
 import io.onelog.core.net.Connection;
+import io.onelog.core.net.PeerIdentity;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -10,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The links between hosts. As with TCP, a blocked link delays a connection's data until the link
@@ -22,6 +24,7 @@ public final class SimulatedNetwork {
   private final Set<Link> blockedLinks = new HashSet<>();
   private final Map<HostPort, List<SimulatedListener>> listeners = new HashMap<>();
   private final Map<String, Duration> hostDelays = new HashMap<>();
+  private final Map<HostPort, PeerIdentity> certificates = new HashMap<>();
   private final List<Runnable> retransmissions = new ArrayList<>();
   private long minDelayNanos = Duration.ofNanos(50_000).toNanos();
   private long maxDelayNanos = Duration.ofNanos(300_000).toNanos();
@@ -36,6 +39,18 @@ public final class SimulatedNetwork {
   public void setDelay(Duration min, Duration max) {
     minDelayNanos = min.toNanos();
     maxDelayNanos = max.toNanos();
+  }
+
+  /**
+   * Makes the host of {@code address} present {@code identity} on later connections to or from that
+   * port, as with TLS, if the other host has a certificate for it too.
+   */
+  public void setCertificate(HostPort address, PeerIdentity identity) {
+    certificates.put(address, identity);
+  }
+
+  @Nullable PeerIdentity findCertificate(HostPort address) {
+    return certificates.get(address);
   }
 
   /** Adds {@code delay} to the data between {@code host} and any other host, in each direction. */

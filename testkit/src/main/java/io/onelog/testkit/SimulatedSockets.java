@@ -5,6 +5,7 @@ import io.onelog.core.net.Connection;
 import io.onelog.core.net.ConnectionHandler;
 import io.onelog.core.net.Listener;
 import io.onelog.core.net.Network;
+import io.onelog.core.net.PeerIdentity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ConnectException;
@@ -91,6 +92,12 @@ final class SimulatedSockets implements Network {
           listener.createConnection(
               loop.getHost().getAddress(loop.getProcessState().allocatePort()));
       SimulatedConnection.pair(client, server);
+      PeerIdentity clientIdentity = network.findCertificate(new HostPort(host, address.port()));
+      PeerIdentity serverIdentity = network.findCertificate(address);
+      if (clientIdentity != null && serverIdentity != null) {
+        client.setPeerIdentity(serverIdentity);
+        server.setPeerIdentity(clientIdentity);
+      }
       loop.deliverEvent(() -> client.open(onConnected));
     }
   }

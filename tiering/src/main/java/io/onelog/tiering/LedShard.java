@@ -1,13 +1,18 @@
 package io.onelog.tiering;
 
 import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.remote.RemoteIndex;
 import io.onelog.replication.remote.UploadableLog;
 import io.onelog.tiering.access.StoreClient;
 import io.onelog.tiering.backup.ShardBackupWriter;
 import io.onelog.tiering.collection.ShardCollector;
+import io.onelog.tiering.cut.ShardCut;
 import io.onelog.tiering.layout.RangeFinder;
 import io.onelog.tiering.layout.ShardDirectory;
+import java.time.Duration;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What {@link ShardTiering} knows of one leadership. At most one of its tasks runs at a time. */
 final class LedShard {
@@ -17,10 +22,14 @@ final class LedShard {
   final ShardDirectory directory;
   final ShardCollector collector;
   final ShardBackupWriter backupWriter;
+  final ShardCut cut;
   boolean isBusy;
   long retryAtNanos;
   long collectAtNanos;
   long backUpAtNanos;
+
+  /** Before this time, not even a cut starts a backup. */
+  long retryBackupAtNanos;
 
   /** When the latest backup of this leadership began, or else the leadership. */
   long backedUpAtNanos;
@@ -45,11 +54,14 @@ final class LedShard {
       ShardDirectory directory,
       StoreClient client,
       RangeFinder finder,
-      long firstSequence) {
+      long firstSequence,
+      Supplier<@Nullable StreamInfo> streams,
+      Duration maxBackupAge) {
     this.log = log;
     this.directory = directory;
     this.finder = finder;
     this.backupWriter = new ShardBackupWriter(loop, client, log, directory, this::takeSequence);
+    this.cut = new ShardCut(loop, log, backupWriter, streams, maxBackupAge);
     this.collector =
         new ShardCollector(client, finder, log, directory, backupWriter::getRemoteStartOffset);
     this.nextSequence = firstSequence;

@@ -2,6 +2,7 @@ package io.onelog.tiering;
 
 import io.micrometer.core.instrument.Counter;
 import io.onelog.core.Environment;
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.SegmentConfig;
@@ -9,10 +10,13 @@ import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.remote.RemoteRange;
 import io.onelog.replication.remote.UploadableLog;
 import io.onelog.tiering.access.StoreClient;
+import io.onelog.tiering.cut.CutParticipant;
+import io.onelog.tiering.cut.ShardCut;
 import io.onelog.tiering.layout.RangeEncoder;
 import io.onelog.tiering.layout.RangeFinder;
 import io.onelog.tiering.layout.ShardDirectory;
 import io.onelog.tiering.upload.RangeUpload;
+import io.onelog.transport.Messenger;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -50,6 +54,7 @@ public final class ShardTiering {
   private final MetadataView view;
   private final Supplier<List<UploadableLog>> logs;
   private final Supplier<RangeEncoder> encoders;
+  private final CutParticipant cuts;
   private final Counter uploadedRanges;
   private final Counter uploadedBytes;
   private final Counter failures;
@@ -72,6 +77,7 @@ public final class ShardTiering {
       StoreClient client,
       RangeFinder finder,
       MetadataView view,
+      Messenger messenger,
       Supplier<List<UploadableLog>> logs,
       Supplier<RangeEncoder> encoders) {
     this.loop = environment.loop();
@@ -81,6 +87,15 @@ public final class ShardTiering {
     this.view = view;
     this.logs = logs;
     this.encoders = encoders;
+    cuts =
+        new CutParticipant(
+            environment,
+            messenger,
+            () -> {
+              updateShards();
+              return listCuts();
+            },
+            this::startTasks);
     uploadedRanges = environment.metrics().counter("onelog.tiering.uploaded.ranges");
     uploadedBytes = environment.metrics().counter("onelog.tiering.uploaded.bytes");
     failures = environment.metrics().counter("onelog.tiering.failures");
@@ -93,10 +108,25 @@ public final class ShardTiering {
     return report;
   }
 
+  private void updateShards() {
+    long nowNanos = loop.getMonotonicNanos();
+    for (LedShard shard : List.copyOf(shards.values())) {
+      if (!shard.log.isLeader() || findStream(shard.log) == null) {
+        shard.cut.cancelPreparation();
+        shards.remove(shard.log);
+      }
+    }
+    logs.get().forEach(log -> addShard(log, nowNanos));
+  }
+
+  private List<ShardCut> listCuts() {
+    return shards.values().stream().map(shard -> shard.cut).toList();
+  }
+
   private void onTick() {
     long nowNanos = loop.getMonotonicNanos();
-    shards.keySet().removeIf(log -> !log.isLeader() || findStream(log) == null);
-    logs.get().forEach(log -> addShard(log, nowNanos));
+    updateShards();
+    cuts.expireRequests(listCuts());
     long pendingBytes = 0;
     long maxWaitNanos = 0;
     long maxBackupAgeNanos = 0;
@@ -140,7 +170,8 @@ public final class ShardTiering {
   /** Returns null for a stream that has nothing in the store, or whose last backups must stay. */
   private @Nullable StreamInfo findStream(UploadableLog log) {
     StreamInfo stream = view.getMetadata().getStoredStream(log.getShardId().streamId());
-    return stream != null && stream.isBackedUp() ? stream : null;
+    boolean hasCuts = client.getActiveVersion().isAtLeast(ClusterVersion.V4);
+    return stream != null && (hasCuts ? stream.isInCuts() : stream.isBackedUp()) ? stream : null;
   }
 
   private void addShard(UploadableLog log, long nowNanos) {
@@ -151,7 +182,14 @@ public final class ShardTiering {
     if (directory != null) {
       LedShard shard =
           new LedShard(
-              loop, log, directory, client, finder, loop.getRandom().nextInt(Integer.MAX_VALUE));
+              loop,
+              log,
+              directory,
+              client,
+              finder,
+              loop.getRandom().nextInt(Integer.MAX_VALUE),
+              () -> findStream(log),
+              config.uploadInterval().dividedBy(2));
       shard.collectAtNanos =
           nowNanos + loop.getRandom().nextLong(config.collectionInterval().toNanos());
       shard.backUpAtNanos =
@@ -196,10 +234,12 @@ public final class ShardTiering {
 
   /** A backup copies the entries that no range holds, so it waits for a backlog of uploads. */
   private boolean isBackupDue(LedShard shard, long nowNanos) {
-    return nowNanos >= shard.backUpAtNanos && shard.getPendingBytes() <= 2L * config.rangeBytes();
+    boolean isAwaited = shard.cut.needsBackup() && nowNanos >= shard.retryBackupAtNanos;
+    return (isAwaited || nowNanos >= shard.backUpAtNanos)
+        && shard.getPendingBytes() <= 2L * config.rangeBytes();
   }
 
-  /** A backup's copy of entries is uncompressed, and they are uploaded later anyway. */
+  /** A backup's copy of entries is redundant once they are uploaded. */
   private boolean needsUploadBeforeBackup(LedShard shard) {
     if (shard.hasUploadedForBackup) {
       return false;
@@ -217,13 +257,15 @@ public final class ShardTiering {
             shard.backedUpAtNanos = startNanos;
             shard.hasUploadedForBackup = false;
             backupFailures.clearFailures();
+          } else {
+            shard.retryBackupAtNanos = loop.getMonotonicNanos() + config.checkInterval().toNanos();
           }
           shard.backUpAtNanos =
               isWritten
                   ? Math.max(
                       startNanos + config.getBackupInterval().toNanos(),
                       loop.getMonotonicNanos() + config.uploadInterval().toNanos())
-                  : loop.getMonotonicNanos() + config.checkInterval().toNanos();
+                  : shard.retryBackupAtNanos;
           endTask(shard, reservedBytes);
         };
     shard.backupWriter.writeBackup(

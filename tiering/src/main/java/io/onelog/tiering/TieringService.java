@@ -5,6 +5,7 @@ import io.onelog.core.disk.IoExecutor;
 import io.onelog.core.object.ObjectStore;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.MetadataView;
+import io.onelog.metadata.service.MetadataService;
 import io.onelog.metadata.state.ControllerStateMachine;
 import io.onelog.replication.node.ReplicationService;
 import io.onelog.replication.remote.RemoteStore;
@@ -14,12 +15,14 @@ import io.onelog.tiering.access.StoreClient;
 import io.onelog.tiering.access.StoreMonitor;
 import io.onelog.tiering.backup.ControllerBackupWriter;
 import io.onelog.tiering.collection.DeletedStreamCollector;
+import io.onelog.tiering.cut.CutCoordinator;
 import io.onelog.tiering.format.ObjectWriter;
 import io.onelog.tiering.layout.RangeFinder;
 import io.onelog.tiering.layout.ShardDirectory;
 import io.onelog.tiering.read.RemoteReader;
 import io.onelog.tiering.restore.LogLoader;
 import io.onelog.tiering.restore.StreamRestorer;
+import io.onelog.transport.Messenger;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
@@ -35,12 +38,12 @@ public final class TieringService {
   private final StreamRestorer streamRestorer;
   private final boolean isReadOnly;
   private @Nullable ControllerBackupWriter controllerBackups;
+  private @Nullable CutCoordinator cuts;
   private final List<ShardTiering> loops = new CopyOnWriteArrayList<>();
 
   /**
    * Starts the checks of the store, and the collection of deleted streams.
    *
-   * @param controllerStates supplies the state of this node's voter while that is current
    * @param executors creates a thread of the given name
    * @param isReadOnly whether the node neither writes to the store nor deletes from it
    */
@@ -48,14 +51,16 @@ public final class TieringService {
       Environment environment,
       TieringServiceConfig config,
       ObjectStore store,
-      MetadataClient metadata,
-      Supplier<@Nullable ControllerStateMachine> controllerStates,
+      Messenger messenger,
+      MetadataService metadataService,
       Function<String, IoExecutor> executors,
       boolean isReadOnly) {
     this.config = config;
     this.store = store;
     this.executors = executors;
     this.isReadOnly = isReadOnly;
+    MetadataClient metadata = metadataService.getClient();
+    Supplier<@Nullable ControllerStateMachine> controllerStates = metadataService::findCurrentState;
     int nodeId = metadata.getNodeId();
     monitor = new StoreMonitor(environment, store, metadata, nodeId);
     StoreClient client = new StoreClient(environment, store, monitor, executors.apply("tiering"));
@@ -79,6 +84,17 @@ public final class TieringService {
       environment
           .loop()
           .schedulePeriodic(config.checkInterval(), controllerBackups::startBackupIfDue);
+      cuts =
+          new CutCoordinator(
+              environment,
+              config.getBackupInterval(),
+              config.checkInterval(),
+              client,
+              messenger,
+              metadata,
+              controllerStates,
+              metadataService::isControllerLeader);
+      environment.loop().schedulePeriodic(config.checkInterval(), cuts::startCutIfDue);
     }
   }
 
@@ -114,6 +130,7 @@ public final class TieringService {
             client,
             finder,
             view,
+            replication.getMessenger(),
             isReadOnly ? List::of : replication::listUploadableLogs,
             () -> new ObjectWriter(decompressors.get(), config.blockBytes())));
   }
@@ -127,6 +144,9 @@ public final class TieringService {
     String problem = monitor.getProblem();
     if (problem == null && controllerBackups != null) {
       problem = controllerBackups.getProblem();
+    }
+    if (problem == null && cuts != null) {
+      problem = cuts.getProblem();
     }
     return loops.stream()
         .map(ShardTiering::getReport)

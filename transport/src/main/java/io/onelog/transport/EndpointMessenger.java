@@ -31,6 +31,8 @@ abstract sealed class EndpointMessenger implements Messenger
     permits NetworkMessenger, AttachedMessenger {
   private static final Logger LOGGER = LoggerFactory.getLogger(EndpointMessenger.class);
   private static final String FRAMES_METER = "onelog.transport.frames.sent";
+  private static final String UNAUTHORIZED_METER = "onelog.transport.unauthorized_messages";
+  private static final Duration REFUSAL_LOG_INTERVAL = Duration.ofSeconds(5);
   private static final Duration BUFFER_CHECK_INTERVAL = Duration.ofSeconds(2);
   private static final int KEPT_BUFFER_DIVISOR = 16;
 
@@ -41,7 +43,8 @@ abstract sealed class EndpointMessenger implements Messenger
    */
   record ProcessContext(TransportConfig config, Map<Integer, EndpointMessenger> endpoints) {}
 
-  private record Registration<M>(RecordCodec<M> codec, BiConsumer<Endpoint, M> handler) {}
+  private record Registration<M>(
+      Class<M> type, RecordCodec<M> codec, BiConsumer<Endpoint, M> handler) {}
 
   private final Environment environment;
   private final VersionGate versionGate;
@@ -57,6 +60,7 @@ abstract sealed class EndpointMessenger implements Messenger
   private final LoopCounter remoteFrames;
   private final List<FrameQueue> queues = new ArrayList<>();
   private long keptBufferBytes;
+  private long earliestRefusalLogNanos;
   private @Nullable PeerFilter peerFilter;
 
   EndpointMessenger(Environment environment, Endpoint localEndpoint, ProcessContext process) {
@@ -108,7 +112,7 @@ abstract sealed class EndpointMessenger implements Messenger
   public final <M extends Message> void register(Class<M> type, BiConsumer<Endpoint, M> handler) {
     int typeId = RecordCodec.getTypeId(type);
     Registration<?> previous =
-        registrations.put(typeId, new Registration<>(RecordCodec.of(type), handler));
+        registrations.put(typeId, new Registration<>(type, RecordCodec.of(type), handler));
     checkInvariant(previous == null, "typeId=%d already has a handler", typeId);
   }
 
@@ -151,6 +155,7 @@ abstract sealed class EndpointMessenger implements Messenger
           while (frames.hasRemaining()) {
             target.handleFrame(
                 localEndpoint.nodeId(),
+                false,
                 requireNonNull(Frames.readFrame(frames, MAX_MESSAGE_BYTES)));
           }
         },
@@ -164,7 +169,8 @@ abstract sealed class EndpointMessenger implements Messenger
     return queue;
   }
 
-  final void handleFrame(int nodeId, ByteBuffer frame) {
+  /** {@code isGateway} says that the sender has only {@link PeerPrivilege#GATEWAY}. */
+  final void handleFrame(int nodeId, boolean isGateway, ByteBuffer frame) {
     Endpoint sender = trackPeer(nodeId, Frames.getSourceInstance(frame));
     if (!checkFilter(sender, frame)) {
       return;
@@ -172,8 +178,24 @@ abstract sealed class EndpointMessenger implements Messenger
     Registration<?> registration = registrations.get(Frames.getTypeId(frame));
     if (registration == null) {
       countEvent("unhandled_messages");
+    } else if (isGateway && !GatewayMessage.class.isAssignableFrom(registration.type())) {
+      refuseMessage(nodeId, PeerPrivilege.GATEWAY, registration.type().getName());
     } else {
-      callHandler(registration, sender, frame);
+      callHandler(registration, sender, isGateway, frame);
+    }
+  }
+
+  /** Records that a message of {@code typeName} exceeded the {@code privilege} of its sender. */
+  void refuseMessage(int nodeId, PeerPrivilege privilege, String typeName) {
+    String type = typeName.substring(typeName.lastIndexOf('.') + 1);
+    environment.metrics().counter(UNAUTHORIZED_METER, "type", type).increment();
+    if (getLoop().getMonotonicNanos() >= earliestRefusalLogNanos) {
+      earliestRefusalLogNanos = getLoop().getMonotonicNanos() + REFUSAL_LOG_INTERVAL.toNanos();
+      LOGGER.warn(
+          "Dropping a message of type={} from nodeId={}, whose key has privilege={}",
+          type,
+          nodeId,
+          privilege);
     }
   }
 
@@ -264,7 +286,8 @@ abstract sealed class EndpointMessenger implements Messenger
     }
   }
 
-  private <M> void callHandler(Registration<M> registration, Endpoint sender, ByteBuffer frame) {
+  private <M> void callHandler(
+      Registration<M> registration, Endpoint sender, boolean isGateway, ByteBuffer frame) {
     M message;
     try {
       message = registration.codec().read(Frames.openMessage(frame, versionGate));
@@ -274,7 +297,11 @@ abstract sealed class EndpointMessenger implements Messenger
       disconnectNode(sender.nodeId());
       return;
     }
-    registration.handler().accept(sender, message);
+    if (isGateway && !((GatewayMessage) message).isAllowedFromGateway(sender.nodeId())) {
+      refuseMessage(sender.nodeId(), PeerPrivilege.GATEWAY, registration.type().getName());
+    } else {
+      registration.handler().accept(sender, message);
+    }
   }
 
   private Endpoint trackPeer(int nodeId, int instance) {

@@ -29,7 +29,10 @@ final class EndpointRelay {
   private final NetworkMessenger owner;
   private final AttachedMessenger endpoint;
 
-  /** Holds the frames of all nodes, each after its node's id. The owner's loop creates it. */
+  /**
+   * Holds the frames of all nodes, each after its node's id and privilege. The owner's loop creates
+   * it.
+   */
   private @Nullable FrameQueue inboundQueue;
 
   /**
@@ -66,10 +69,10 @@ final class EndpointRelay {
     }
   }
 
-  void forwardFrame(PeerConnection source, int nodeId, ByteBuffer frame) {
+  void forwardFrame(PeerConnection source, int nodeId, boolean isGateway, ByteBuffer frame) {
     FrameQueue queue = getInboundQueue();
     int frameBytes = frame.remaining();
-    WireWriter frames = queue.startFrame().writeInt(nodeId).writeRaw(frame);
+    WireWriter frames = queue.startFrame().writeInt(nodeId).writeBoolean(isGateway).writeRaw(frame);
     if (frames.getSize() >= MAX_TASK_BYTES) {
       queue.flush();
     }
@@ -128,7 +131,9 @@ final class EndpointRelay {
   private void handleFrames(ByteBuffer frames) {
     while (frames.hasRemaining()) {
       endpoint.handleFrame(
-          frames.getInt(), requireNonNull(Frames.readFrame(frames, Messenger.MAX_MESSAGE_BYTES)));
+          frames.getInt(),
+          frames.get() != 0,
+          requireNonNull(Frames.readFrame(frames, Messenger.MAX_MESSAGE_BYTES)));
     }
   }
 }

@@ -123,4 +123,9 @@ public interface Messenger {
    * covers what other nodes send to the node's other endpoints.
    */
   void setPeerFilter(PeerFilter filter);
+
+  /** Sets the only authorizer, for all of the node's endpoints. Call it on the main loop's. */
+  default void setPeerAuthorizer(PeerAuthorizer authorizer) {
+    throw new UnsupportedOperationException(getLocalEndpoint() + " owns no connections");
+  }
 }

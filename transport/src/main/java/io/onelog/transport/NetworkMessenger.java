@@ -51,6 +51,7 @@ public final class NetworkMessenger extends EndpointMessenger {
   private final Set<Integer> fixedNodeIds = new HashSet<>();
   private final WireWriter frameWriter = new WireWriter();
   private long earliestLogNanos;
+  private @Nullable PeerAuthorizer authorizer;
 
   public NetworkMessenger(
       Environment environment, Network network, Endpoint localEndpoint, TransportConfig config) {
@@ -115,6 +116,11 @@ public final class NetworkMessenger extends EndpointMessenger {
   }
 
   @Override
+  public void setPeerAuthorizer(PeerAuthorizer newAuthorizer) {
+    authorizer = newAuthorizer;
+  }
+
+  @Override
   public void probeNode(int nodeId, HostPort defaultAddress) {
     if (nodeId != getLocalEndpoint().nodeId()) {
       addresses.putIfAbsent(nodeId, defaultAddress);
@@ -151,16 +157,42 @@ public final class NetworkMessenger extends EndpointMessenger {
 
   /** Passes a frame of {@code nodeId} to the endpoint that it names. */
   void routeFrame(PeerConnection source, int nodeId, ByteBuffer frame) {
+    PeerPrivilege privilege = getPrivilege(nodeId, source.getPeerIdentity());
+    if (privilege == PeerPrivilege.NONE) {
+      refuseMessage(nodeId, privilege, "any");
+      return;
+    }
+    boolean isGateway = privilege == PeerPrivilege.GATEWAY;
     int instance = Frames.getTargetInstance(frame);
     if (instance == getLocalEndpoint().instance()) {
-      handleFrame(nodeId, frame);
+      handleFrame(nodeId, isGateway, frame);
       return;
     }
     EndpointRelay relay = relays.get(instance);
     if (relay == null) {
       countEvent("unhandled_messages");
     } else if (checkFilter(new Endpoint(nodeId, Frames.getSourceInstance(frame)), frame)) {
-      relay.forwardFrame(source, nodeId, frame);
+      relay.forwardFrame(source, nodeId, isGateway, frame);
+    }
+  }
+
+  /** {@code identity} is null without TLS, where any process can claim any {@code nodeId}. */
+  private PeerPrivilege getPrivilege(int nodeId, @Nullable PeerIdentity identity) {
+    if (identity == null) {
+      return PeerPrivilege.FULL;
+    }
+    PeerPrivilege registered =
+        authorizer == null ? PeerPrivilege.FULL : authorizer.getPrivilege(nodeId);
+    return registered == PeerPrivilege.FULL && identity.kind() == PeerIdentity.Kind.GATEWAY
+        ? PeerPrivilege.GATEWAY
+        : registered;
+  }
+
+  @Override
+  void refuseMessage(int nodeId, PeerPrivilege privilege, String typeName) {
+    super.refuseMessage(nodeId, privilege, typeName);
+    if (authorizer != null) {
+      authorizer.onMessageRefused(nodeId, privilege);
     }
   }
 

@@ -5,6 +5,7 @@ import io.onelog.core.codec.DecodeException;
 import io.onelog.core.codec.RecordCodec;
 import io.onelog.core.net.Connection;
 import io.onelog.core.net.ConnectionHandler;
+import io.onelog.core.net.PeerIdentity;
 import io.onelog.transport.migration.UnversionedHello;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +81,10 @@ final class PeerConnection implements ConnectionHandler {
 
   boolean isLinkedTo(int nodeId) {
     return link != null && link.getNodeId() == nodeId;
+  }
+
+  @Nullable PeerIdentity getPeerIdentity() {
+    return connection.getPeerIdentity();
   }
 
   boolean hasOtherBootId(long bootId) {

@@ -302,14 +302,14 @@ public final class Auditor {
   private void checkPartitions(
       String scope, GroupLedger group, GroupLedger reference, long[] endOffsets) {
     for (int partition = 0; partition < endOffsets.length; partition++) {
-      long nextOffset = group.nextOffsets()[partition];
+      long nextOffset = group.getNextOffset(partition);
       long endOffset = endOffsets[partition];
       if (nextOffset < endOffset) {
         String example =
             "partition=%d stopped at offset=%d before endOffset=%d"
                 .formatted(partition, nextOffset, endOffset);
         findings.add(scope, FindingKind.OFFSET_GAP, endOffset - nextOffset, example);
-      } else if (reference.nextOffsets()[partition] >= endOffset
+      } else if (reference.getNextOffset(partition) >= endOffset
           && group.digests()[partition] != reference.digests()[partition]) {
         String example = "partition=" + partition + " differs from group " + reference.group();
         findings.add(scope, FindingKind.GROUP_DISAGREEMENT, 1, example);

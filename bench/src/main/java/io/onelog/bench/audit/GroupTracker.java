@@ -27,10 +27,10 @@ public final class GroupTracker {
   private final PayloadCodec codec;
   private final byte[] keyPrefix;
   private final SequenceTracker sequences;
-  private final long[] startOffsets;
-  private final long[] nextOffsets;
-  private final long[] committedOffsets;
-  private final long[] digests;
+  private long[] startOffsets;
+  private long[] nextOffsets;
+  private long[] committedOffsets;
+  private long[] digests;
 
   /** Creates a tracker for a group that begins at {@code startOffsets}, indexed by partition. */
   public GroupTracker(RunPlan plan, int group, long[] startOffsets, Findings findings) {
@@ -46,6 +46,29 @@ public final class GroupTracker {
     this.committedOffsets = new long[startOffsets.length];
     this.digests = new long[startOffsets.length];
     Arrays.fill(committedOffsets, NO_OFFSET);
+  }
+
+  /** Returns false for a partition that was added during the run, until {@link #addPartition}. */
+  public boolean hasPartition(int partition) {
+    return partition < startOffsets.length && startOffsets[partition] != NO_OFFSET;
+  }
+
+  /** Starts the audit of an added {@code partition}, unless another member has done so. */
+  public void addPartition(int partition, long startOffset) {
+    if (!hasPartition(partition)) {
+      startOffsets = extendOffsets(startOffsets, partition);
+      nextOffsets = extendOffsets(nextOffsets, partition);
+      committedOffsets = extendOffsets(committedOffsets, partition);
+      digests = Arrays.copyOf(digests, startOffsets.length);
+      startOffsets[partition] = startOffset;
+      nextOffsets[partition] = startOffset;
+    }
+  }
+
+  private static long[] extendOffsets(long[] offsets, int partition) {
+    long[] extended = Arrays.copyOf(offsets, Math.max(offsets.length, partition + 1));
+    Arrays.fill(extended, offsets.length, extended.length, NO_OFFSET);
+    return extended;
   }
 
   /** Records that the broker acknowledged a commit of {@code offset}. */
@@ -101,8 +124,8 @@ public final class GroupTracker {
 
   /** Returns whether every partition was read up to its element of {@code endOffsets}. */
   public boolean hasReached(long[] endOffsets) {
-    for (int partition = 0; partition < nextOffsets.length; partition++) {
-      if (nextOffsets[partition] < endOffsets[partition]) {
+    for (int partition = 0; partition < endOffsets.length; partition++) {
+      if (!hasPartition(partition) || nextOffsets[partition] < endOffsets[partition]) {
         return false;
       }
     }

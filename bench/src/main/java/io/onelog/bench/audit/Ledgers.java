@@ -72,8 +72,12 @@ public record Ledgers(
    * @param nextOffsets per partition, one more than the highest offset read
    * @param digests per partition, a hash of the offset, timestamp and identity of each reading
    */
-  public record GroupLedger(
-      int group, ReceiveLedger readings, long[] nextOffsets, long[] digests) {}
+  public record GroupLedger(int group, ReceiveLedger readings, long[] nextOffsets, long[] digests) {
+    /** Returns -1 for an added partition that the group was never assigned. */
+    long getNextOffset(int partition) {
+      return partition < nextOffsets.length ? nextOffsets[partition] : -1;
+    }
+  }
 
   public static Ledgers createEmpty() {
     return new Ledgers(

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.stream.IntStream;
 
 /** The processes of a temporary cluster. A node's id is its index in the {@link ClusterFile}. */
@@ -132,12 +133,16 @@ public final class BrokerProcesses {
     waitUntil("node " + nodeId + " to stop", () -> !ProcessScope.isRunning(process));
   }
 
-  /** Sends SIGSTOP, and SIGCONT after {@code duration}. */
-  public void pauseNode(int nodeId, Duration duration) throws IOException, InterruptedException {
-    long pid = getProcess(nodeId).pid();
-    Programs.runCommand("sh", "-c", "kill -STOP " + pid);
+  /** Sends SIGSTOP to the nodes at once, and SIGCONT after {@code duration}. */
+  public void pauseNodes(List<Integer> nodeIds, Duration duration)
+      throws IOException, InterruptedException {
+    StringJoiner pids = new StringJoiner(" ");
+    for (int nodeId : nodeIds) {
+      pids.add(Long.toString(getProcess(nodeId).pid()));
+    }
+    Programs.runCommand("sh", "-c", "kill -STOP " + pids);
     Thread.sleep(duration);
-    Programs.runCommand("sh", "-c", "kill -CONT " + pid);
+    Programs.runCommand("sh", "-c", "kill -CONT " + pids);
   }
 
   /** Alternates SIGSTOP and SIGCONT for {@code duration}, each followed by {@code interval}. */

@@ -30,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,7 +48,7 @@ public final class Worker {
 
   private final ControlChannel channel;
   private final ProcessMonitor monitor;
-  private final Runnable onMeasurementStart;
+  private final WorkerListener listener;
   private final RunClock clock = new RunClock();
   private final AtomicReference<@Nullable String> failure = new AtomicReference<>();
   private final List<LoadTask> tasks = new ArrayList<>();
@@ -60,8 +61,8 @@ public final class Worker {
   private int nextSecond = -1;
 
   private Worker(
-      ControlChannel channel, ProcessMonitor monitor, RunPlan plan, Runnable onMeasurementStart) {
-    this.onMeasurementStart = onMeasurementStart;
+      ControlChannel channel, ProcessMonitor monitor, RunPlan plan, WorkerListener listener) {
+    this.listener = listener;
     this.channel = channel;
     this.monitor = monitor;
     this.context = TaskContext.create(plan, clock, this::recordFailure);
@@ -70,29 +71,25 @@ public final class Worker {
   /**
    * Takes part in one run, and returns when it is complete.
    *
-   * @param mqttAddresses if not empty, this worker's devices use them instead of the plan's
+   * @param planAdapter replaces what is specific to this worker in the coordinator's plan
    * @param timeout how long to wait for the coordinator to listen, and then for an assignment
-   * @param onMeasurementStart called on this thread when the warm-up ends
    * @throws IOException if the coordinator is unreachable or aborts the run
    */
   public static void run(
       InetSocketAddress coordinator,
       WorkerRole role,
       ProcessMonitor monitor,
-      List<String> mqttAddresses,
+      UnaryOperator<RunPlan> planAdapter,
       Duration timeout,
-      Runnable onMeasurementStart)
+      WorkerListener listener)
       throws IOException, InterruptedException {
     try (ControlChannel channel = new ControlChannel(connect(coordinator, timeout))) {
       channel.send(new Hello(Messages.PROTOCOL_VERSION, role));
       channel.setReadTimeout(timeout);
       Assignment assignment = channel.receive(Assignment.class);
       channel.setReadTimeout(EXCHANGE_TIMEOUT);
-      RunPlan plan =
-          mqttAddresses.isEmpty()
-              ? assignment.plan()
-              : assignment.plan().withMqttAddresses(mqttAddresses);
-      new Worker(channel, monitor, plan, onMeasurementStart).runAssignment(assignment);
+      RunPlan plan = planAdapter.apply(assignment.plan());
+      new Worker(channel, monitor, plan, listener).runAssignment(assignment);
     }
   }
 
@@ -172,6 +169,9 @@ public final class Worker {
 
   private void pollCoordinator() throws IOException {
     Status status = createStatus();
+    if (directive.phase() == Phase.PREPARE) {
+      listener.onSetUp(status.ready());
+    }
     for (int probe = 0; probe < CLOCK_PROBES_PER_POLL; probe++) {
       channel.probeClock(clock);
     }
@@ -192,10 +192,11 @@ public final class Worker {
         && clock.getElapsedNanos() >= (nextSecond + 1) * SECOND_NANOS) {
       Sample sample = context.metrics().takeSample(nextSecond++, monitor.takeSample());
       if (nextSecond == context.plan().workload().warmupSeconds()) {
-        onMeasurementStart.run();
+        listener.onMeasurementStart();
       }
       if (sample.second() >= 0) {
         samples.add(sample);
+        listener.onSample(sample);
       }
     }
     return new Status(

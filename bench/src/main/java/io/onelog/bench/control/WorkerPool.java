@@ -92,7 +92,13 @@ final class WorkerPool implements Closeable {
           .start(
               () -> {
                 try {
-                  Worker.run(address, WorkerRole.MONITOR, monitor, List.of(), timeout, () -> {});
+                  Worker.run(
+                      address,
+                      WorkerRole.MONITOR,
+                      monitor,
+                      plan -> plan,
+                      timeout,
+                      WorkerListener.NONE);
                 } catch (IOException | InterruptedException e) {
                   LOG.debug("The coordinator aborted the run and reports the cause", e);
                 }

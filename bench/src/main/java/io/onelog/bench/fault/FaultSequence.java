@@ -95,8 +95,9 @@ public final class FaultSequence implements FaultPlan {
         case KILL -> restartNodes(context, step.nodeIds(), load);
         case CLOCK -> brokers.setClockOffset(nodeId, step.seconds());
         case PAUSE ->
-            brokers.pauseNode(
-                nodeId, Duration.ofMillis(Math.round(1e3 * Double.parseDouble(step.seconds()))));
+            brokers.pauseNodes(
+                step.nodeIds(),
+                Duration.ofMillis(Math.round(1e3 * Double.parseDouble(step.seconds()))));
       }
     }
   }

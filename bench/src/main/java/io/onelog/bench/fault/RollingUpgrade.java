@@ -10,7 +10,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 
-/** Restarts each node on another build, as docs/upgrading.md describes, and then rolls all back. */
+/**
+ * Restarts each node on another build, as docs/operations/upgrading.md describes, and then rolls
+ * all back.
+ */
 public final class RollingUpgrade implements FaultPlan {
   private final Checkout newCheckout;
   private final Duration interval;

@@ -18,7 +18,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
-/** One fault, and the stalls and elections that it causes. See docs/performance-failover.md. */
+/** One fault, and the stalls and elections that it causes. See docs/reference/benchmarking.md. */
 public final class SingleFault implements FaultPlan {
   private static final int VOTER_COUNT = 3;
   private static final Duration PAUSE_INTERVAL = Duration.ofMillis(150);
@@ -34,6 +34,8 @@ public final class SingleFault implements FaultPlan {
     PARTITION,
     /** The target's site exchanges no packet with other sites, Kafka clients or devices. */
     SILENT_SITE,
+    /** Every process of the target's site is stopped. */
+    FREEZE_SITE,
     /** The target is stopped half of the time. */
     SLOW_CPU,
     PACKET_LOSS,
@@ -46,6 +48,10 @@ public final class SingleFault implements FaultPlan {
 
     public boolean affectsNetwork() {
       return List.of(PARTITION, SILENT_SITE, PACKET_LOSS, PACKET_DELAY, CUT_LINK).contains(this);
+    }
+
+    boolean affectsSite() {
+      return this == SILENT_SITE || this == FREEZE_SITE;
     }
 
     @Override
@@ -82,8 +88,8 @@ public final class SingleFault implements FaultPlan {
    * killed.
    */
   public SingleFault(Kind kind, Target target, Duration delay, Duration duration) {
-    if (target == Target.ALL && kind != Kind.RESTART) {
-      throw new IllegalArgumentException("--fault-target=all needs --fault=restart");
+    if (target == Target.ALL && kind != Kind.RESTART && kind != Kind.FREEZE) {
+      throw new IllegalArgumentException("--fault-target=all needs --fault=restart or freeze");
     }
     this.kind = kind;
     this.target = target;
@@ -143,7 +149,7 @@ public final class SingleFault implements FaultPlan {
     switch (kind) {
       case KILL -> brokers.killNodes(targetIds);
       case STOP -> brokers.stopNode(nodeId);
-      case FREEZE -> brokers.pauseNode(nodeId, duration);
+      case FREEZE, FREEZE_SITE -> brokers.pauseNodes(targetIds, duration);
       case PARTITION -> network.isolateNode(nodeId);
       case SILENT_SITE -> network.silenceNodes(targetIds);
       case SLOW_CPU -> brokers.pauseNodeRepeatedly(nodeId, PAUSE_INTERVAL, duration);
@@ -235,8 +241,8 @@ public final class SingleFault implements FaultPlan {
   }
 
   private void checkCluster(BrokerProcesses brokers) {
-    if (kind == Kind.SILENT_SITE && brokers.getSpec().siteCount() < VOTER_COUNT) {
-      throw new IllegalArgumentException("--fault=silent-site needs --sites=3 or more");
+    if (kind.affectsSite() && brokers.getSpec().siteCount() < VOTER_COUNT) {
+      throw new IllegalArgumentException("--fault=" + kind + " needs --sites=3 or more");
     }
     if (kind == Kind.CUT_LINK && listStorageIds(brokers).equals(brokers.listNodeIds())) {
       throw new IllegalArgumentException("--fault=cut-link needs --gateways");
@@ -252,15 +258,17 @@ public final class SingleFault implements FaultPlan {
     int controllerId = context.fetchClusterState(0).controllerId();
     int nodeId = target == Target.CONTROLLER ? controllerId : controllerId == 1 ? 2 : 1;
     observerId = nodeId == 0 ? 1 : 0;
-    if (kind == Kind.SILENT_SITE) {
+    if (kind.affectsSite()) {
       targetIds =
           brokers.listNodeIds().stream()
               .filter(id -> spec.getSiteIndex(id) == spec.getSiteIndex(nodeId))
               .toList();
     } else if (kind == Kind.KILL_TWO) {
       targetIds = listStorageIds(brokers).reversed().subList(0, 2);
+    } else if (target == Target.ALL) {
+      targetIds = kind == Kind.FREEZE ? listStorageIds(brokers) : brokers.listNodeIds();
     } else {
-      targetIds = target == Target.ALL ? brokers.listNodeIds() : List.of(nodeId);
+      targetIds = List.of(nodeId);
     }
   }
 

@@ -35,7 +35,7 @@ public final class ClusterObserver {
     }
   }
 
-  Changes fetchChanges() throws InterruptedException {
+  Changes fetchChanges(int plannedElectionCount) throws InterruptedException {
     Map<String, Long> epochIncreases = new HashMap<>();
     long controllerElectionCount = 0;
     int nodeExitCount = 0;
@@ -56,7 +56,10 @@ public final class ClusterObserver {
       }
     }
     long shardElectionCount = epochIncreases.values().stream().mapToLong(Long::longValue).sum();
-    return new Changes(shardElectionCount, controllerElectionCount, nodeExitCount);
+    return new Changes(
+        Math.max(0, shardElectionCount - plannedElectionCount),
+        controllerElectionCount,
+        nodeExitCount);
   }
 
   private static NodeSample sampleNode(String address) throws IOException, InterruptedException {

@@ -2,7 +2,7 @@ package io.onelog.bench.interference;
 
 /**
  * A disruptive but valid client. To add one, implement this interface, and list the class in {@link
- * InterferenceKind} and in docs/benchmarking.md.
+ * InterferenceKind}.
  *
  * <p>An implementation records the outcome of each operation in the context. An exception that it
  * throws counts as an operation that was neither served nor clearly refused, and fails the run.
@@ -16,4 +16,9 @@ interface Interference {
    * after {@link InterferenceContext#isRunning} has become false.
    */
   void run(InterferenceContext context) throws Exception;
+
+  /** Returns the new leader epochs that its requests ask for, which do not fail the run. */
+  default int getPlannedElectionCount() {
+    return 0;
+  }
 }

@@ -12,6 +12,7 @@ public enum InterferenceKind {
   LARGE_RECORD,
   BROADCAST,
   STREAM_CHANGES,
+  GROWTH,
   COMPRESSED_BATCHES,
   REQUEST_ELEMENTS,
   PACKET_FLOOD,
@@ -30,6 +31,7 @@ public enum InterferenceKind {
       case LARGE_RECORD -> new LargeRecordInterference();
       case BROADCAST -> new BroadcastInterference();
       case STREAM_CHANGES -> new StreamChangesInterference();
+      case GROWTH -> new GrowthInterference();
       case COMPRESSED_BATCHES -> new CompressedBatchesInterference();
       case REQUEST_ELEMENTS -> new RequestElementsInterference();
       case PACKET_FLOOD -> new PublishFloodInterference(1);

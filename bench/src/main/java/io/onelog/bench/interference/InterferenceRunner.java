@@ -45,7 +45,8 @@ public final class InterferenceRunner {
     if (!thread.join(STOP_TIMEOUT)) {
       context.recordFailed("no answer " + STOP_TIMEOUT.toSeconds() + " s after the workload");
     }
-    return context.createReport(kind, observer.fetchChanges());
+    return context.createReport(
+        kind, observer.fetchChanges(interference.getPlannedElectionCount()));
   }
 
   private void runAfterWarmup() {

@@ -15,9 +15,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
@@ -117,7 +117,9 @@ final class GroupMember implements ConsumerRebalanceListener {
 
   @Override
   public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
-    Map<TopicPartition, OffsetAndMetadata> committed = fetchCommitted(new HashSet<>(partitions));
+    addNewPartitions(partitions);
+    Map<TopicPartition, OffsetAndMetadata> committed =
+        callWithRetries(() -> consumer.committed(new HashSet<>(partitions)));
     for (TopicPartition partition : partitions) {
       OffsetAndMetadata offset = committed.get(partition);
       long position;
@@ -135,12 +137,25 @@ final class GroupMember implements ConsumerRebalanceListener {
     assignedCount = positions.size();
   }
 
-  private Map<TopicPartition, OffsetAndMetadata> fetchCommitted(Set<TopicPartition> partitions) {
+  private void addNewPartitions(Collection<TopicPartition> partitions) {
+    List<TopicPartition> added;
+    synchronized (tracker) {
+      added = partitions.stream().filter(each -> !tracker.hasPartition(each.partition())).toList();
+    }
+    if (!added.isEmpty()) {
+      Map<TopicPartition, Long> offsets = callWithRetries(() -> consumer.beginningOffsets(added));
+      synchronized (tracker) {
+        offsets.forEach((partition, offset) -> tracker.addPartition(partition.partition(), offset));
+      }
+    }
+  }
+
+  private <T> T callWithRetries(Supplier<T> call) {
     while (true) {
       try {
-        return consumer.committed(partitions);
+        return call.get();
       } catch (TimeoutException e) {
-        // The coordinator is unavailable. Only requestStop ends the retries.
+        // A node is unavailable. Only requestStop ends the retries.
         if (stopped) {
           throw new WakeupException();
         }

@@ -39,7 +39,9 @@ public final class KafkaClients {
   private static final int HEARTBEAT_INTERVAL_MS = 1_000;
   private static final int MAX_POLL_RECORDS = 5_000;
   private static final int MAX_REQUEST_BYTES = 32 << 20;
-  private static final long BUFFERED_BATCH_COUNT = 256;
+
+  /** As many as the default buffer holds of the default size. Each batch takes its whole size. */
+  private static final long BUFFERED_BATCH_COUNT = 2_048;
 
   private KafkaClients() {}
 
@@ -159,7 +161,10 @@ public final class KafkaClients {
     return config;
   }
 
-  /** Adds the timeouts of docs/kafka.md, with which a client leaves a frozen node within 3 s. */
+  /**
+   * Adds the timeouts of docs/reference/kafka.md, with which a client leaves a frozen node within 3
+   * s.
+   */
   private static void addFailoverTimeouts(Map<String, Object> config) {
     config.put(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG, REQUEST_TIMEOUT_MS);
     config.put(

@@ -218,6 +218,10 @@ public final class ProducerTask implements LoadTask {
   private void recordAcknowledgment(int partition, long dueNanos) {
     long nowNanos = context.clock().getElapsedNanos();
     long[] previousNanos = lastAcknowledgmentNanos;
+    if (partition >= previousNanos.length) {
+      previousNanos = Arrays.copyOf(previousNanos, partition + 1);
+      lastAcknowledgmentNanos = previousNanos;
+    }
     String stallPath = sendsCommands ? COMMANDS_STALL_PATH : READINGS_STALL_PATH;
     context.metrics().recordStall(stallPath, dueNanos, previousNanos[partition], nowNanos);
     previousNanos[partition] = nowNanos;

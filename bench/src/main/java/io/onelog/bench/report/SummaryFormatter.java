@@ -41,6 +41,15 @@ public final class SummaryFormatter {
     return formatter.output.toString();
   }
 
+  /** Returns the workload, the audit and the events, without any figure that has a gate. */
+  public static String formatAudit(Report report) {
+    SummaryFormatter formatter = new SummaryFormatter(report);
+    formatter.appendWorkload();
+    formatter.appendAudit();
+    formatter.appendEvents();
+    return formatter.output.toString();
+  }
+
   private void appendWorkload() {
     Workload workload = report.plan().workload();
     output.format(

@@ -37,8 +37,15 @@ public record RunPlan(
     this(runId, workload, mqttAddresses, kafkaAddresses, credentials, KafkaClientSettings.DEFAULT);
   }
 
-  public RunPlan withMqttAddresses(List<String> addresses) {
-    return new RunPlan(runId, workload, addresses, kafkaAddresses, credentials, kafkaSettings);
+  /** Returns this plan with those of the addresses that are not empty. */
+  public RunPlan withAddresses(List<String> mqtt, List<String> kafka) {
+    return new RunPlan(
+        runId,
+        workload,
+        mqtt.isEmpty() ? mqttAddresses : mqtt,
+        kafka.isEmpty() ? kafkaAddresses : kafka,
+        credentials,
+        kafkaSettings);
   }
 
   public String getDeviceIdPrefix() {

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
@@ -83,6 +84,31 @@ class GroupMemberTest {
         .extracting(Finding::fault)
         .containsExactly(FindingKind.OFFSET_RESET);
     assertThat(consumer.position(PARTITION)).isEqualTo(START_OFFSET + 2);
+  }
+
+  @Test
+  void shouldAuditPartitionThatIsAddedDuringRun() {
+    TopicPartition child = new TopicPartition(RunPlan.READINGS_TOPIC, 1);
+    long childStartOffset = 1_000_000_000;
+    pollReadings(0, 2, true);
+    assertThat(tracker.hasReached(new long[] {START_OFFSET + 2, childStartOffset})).isFalse();
+
+    brokerOffsets.put(child, new OffsetAndMetadata(childStartOffset));
+    consumer.updateBeginningOffsets(Map.of(child, childStartOffset));
+    consumer.assign(List.of(PARTITION, child));
+    member.onPartitionsAssigned(List.of(child));
+    assertThat(tracker.hasReached(new long[] {START_OFFSET + 2, childStartOffset})).isTrue();
+
+    ConsumerRecord<byte[], byte[]> reading = TestPlans.createReading(plan, 0, 0, 2);
+    consumer.addRecord(
+        new ConsumerRecord<>(
+            child.topic(), 1, childStartOffset + 1, reading.key(), reading.value()));
+    member.pollOnce(false);
+
+    assertThat(context.findings().toList())
+        .extracting(Finding::fault)
+        .containsExactly(FindingKind.OFFSET_GAP);
+    assertThat(context.metrics().getCounts()).containsEntry(Counter.READINGS_CONSUMED, 3L);
   }
 
   private void pollReadings(int startSequence, int endSequence, boolean commit) {

@@ -11,6 +11,7 @@ import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.URI;
+import java.net.URISyntaxException;
 import java.net.URLEncoder;
 import java.net.UnknownHostException;
 import java.time.Duration;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ApiClient {
   private static final int CONNECT_TIMEOUT_MILLIS = 3000;
+  private static final int HTTP_TEMPORARY_REDIRECT = 307;
 
   private final List<URI> servers;
   private final @Nullable String authorization;
@@ -107,6 +109,14 @@ public final class ApiClient {
         isSent = true;
         byte[] response = exchangeBodies(connection, content);
         preferredIndex = index;
+        if (connection.getResponseCode() == HTTP_TEMPORARY_REDIRECT) {
+          // A gateway has done nothing, and names a node that may.
+          isSent = false;
+          server = parseRedirect(server, connection.getHeaderField("Location"));
+          connection = openConnection(server, method, path, content.length);
+          isSent = true;
+          response = exchangeBodies(connection, content);
+        }
         return decodeResponse(server, connection.getResponseCode(), response, type);
       } catch (IOException e) {
         failures.add(server + " (" + describeFailure(server, e, isSent) + ")");
@@ -119,6 +129,23 @@ public final class ApiClient {
     }
     throw new CommandException(
         ExitCodes.UNAVAILABLE, "cannot reach " + String.join(" or ", failures));
+  }
+
+  /** Credentials follow a redirect only where they are as well protected as to {@code server}. */
+  private static URI parseRedirect(URI server, @Nullable String location) throws IOException {
+    try {
+      URI target = new URI(String.valueOf(location));
+      if (server.getScheme().equals(target.getScheme())
+          && target.getHost() != null
+          && (target.getScheme().equals("https")
+              || isLoopbackHost(target.getHost())
+              || !isLoopbackHost(server.getHost()))) {
+        return target;
+      }
+    } catch (URISyntaxException e) {
+      throw new IOException("malformed redirect to " + location, e);
+    }
+    throw new IOException("refusing the redirect to " + location);
   }
 
   private HttpURLConnection openConnection(URI server, String method, String path, int contentBytes)

@@ -12,6 +12,7 @@ import io.onelog.server.process.BackupDownload;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -27,6 +28,8 @@ import picocli.CommandLine.Spec;
           + " object_store.read_only it is a rehearsal, which changes nothing in the store."
     })
 public final class RestoreClusterCommand implements Callable<Integer> {
+  private static final Duration NOTABLE_DELAY = Duration.ofMinutes(3);
+
   @Option(
       names = "--config",
       required = true,
@@ -39,6 +42,12 @@ public final class RestoreClusterCommand implements Callable<Integer> {
       description =
           "Confirms that the previous cluster may never again write to the store. Required, except in a rehearsal.")
   private boolean isFenceConfirmed;
+
+  @Option(
+      names = "--latest",
+      description =
+          "Restores the latest backup of each shard, instead of the latest instant that all shards have. Consumers and sessions may then skip messages whose effects are lost.")
+  private boolean prefersLatest;
 
   @Spec private CommandSpec spec = CommandSpec.create();
 
@@ -56,13 +65,21 @@ public final class RestoreClusterCommand implements Callable<Integer> {
           ExitCodes.USAGE,
           "expected either --fence, to replace the previous cluster, or object_store.read_only = true, for a rehearsal");
     }
-    BackupDownload.Result result = BackupDownload.downloadBackup(config);
+    BackupDownload.Result result = BackupDownload.downloadBackup(config, prefersLatest);
     DataDirectoryOptions.writeDeclaration(
         requireNonNull(config.dataDirectory()), Declaration.NEW_CLUSTER);
     PrintWriter output = spec.commandLine().getOut();
     output.printf(
         "Node %d will restore cluster %s as of %s, with %d shards.%n",
         config.nodeId(), result.sourceClusterId(), result.time(), result.shardCount());
+    if (!result.isCut()) {
+      output.println(
+          "These backups are from different instants. Reset each group that writes to other streams to that time.");
+    } else if (result.latestTime().isAfter(result.time().plus(NOTABLE_DELAY))) {
+      output.printf(
+          "With --latest it would restore backups from different instants, as of %s.%n",
+          result.latestTime());
+    }
     if (!result.shardsWithoutBackup().isEmpty()) {
       output.printf(
           "These shards have no backup, and start empty: %s%n",

@@ -76,7 +76,8 @@ public final class TlsCommand {
           .commandLine()
           .getOut()
           .printf(
-              "%s  give it to every node and client%n%s  keep it away from the nodes%n%s  give it to every node%n",
+              "%s  give it to every node and client%n%s  keep it away from the nodes%n"
+                  + "%s  give it to every storage node; separate gateways need another one%n",
               files.getCaFile(), files.getCaKeyFile(), files.getTicketSecretFile());
       return 0;
     }
@@ -91,7 +92,7 @@ public final class TlsCommand {
         index = "0",
         paramLabel = "KIND",
         showDefaultValue = Visibility.NEVER,
-        description = "node, device or user.")
+        description = "node, gateway (a node with only that role), device or user.")
     private PeerIdentity.Kind kind = PeerIdentity.Kind.DEVICE;
 
     @Parameters(
@@ -145,7 +146,7 @@ public final class TlsCommand {
     }
 
     private void checkArguments(CertificateDirectory files) {
-      boolean isNode = kind == PeerIdentity.Kind.NODE;
+      boolean isNode = kind.isNode();
       checkUsage(isNode != hosts.isEmpty(), "--host is required for a node, and only for a node");
       checkUsage(names.stream().distinct().count() == names.size(), "a name is repeated");
       checkUsage(

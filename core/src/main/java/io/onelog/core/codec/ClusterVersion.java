@@ -12,13 +12,15 @@ public enum ClusterVersion {
   /** Adds stop leases. */
   V2(2),
   /** Adds sites, repair, object storage and the built-in event streams. */
-  V3(3);
+  V3(3),
+  /** Adds consistent restores, ordered splits and revocable node keys. */
+  V4(4);
 
   /** The version of data that states none. */
   public static final ClusterVersion OLDEST = V1;
 
   /** The last version that this build decodes, and that of the clusters which it creates. */
-  public static final ClusterVersion NEWEST = V3;
+  public static final ClusterVersion NEWEST = V4;
 
   private static final List<ClusterVersion> ALL = List.of(values());
 

@@ -7,6 +7,7 @@ import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -16,7 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Derives the codecs that {@link RecordCodec} describes from Java types. */
 final class ValueCodecs {
@@ -206,17 +207,20 @@ final class ValueCodecs {
 
     private final Class<?> type;
     private final IdentityHashMap<Class<?>, Member> membersByClass = new IdentityHashMap<>();
-    private final Int2ObjectHashMap<ValueCodec> codecsByTypeId = new Int2ObjectHashMap<>();
+    private @Nullable ValueCodec[] codecsByTypeId = {};
 
     SealedInterfaceCodec(Class<?> type) {
       this.type = type;
       for (Class<?> record : listMembers(type).distinct().toList()) {
         Member member = new Member(RecordCodec.getTypeId(record), forClass(record));
         membersByClass.put(record, member);
-        if (codecsByTypeId.put(member.typeId(), member.codec()) != null) {
+        codecsByTypeId =
+            Arrays.copyOf(codecsByTypeId, Math.max(codecsByTypeId.length, member.typeId() + 1));
+        if (codecsByTypeId[member.typeId()] != null) {
           throw new IllegalArgumentException(
               "typeId=" + member.typeId() + " is used twice in " + type.getName());
         }
+        codecsByTypeId[member.typeId()] = member.codec();
       }
     }
 
@@ -229,7 +233,8 @@ final class ValueCodecs {
     @Override
     public Object read(WireReader reader) {
       int typeId = reader.readIntVarint();
-      ValueCodec codec = codecsByTypeId.get(typeId);
+      ValueCodec codec =
+          typeId >= 0 && typeId < codecsByTypeId.length ? codecsByTypeId[typeId] : null;
       if (codec == null) {
         throw new DecodeException("unknown typeId=" + typeId + " of " + type.getName());
       }

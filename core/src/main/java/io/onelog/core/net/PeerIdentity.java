@@ -12,10 +12,17 @@ public record PeerIdentity(Kind kind, String name, long notBeforeMillis) {
   public enum Kind {
     DEVICE,
     USER,
-    NODE
+    NODE,
+    /** A node that may have only the gateway role. */
+    GATEWAY;
+
+    /** Returns whether the cluster port accepts this kind, whose name is a node id. */
+    public boolean isNode() {
+      return this == NODE || this == GATEWAY;
+    }
   }
 
   public boolean isNode(int nodeId) {
-    return kind == Kind.NODE && name.equals(Integer.toString(nodeId));
+    return kind.isNode() && name.equals(Integer.toString(nodeId));
   }
 }

@@ -36,6 +36,7 @@ public final class Guards {
     new RecordGuards(this, directory, quotas).registerGuards(registry);
     new ProducerGuards(this).registerGuards(registry);
     new TopicGuards(this, directory, defaults).registerGuards(registry);
+    new ClusterGuards(this, registry).registerGuards();
     new ConfigGuards(this).registerGuards(registry);
     new GroupGuards(this, directory).registerGuards(registry);
     new OffsetGuards(this).registerGuards(registry);

@@ -4,7 +4,6 @@ import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import java.util.function.Consumer;
-import org.apache.kafka.common.protocol.Errors;
 
 /** Forwards administrative commands to the controller. */
 final class AdminCommands {
@@ -21,8 +20,7 @@ final class AdminCommands {
       Consumer<Consumer<CommandResult>> operation,
       Consumer<AdminResult> callback) {
     if (cluster.isIsolated()) {
-      callback.accept(
-          new AdminResult(Errors.NOT_CONTROLLER, "this node cannot reach the controller"));
+      callback.accept(AdminResult.NO_CONTROLLER);
     } else {
       operation.accept(result -> callback.accept(AdminResult.fromCommand(result)));
     }

@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 record AdminResult(Errors error, @Nullable String message) {
   static final AdminResult OK = new AdminResult(Errors.NONE, null);
 
+  static final AdminResult NO_CONTROLLER =
+      new AdminResult(Errors.NOT_CONTROLLER, "this node cannot reach the controller");
+
   AdminResult {
     message = ErrorMessages.truncateMessage(message);
   }
@@ -36,6 +39,10 @@ record AdminResult(Errors error, @Nullable String message) {
 
   static AdminResult createInvalidConfig(IllegalArgumentException cause) {
     return new AdminResult(Errors.INVALID_CONFIG, cause.getMessage());
+  }
+
+  static AdminResult createUnknownPartition() {
+    return new AdminResult(Errors.UNKNOWN_TOPIC_OR_PARTITION, "the partition does not exist");
   }
 
   static AdminResult createUnknownTopic() {

@@ -68,13 +68,25 @@ public final class AlterConfigsHandler {
           new Alteration(
               resource.resourceType(),
               resource.resourceName(),
-              List.copyOf(resource.configs()),
+              resource.configs().stream()
+                  .filter(change -> hasEffect(resource.resourceType(), change))
+                  .toList(),
               outcome ->
                   result
                       .setErrorCode(errors.recordError(outcome.error()))
                       .setErrorMessage(outcome.message())));
     }
     alterResources(alterations, body.validateOnly(), () -> request.respond(response));
+  }
+
+  /**
+   * As in Kafka, deleting a setting that is not set succeeds. kafka-reassign-partitions deletes the
+   * throttles, and MirrorMaker each setting that has its default in the source.
+   */
+  private static boolean hasEffect(byte resourceType, AlterableConfig change) {
+    return change.configOperation() != DELETE_OPERATION
+        || (resourceType == ConfigHandler.TOPIC_RESOURCE
+            && TopicSetting.isSupported(change.name()));
   }
 
   private void handleAlter(KafkaRequest request, AlterConfigsRequestData body) {
@@ -121,6 +133,9 @@ public final class AlterConfigsHandler {
           for (Alteration alteration : alterations) {
             if (!barrier.isOk()) {
               alteration.callback().accept(barrier);
+            } else if (alteration.resourceType() == ConfigHandler.BROKER_RESOURCE
+                && alteration.changes().isEmpty()) {
+              alteration.callback().accept(AdminResult.OK);
             } else if (alteration.resourceType() != ConfigHandler.TOPIC_RESOURCE) {
               alteration.callback().accept(ConfigHandler.UNSUPPORTED_RESOURCE);
             } else {
@@ -149,6 +164,7 @@ public final class AlterConfigsHandler {
     StreamConfig config;
     try {
       config = applyChanges(stream, alteration.changes());
+      TopicSetting.checkClusterVersion(config, cluster.getMetadata());
     } catch (IllegalArgumentException e) {
       callback.accept(AdminResult.createInvalidConfig(e));
       return;

@@ -17,18 +17,21 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
-/** Serves DescribeConfigs. Only topics have settings. */
+/** Serves DescribeConfigs. Only topics and brokers have settings. */
 public final class ConfigHandler {
   static final byte TOPIC_RESOURCE = 2;
-  private static final byte BROKER_RESOURCE = 4;
+  static final byte BROKER_RESOURCE = 4;
   static final AdminResult UNSUPPORTED_RESOURCE =
       new AdminResult(
-          Errors.INVALID_REQUEST, "only topics have settings; configure nodes in their TOML file");
+          Errors.INVALID_REQUEST,
+          "only topics have changeable settings; configure nodes in their TOML file");
 
   private final ClusterView cluster;
+  private final BrokerSettings brokerSettings;
   private final ErrorCounter errors;
 
-  public ConfigHandler(ClusterView cluster, ErrorCounter errors) {
+  public ConfigHandler(ClusterView cluster, BrokerSettings brokerSettings, ErrorCounter errors) {
+    this.brokerSettings = brokerSettings;
     this.cluster = cluster;
     this.errors = errors;
   }
@@ -78,16 +81,31 @@ public final class ConfigHandler {
       }
     } else if (resource.resourceType() != BROKER_RESOURCE) {
       outcome = UNSUPPORTED_RESOURCE;
+    } else if (resource.resourceName().equals(Integer.toString(cluster.getNodeId()))) {
+      result.setConfigs(
+          brokerSettings.listSettings().stream()
+              .filter(setting -> isRequested(setting.name(), resource.configurationKeys()))
+              .toList());
+    } else if (!resource.resourceName().isEmpty()) {
+      // The empty name asks for the dynamic defaults of all brokers, of which there are none.
+      outcome =
+          new AdminResult(
+              Errors.INVALID_REQUEST,
+              "a broker describes only itself, and this one has the id " + cluster.getNodeId());
     }
     return result
         .setErrorCode(errors.recordError(outcome.error()))
         .setErrorMessage(outcome.message());
   }
 
+  private static boolean isRequested(String key, @Nullable List<String> keys) {
+    return keys == null || keys.isEmpty() || keys.contains(key);
+  }
+
   private static List<DescribeConfigsResourceResult> describeSettings(
       StreamInfo stream, @Nullable List<String> keys) {
     return Arrays.stream(TopicSetting.values())
-        .filter(setting -> keys == null || keys.isEmpty() || keys.contains(setting.getKey()))
+        .filter(setting -> isRequested(setting.getKey(), keys))
         .map(
             setting ->
                 new DescribeConfigsResourceResult()

@@ -108,6 +108,7 @@ public final class TopicHandler {
       for (CreatableTopicConfig entry : topic.configs()) {
         config = TopicSetting.fromKey(entry.name()).applyValue(config, entry.value());
       }
+      TopicSetting.checkClusterVersion(config, cluster.getMetadata());
     } catch (IllegalArgumentException e) {
       callback.accept(AdminResult.createInvalidConfig(e));
       return;

@@ -1,7 +1,9 @@
 package io.onelog.kafka.admin;
 
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.metadata.BatchConfig;
 import io.onelog.metadata.CleanupConfig;
+import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.EventSetting;
 import io.onelog.metadata.ExpiryStart;
 import io.onelog.metadata.SegmentConfig;
@@ -80,6 +82,10 @@ enum TopicSetting {
     this.type = type;
   }
 
+  static boolean isSupported(String key) {
+    return Arrays.stream(values()).anyMatch(setting -> setting.key.equals(key));
+  }
+
   /** Returns the setting called {@code key}, or throws {@link IllegalArgumentException}. */
   static TopicSetting fromKey(String key) {
     for (TopicSetting setting : values()) {
@@ -90,6 +96,18 @@ enum TopicSetting {
     throw new IllegalArgumentException(
         "Onelog does not support the topic setting '%s'; it supports %s"
             .formatted(key, Arrays.stream(values()).map(TopicSetting::getKey).toList()));
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} if some node's build would not apply {@code config}.
+   */
+  static void checkClusterVersion(StreamConfig config, ClusterMetadata metadata) {
+    if (config.batches().maxBatchBytes() > BatchConfig.MAX_BATCH_BYTES
+        && metadata.getMembership().upgrade().activeVersion() < ClusterVersion.V4.getNumber()) {
+      throw new IllegalArgumentException(
+          "%s above %d needs cluster version 4; see 'onelog upgrade status'"
+              .formatted(MAX_MESSAGE_BYTES.key, BatchConfig.MAX_BATCH_BYTES));
+    }
   }
 
   String getKey() {
@@ -257,9 +275,10 @@ enum TopicSetting {
 
   private int parseBatchBytes(String text) {
     long sizeBytes = SettingValues.parseLong(key, text, 0);
-    if (sizeBytes > BatchConfig.MAX_BATCH_BYTES) {
+    if (sizeBytes > BatchConfig.MAX_LARGE_BATCH_BYTES) {
       throw new IllegalArgumentException(
-          "%s must be at most %d, got '%s'".formatted(key, BatchConfig.MAX_BATCH_BYTES, text));
+          "%s must be at most %d, got '%s'"
+              .formatted(key, BatchConfig.MAX_LARGE_BATCH_BYTES, text));
     }
     return (int) sizeBytes;
   }

@@ -105,12 +105,13 @@ public final class ClusterView extends TopicDirectory {
   }
 
   /** See {@link GroupOrder#mustWait}. Before this boot has registered, every group may have to. */
-  public boolean mustWaitForParent(ShardId shardId, long offset) {
+  public boolean mustWaitForParent(ShardId shardId, long offset, boolean isReadCommitted) {
     StreamInfo stream = getMetadata().getStream(shardId.streamId());
     return stream != null
         && GroupOrder.isReservedOffset(stream, shardId.index(), offset)
         && (!isRegistered()
-            || GroupOrder.mustWait(client.getGroups(), stream, shardId.index(), offset));
+            || GroupOrder.mustWait(
+                client.getGroups(), stream, shardId.index(), offset, isReadCommitted));
   }
 
   public void checkControllerContact() {

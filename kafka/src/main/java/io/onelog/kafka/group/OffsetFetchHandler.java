@@ -125,7 +125,7 @@ final class OffsetFetchHandler {
 
   /** A waiting offset stays, because it identifies the group's fetches. */
   private CommittedOffset raiseToBase(ShardId shardId, CommittedOffset offset) {
-    return cluster.mustWaitForParent(shardId, offset.offset())
+    return cluster.mustWaitForParent(shardId, offset.offset(), /* isReadCommitted= */ false)
         ? offset
         : offset.raiseToBase(cluster.getMetadata().getBaseOffset(shardId));
   }

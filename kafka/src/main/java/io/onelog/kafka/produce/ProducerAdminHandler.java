@@ -71,9 +71,10 @@ public final class ProducerAdminHandler {
                   shardId == null ? Errors.UNKNOWN_TOPIC_OR_PARTITION : Errors.INVALID_REQUEST));
           continue;
         }
-        addLeaderTask(
+        addReplicaTask(
             tasks,
             shardId,
+            /* allowsFollower= */ true,
             error -> result.setErrorCode(errors.recordError(error)),
             (shard, onDone) -> {
               result.setActiveProducers(
@@ -137,9 +138,10 @@ public final class ProducerAdminHandler {
     } else if (shardId == null) {
       errorSetter.accept(Errors.UNKNOWN_TOPIC_OR_PARTITION);
     } else {
-      addLeaderTask(
+      addReplicaTask(
           tasks,
           shardId,
+          /* allowsFollower= */ false,
           errorSetter,
           (shard, onDone) ->
               shard.abortTransaction(
@@ -152,10 +154,14 @@ public final class ProducerAdminHandler {
 
   /**
    * Runs {@code action} on the confirmed leader, and gives its one result to {@code errorSetter}.
+   *
+   * @param allowsFollower whether an in-sync follower runs it too. {@code kafka-transactions
+   *     find-hanging --broker-id} asks one broker about all of its replicas.
    */
-  private static void addLeaderTask(
+  private static void addReplicaTask(
       ShardTasks<ShardResolver> tasks,
       ShardId shardId,
+      boolean allowsFollower,
       Consumer<Errors> errorSetter,
       BiConsumer<ShardTransactions, Consumer<Errors>> action) {
     tasks.addTask(
@@ -169,8 +175,10 @@ public final class ProducerAdminHandler {
                     onDone.run();
                   });
           completion.startOperation();
-          runOnLeader(
-              resolver.resolveShard(shardId, ShardResolver.NO_EPOCH),
+          runOnReplica(
+              allowsFollower
+                  ? resolver.resolveReplica(shardId, ShardResolver.NO_EPOCH)
+                  : resolver.resolveShard(shardId, ShardResolver.NO_EPOCH),
               action,
               error -> {
                 result.set(error);
@@ -180,12 +188,14 @@ public final class ProducerAdminHandler {
         });
   }
 
-  private static void runOnLeader(
+  private static void runOnReplica(
       ShardAccess access,
       BiConsumer<ShardTransactions, Consumer<Errors>> action,
       Consumer<Errors> onDone) {
     switch (access) {
       case ShardAccess.Denied denied -> onDone.accept(denied.error());
+      case ShardAccess.Granted granted when granted.isFollower() ->
+          action.accept(requireNonNull(ShardTransactions.fromReplica(granted.replica())), onDone);
       case ShardAccess.Granted(Replica replica, ShardAccess.ReadRole _) ->
           replica.confirmLeadership(
               isConfirmed -> {

@@ -59,6 +59,10 @@ public final class AbandonedRequestCheck {
           DELETE_GROUPS,
           OFFSET_DELETE,
           WRITE_TXN_MARKERS,
+          CREATE_ACLS,
+          DELETE_ACLS,
+          ALTER_CLIENT_QUOTAS,
+          ALTER_PARTITION_REASSIGNMENTS,
           ALTER_CONFIGS,
           INCREMENTAL_ALTER_CONFIGS ->
           true;

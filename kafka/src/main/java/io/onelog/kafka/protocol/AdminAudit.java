@@ -3,12 +3,20 @@ package io.onelog.kafka.protocol;
 import io.onelog.security.AuditLog;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.kafka.common.message.AlterClientQuotasRequestData;
+import org.apache.kafka.common.message.AlterClientQuotasResponseData;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.AlterConfigsResponseData;
+import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData;
+import org.apache.kafka.common.message.AlterPartitionReassignmentsResponseData;
+import org.apache.kafka.common.message.CreateAclsRequestData;
+import org.apache.kafka.common.message.CreateAclsResponseData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsResponseData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
+import org.apache.kafka.common.message.DeleteAclsRequestData;
+import org.apache.kafka.common.message.DeleteAclsResponseData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
@@ -42,7 +50,11 @@ final class AdminAudit {
       case CreatePartitionsRequestData data -> !data.validateOnly();
       case AlterConfigsRequestData data -> !data.validateOnly();
       case IncrementalAlterConfigsRequestData data -> !data.validateOnly();
+      case AlterClientQuotasRequestData data -> !data.validateOnly();
       case DeleteTopicsRequestData _,
+          CreateAclsRequestData _,
+          DeleteAclsRequestData _,
+          AlterPartitionReassignmentsRequestData _,
           DeleteRecordsRequestData _,
           DeleteGroupsRequestData _,
           WriteTxnMarkersRequestData _,
@@ -83,6 +95,15 @@ final class AdminAudit {
       case WriteTxnMarkersResponseData data ->
           data.markers().stream()
               .flatMap(marker -> marker.topics().stream())
+              .flatMap(topic -> topic.partitions().stream())
+              .map(item -> item.errorCode());
+      case CreateAclsResponseData data -> data.results().stream().map(item -> item.errorCode());
+      case DeleteAclsResponseData data ->
+          data.filterResults().stream().map(item -> item.errorCode());
+      case AlterClientQuotasResponseData data ->
+          data.entries().stream().map(item -> item.errorCode());
+      case AlterPartitionReassignmentsResponseData data ->
+          data.responses().stream()
               .flatMap(topic -> topic.partitions().stream())
               .map(item -> item.errorCode());
       default -> Stream.empty();

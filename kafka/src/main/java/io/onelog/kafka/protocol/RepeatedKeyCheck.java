@@ -91,8 +91,9 @@ final class RepeatedKeyCheck {
 
   /** Throws a {@link RuntimeException} if {@code body} exceeds a limit or is malformed. */
   static void checkRequest(ApiKeys api, short version, ByteBuffer body, int maxElementCount) {
-    // LeaveGroup uses no hash table, and names each static member with an empty member id.
-    if (api != ApiKeys.LEAVE_GROUP) {
+    // These use no hash table. LeaveGroup names each static member with an empty member id, and
+    // CreateAcls repeats a topic for each of its principals.
+    if (api != ApiKeys.LEAVE_GROUP && api != ApiKeys.CREATE_ACLS) {
       new RepeatedKeyCheck(api, body.duplicate(), maxElementCount)
           .readKey(api.messageType.requestSchemas()[version]);
     }

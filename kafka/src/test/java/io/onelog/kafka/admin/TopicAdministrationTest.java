@@ -85,7 +85,7 @@ class TopicAdministrationTest {
     "preallocate, true, does not support the topic setting 'preallocate'",
     "flush.messages, 0, flush.messages must be an integer of at least 1",
     "segment.ms, 0, segment.ms must be an integer of at least 1",
-    "max.message.bytes, 3000000, must be at most 2097152",
+    "max.message.bytes, 15728641, must be at most 15728640",
     "compression.type, brotli, compression.type must be",
     "message.timestamp.type, Now, must be CreateTime or LogAppendTime",
     "retention.ms, soon, retention.ms must be",

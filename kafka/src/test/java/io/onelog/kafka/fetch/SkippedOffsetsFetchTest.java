@@ -42,7 +42,9 @@ class SkippedOffsetsFetchTest {
         new Command.CommitOffsets(
             "billing", -1, Map.of(shardId, new CommittedOffset(END_OFFSET, -1, ""))));
     cluster.runFor(SETTLE_DURATION);
-    List<Integer> lostIds = List.of(1, 2);
+    // A surviving leader would prove that nothing is lost.
+    int leaderId = cluster.getShard(0).leaderId();
+    List<Integer> lostIds = List.of(leaderId, (leaderId + 1) % KafkaCluster.NODE_COUNT);
     for (int nodeId : lostIds) {
       var disk = cluster.getProcess(nodeId).getHost().getDisk();
       cluster.crashNode(nodeId);

@@ -9,6 +9,7 @@ import static io.onelog.kafka.testing.Requests.produce;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
+import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.protocol.ResponseWriter;
 import io.onelog.kafka.testing.GroupClient;
 import io.onelog.kafka.testing.KafkaCluster;
@@ -17,6 +18,7 @@ import io.onelog.kafka.testing.WireClient;
 import io.onelog.metadata.Command;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
@@ -68,6 +70,35 @@ class ForwardedRequestTest {
     PARTITIONS.forEach(index -> produce(client, index, createBatch("p" + index)));
 
     assertThat(fetchAll(client, 1)).flatExtracting(Requests::getValues).containsExactly("p0");
+  }
+
+  @Test
+  void shouldSendOnlyLaggingConsumerToLeaderUntilSiteHasReplica() {
+    WireClient client = replaceFirstNode();
+    for (int count = 0; count < 6; count++) {
+      produce(client, 0, createBatch(Collections.nCopies(1_000, "v").toArray(String[]::new)));
+    }
+    int leaderId = cluster.getShard(0).leaderId();
+    WireClient leader = cluster.connect(leaderId, KafkaCluster.getSite(0));
+
+    PartitionData lagging = fetchById(client, 0);
+
+    assertThat(lagging.preferredReadReplica()).isEqualTo(leaderId);
+    assertThat(Requests.getValues(lagging)).hasSize(6_000);
+    assertThat(Requests.fetch(client, 0).preferredReadReplica()).as("older version").isEqualTo(-1);
+    assertThat(fetchById(client, 5_000).preferredReadReplica()).isEqualTo(-1);
+    assertThat(Requests.getValues(fetchById(leader, 5_000))).hasSize(1_000);
+    assertError(
+        fetchById(cluster.connect(3 - leaderId, KafkaCluster.getSite(0)), 0).errorCode(),
+        Errors.NOT_LEADER_OR_FOLLOWER);
+
+    cluster.getNodes().startNode(0);
+    cluster
+        .getSimulator()
+        .runUntil(() -> cluster.getShard(0).isIntactIsrMember(0), KafkaCluster.TIMEOUT);
+    cluster.runFor(Duration.ofMillis(100));
+
+    assertError(fetchById(leader, 5_000).errorCode(), Errors.NOT_LEADER_OR_FOLLOWER);
   }
 
   @Test
@@ -269,6 +300,16 @@ class ForwardedRequestTest {
     cluster.crashNode(0);
     cluster.waitUntilWritable();
     return cluster.connectInSite(spareId);
+  }
+
+  private PartitionData fetchById(WireClient client, long offset) {
+    FetchRequestData request = createFetch(offset, 100);
+    request
+        .topics()
+        .getFirst()
+        .setTopic("")
+        .setTopicId(ClusterView.getTopicId(cluster.getStream()));
+    return Requests.getResult(client.<FetchResponseData>call(request, 13));
   }
 
   private static List<PartitionData> fetchAll(WireClient client, int maxBytes) {

@@ -278,7 +278,8 @@ public final class KafkaCluster {
             node.getClient(),
             view,
             shardLoops.stream().map(KafkaCluster::startStreams).toList(),
-            Runnable::run);
+            Runnable::run,
+            new FakeLocalNode(node.getClient(), shardLoops));
     for (int index = 0; index < Math.max(1, IO_LOOP_COUNT); index++) {
       SimulatedLoop loop =
           IO_LOOP_COUNT == 0 ? node.process() : node.process().createLoop("kafka-" + index);

@@ -95,6 +95,7 @@ public final class RequestGenerator {
       case "INT16" -> (Object) (short) number;
       case "INT32" -> (Object) (int) number;
       case "INT64" -> (Object) number;
+      case "FLOAT64" -> (Object) (double) number;
       case "UUID" -> random.nextBoolean() ? Uuid.ZERO_UUID : new Uuid(1, number);
       case "STRING" -> STRINGS.get(random.nextInt(STRINGS.size()));
       case "BYTES" -> ByteBuffer.allocate(random.nextInt(8));

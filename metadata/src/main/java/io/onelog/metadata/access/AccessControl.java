@@ -5,8 +5,11 @@ import static io.onelog.metadata.access.AccessOperation.READ;
 import static io.onelog.metadata.access.AccessOperation.WRITE;
 
 import io.onelog.core.codec.AddedIn;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,12 +41,41 @@ public record AccessControl(
   public static final AccessControl INITIAL =
       new AccessControl(0, Map.of(), createInitialRules(), "");
 
+  /**
+   * The state of a cluster that forms at version 4 or later, whose viewers also see transactions.
+   * An empty image has {@link #INITIAL}, so this needs another {@code version}.
+   */
+  public static final AccessControl INITIAL_FROM_V4 =
+      new AccessControl(
+          1,
+          Map.of(),
+          Stream.concat(
+                  INITIAL.rules.stream(),
+                  Stream.of(
+                      new AccessRule(
+                          Subject.forRole(VIEWER_ROLE), DESCRIBE, Resource.TRANSACTION, "*")))
+              .toList(),
+          "");
+
   public @Nullable User getUser(String name) {
     return users.get(name);
   }
 
   public boolean hasAdministrator() {
     return users.values().stream().anyMatch(User::isAdministrator);
+  }
+
+  /** Returns a copy without the passwords' keys and without {@code decoyKey}. */
+  public AccessControl withoutSecrets() {
+    Map<String, User> redactedUsers = new TreeMap<>();
+    for (User user : users.values()) {
+      List<ScramCredential> credentials =
+          user.login().credentials().stream().map(ScramCredential::withoutKeys).toList();
+      redactedUsers.put(
+          user.name(),
+          user.withLogin(new User.Login(credentials, user.login().acceptsCertificate())));
+    }
+    return new AccessControl(version, Collections.unmodifiableMap(redactedUsers), rules, "");
   }
 
   private static List<AccessRule> createInitialRules() {

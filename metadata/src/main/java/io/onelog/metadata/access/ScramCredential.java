@@ -18,6 +18,11 @@ public record ScramCredential(
     }
   }
 
+  /** Returns what a gateway gets: enough to hash a password, but not to verify it. */
+  public ScramCredential withoutKeys() {
+    return new ScramCredential(mechanism, salt, iterationCount, "", "");
+  }
+
   /** Omits the keys, which allow an offline search for the password. */
   @Override
   public String toString() {

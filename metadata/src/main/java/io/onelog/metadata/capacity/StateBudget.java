@@ -132,6 +132,11 @@ public final class StateBudget {
       return pool.limitBytes - pool.usedBytes.get();
     }
 
+    /** Returns the shard's equal part of {@link #getFreeBytes}. */
+    public long getEqualFreeBytes() {
+      return getFreeBytes() / Math.max(1, pool.shardCount);
+    }
+
     /** Returns whether the pool stays within {@code percent} of its limit after the growth. */
     public boolean hasRoom(long growthBytes, int percent) {
       updatePools();

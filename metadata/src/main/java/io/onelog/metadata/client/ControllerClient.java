@@ -183,6 +183,11 @@ public final class ControllerClient implements MetadataClient {
     view.addListener(listener);
   }
 
+  /** Returns the term of the controller's last known leader. */
+  public long getControllerTerm() {
+    return controllerTerm;
+  }
+
   @Override
   public int getNodeId() {
     return node.id();
@@ -264,6 +269,11 @@ public final class ControllerClient implements MetadataClient {
   @Override
   public long getReceivedVersion() {
     return version;
+  }
+
+  /** Returns 0 until the directory is verified or the controller has answered. */
+  public long getClusterId() {
+    return clusterId;
   }
 
   private boolean isRegistered() {

@@ -10,6 +10,7 @@ import io.onelog.metadata.MetadataConfig;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.transport.Endpoint;
+import io.onelog.transport.GatewayMessage;
 import io.onelog.transport.Message;
 import io.onelog.transport.Messenger;
 import java.time.Duration;
@@ -31,7 +32,7 @@ public final class ImagePropagation {
 
   /** The sender has published the image of {@code version} to its loops. */
   @TypeId(187)
-  public record VersionReport(long version) implements Message {}
+  public record VersionReport(long version) implements GatewayMessage {}
 
   private record Waiter(long version, long deadlineNanos, Runnable callback) {}
 

@@ -1,6 +1,7 @@
 package io.onelog.metadata.clock;
 
 import io.onelog.core.codec.TypeId;
+import io.onelog.transport.GatewayMessage;
 import io.onelog.transport.Message;
 
 /**
@@ -11,4 +12,4 @@ import io.onelog.transport.Message;
  */
 @TypeId(Message.CLOCK_REQUEST_TYPE)
 public record ClockRequest(long bootId, long sentAtMillis, long timelineGeneration)
-    implements Message {}
+    implements GatewayMessage {}

@@ -1,6 +1,7 @@
 package io.onelog.metadata.clock;
 
 import io.onelog.core.codec.TypeId;
+import io.onelog.transport.GatewayMessage;
 import io.onelog.transport.Message;
 
 /**
@@ -21,4 +22,4 @@ public record ClockResponse(
     boolean isContinuous,
     boolean hasSeenAgreement,
     ElapsedReport elapsed)
-    implements Message {}
+    implements GatewayMessage {}

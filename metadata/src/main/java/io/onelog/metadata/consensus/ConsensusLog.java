@@ -25,13 +25,15 @@ public interface ConsensusLog {
    * @param minimumIndex an index that this voter has applied before; a stored log that ends earlier
    *     is damaged
    * @param minimumTerm the least term in which a voter with a stored log resumes
+   * @param isNew whether the node has joined the cluster in this boot, and so has lost no entry
    */
   record Membership(
       long clusterId,
       long voterId,
       Map<Integer, Long> founders,
       long minimumIndex,
-      long minimumTerm) {}
+      long minimumTerm,
+      boolean isNew) {}
 
   /** The replicated state machine. */
   interface Listener {

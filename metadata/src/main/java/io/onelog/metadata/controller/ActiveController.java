@@ -46,6 +46,7 @@ final class ActiveController {
 
   private static final int MIN_SKIPPED_ID_COUNT = 4096;
 
+  private final EventLoop loop;
   private final RandomGenerator random;
   private final MetadataConfig config;
   private final long clusterId;
@@ -71,6 +72,7 @@ final class ActiveController {
 
   private ControllerRecord.@Nullable SkipIdentifiers skipRecord;
   private boolean hasSkippedIdentifiers;
+  private boolean isClosed;
 
   ActiveController(
       Environment environment,
@@ -86,7 +88,7 @@ final class ActiveController {
       Supplier<List<NodeDescriptor>> logHolders,
       @Nullable ControllerBackup backup) {
     this.backup = backup;
-    EventLoop loop = environment.loop();
+    this.loop = environment.loop();
     this.random = loop.getRandom();
     this.config = config;
     this.clusterId = clusterId;
@@ -119,8 +121,7 @@ final class ActiveController {
             .dividedBy(EXPIRY_CHECKS_PER_RETENTION)
             .plus(config.failureTimeout());
     this.expiryTimer = loop.schedulePeriodic(expiryInterval, this::expireGroups);
-    this.checkTimer =
-        loop.schedulePeriodic(config.heartbeatInterval().dividedBy(2), this::proposeDueChanges);
+    this.checkTimer = loop.schedulePeriodic(getCheckInterval(), this::checkNodes);
     this.planningTimer = loop.schedulePeriodic(config.retryInterval(), this::planMoves);
   }
 
@@ -143,6 +144,7 @@ final class ActiveController {
   }
 
   void close() {
+    isClosed = true;
     proposals.close();
     expiryTimer.cancel();
     checkTimer.cancel();
@@ -217,6 +219,37 @@ final class ActiveController {
 
   /** Proposes whatever the state, the failure detector and the votes call for. */
   void proposeDueChanges() {
+    proposeDueChanges(true);
+  }
+
+  private Duration getCheckInterval() {
+    return config.heartbeatInterval().dividedBy(2);
+  }
+
+  /** Commands wait for the death of a storage node, so it is declared exactly at its deadline. */
+  private void checkNodes() {
+    proposeDueChanges();
+    long nowNanos = loop.getMonotonicNanos();
+    for (NodeInfo node : stateMachine.getMetadata().getLiveNodes(NodeRole.STORAGE)) {
+      long deadlineNanos = detector.getDeadlineNanos(node.id());
+      if (deadlineNanos > nowNanos && deadlineNanos < nowNanos + getCheckInterval().toNanos()) {
+        loop.schedule(
+            Duration.ofNanos(deadlineNanos - nowNanos),
+            () -> {
+              if (!isClosed) {
+                proposeDueChanges(false);
+              }
+            });
+      }
+    }
+  }
+
+  /**
+   * A lost site has hundreds of gateways, whose deadlines are spread over a heartbeat interval.
+   * Each entry sends every node an image and delays the elections, so unless {@code
+   * includesGateways}, their liveness waits for the next periodic check.
+   */
+  private void proposeDueChanges(boolean includesGateways) {
     proposals.expireProposals();
     if (!stateMachine.isInitialized()) {
       proposals.proposeOnce(
@@ -233,7 +266,8 @@ final class ActiveController {
     detector.detectOwnPause();
     ClusterMetadata metadata = stateMachine.getMetadata();
     for (NodeInfo node : metadata.getNodes()) {
-      if (detector.isAlive(node, stateMachine.getBootId(node.id())) != node.alive()) {
+      if ((includesGateways || node.hasRole(NodeRole.STORAGE))
+          && detector.isAlive(node, stateMachine.getBootId(node.id())) != node.alive()) {
         proposals.proposeOnce(new SetLiveness(node.id(), node.incarnation(), !node.alive()));
       }
     }
@@ -276,7 +310,7 @@ final class ActiveController {
     }
     if (stateMachine.getMetadata().getVersion() != previousMetadata.getVersion()) {
       reportChanges(previousMetadata, stateMachine.getMetadata());
-      proposeDueChanges();
+      proposeDueChanges(false);
     }
   }
 

@@ -44,6 +44,10 @@ public final class Controller implements ConsensusLog.Listener {
   private final VoterTracker voterTracker;
   private final Messenger messenger;
   private final IdentityManager identityManager;
+
+  /** Whether the directory had no cluster when this boot began. */
+  private final boolean isNewMember;
+
   private final ConsensusLog log;
   private final ControllerStateMachine stateMachine;
   private final FailureDetector detector;
@@ -75,6 +79,7 @@ public final class Controller implements ConsensusLog.Listener {
     this.voterTracker = voterTracker;
     this.messenger = messenger;
     this.identityManager = identityManager;
+    this.isNewMember = identityManager.getClusterId() == 0;
     this.log = log;
     this.stateMachine = new ControllerStateMachine(environment.getVersionGate());
     this.detector = new FailureDetector(environment.loop(), config);
@@ -297,7 +302,8 @@ public final class Controller implements ConsensusLog.Listener {
             identity.voterId(),
             identity.founders(),
             identity.consensusIndex(),
-            identity.evidence().isLossAccepted() ? computeTermAfterLoss() : 0),
+            identity.evidence().isLossAccepted() ? computeTermAfterLoss() : 0,
+            isNewMember),
         this);
   }
 

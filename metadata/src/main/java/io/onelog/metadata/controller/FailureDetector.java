@@ -98,6 +98,12 @@ final class FailureDetector {
         && loop.getMonotonicNanos() - contact.receivedNanos() < timeoutNanos;
   }
 
+  /** Returns when {@code nodeId} stops being responsive, unless it sends another heartbeat. */
+  long getDeadlineNanos(int nodeId) {
+    Contact contact = contacts.get(nodeId);
+    return contact == null ? Long.MIN_VALUE : contact.receivedNanos() + timeoutNanos;
+  }
+
   /** Visits the last heartbeat of each responsive node. */
   void forEachResponsiveNode(BiConsumer<Integer, Heartbeat> visitor) {
     contacts.forEach(

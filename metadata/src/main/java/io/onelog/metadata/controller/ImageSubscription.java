@@ -1,5 +1,6 @@
 package io.onelog.metadata.controller;
 
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.GroupDirectory;
 import io.onelog.metadata.protocol.CommandResponse;
@@ -58,6 +59,7 @@ final class ImageSubscription {
   private final Endpoint peer;
   private final long bootId;
   private final boolean needsGroups;
+  private final boolean isGatewayOnly;
 
   /** A lane has one batch in flight, so only its latest response matters. */
   private final Map<CommandLane, CommandResponse> responses = new EnumMap<>(CommandLane.class);
@@ -71,6 +73,7 @@ final class ImageSubscription {
     this.peer = Endpoint.ofNode(nodeId);
     this.bootId = heartbeat.bootId();
     this.needsGroups = heartbeat.needsGroups();
+    this.isGatewayOnly = heartbeat.isGatewayOnly();
     this.heartbeatSentAtNanos = heartbeat.sentAtNanos();
   }
 
@@ -81,7 +84,7 @@ final class ImageSubscription {
         transfer == null
             ? heartbeat.needsSnapshot()
             : ++transfer.stalledHeartbeatCount > MAX_STALLED_HEARTBEATS;
-    if (isBroken || heartbeat.bootId() != bootId) {
+    if (isBroken || heartbeat.bootId() != bootId || heartbeat.isGatewayOnly() != isGatewayOnly) {
       transfer = null;
       return false;
     }
@@ -103,9 +106,7 @@ final class ImageSubscription {
           new Transfer(
               sent,
               target,
-              metadata == sent.metadata()
-                  ? null
-                  : context.computeDelta().apply(sent.metadata(), metadata),
+              metadata == sent.metadata() ? null : computeDelta(metadata),
               heartbeatSentAtNanos);
       sendNextMessage(transfer);
     }
@@ -127,6 +128,20 @@ final class ImageSubscription {
       transfer.stalledHeartbeatCount = 0;
       scheduleNextMessage(transfer);
     }
+  }
+
+  /** The delta that activates version 4 also replaces the secrets that a gateway already has. */
+  private MetadataDelta computeDelta(ClusterMetadata target) {
+    MetadataDelta delta = context.computeDelta().apply(sent.metadata(), target);
+    return isGatewayOnly
+            && hidesSecrets(target)
+            && (delta.accessControl() != null || !hidesSecrets(sent.metadata()))
+        ? delta.withAccessControl(target.getAccessControl().withoutSecrets())
+        : delta;
+  }
+
+  private static boolean hidesSecrets(ClusterMetadata image) {
+    return image.getMembership().upgrade().isActive(ClusterVersion.V4);
   }
 
   private GroupDirectory getCurrentGroups() {

@@ -10,7 +10,6 @@ import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.DelayTracker;
 import io.onelog.metadata.DiskStatus;
-import io.onelog.metadata.IdentifierSkip;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.MetadataConfig;
 import io.onelog.metadata.MetadataView;
@@ -501,7 +500,7 @@ public final class IdentityManager {
     return identity
         .withVersion(version)
         .withNextGeneration(
-            computeGenerationIncarnation(),
+            IdentityWriter.computeGenerationIncarnation(incarnation, client.getMetadata()),
             appliedIndex,
             new DiskIdentity.Evidence(
                 writer.computeMinVouchingGeneration(),
@@ -516,17 +515,6 @@ public final class IdentityManager {
                 walId,
                 isLossAccepted,
                 witness.copyStalledGenerations()));
-  }
-
-  /**
-   * Restored voters register before the skip, so witnesses would otherwise keep the greater
-   * generations of their lost runs, and refute them at the next boot.
-   */
-  private long computeGenerationIncarnation() {
-    List<IdentifierSkip> skips = requireNonNull(client).getMetadata().getIdentifierSkips();
-    return incarnation == 0 || skips.isEmpty()
-        ? incarnation
-        : Math.max(incarnation, skips.getLast().retiredIncarnation());
   }
 
   private boolean isEveryNodeAlive() {

@@ -5,7 +5,9 @@ import io.onelog.core.Environment;
 import io.onelog.core.disk.FileSystem;
 import io.onelog.core.disk.IoExecutor;
 import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.DelayTracker;
+import io.onelog.metadata.IdentifierSkip;
 import io.onelog.metadata.MetadataConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -169,6 +171,18 @@ final class IdentityWriter {
     writeCallbacks.add(callback);
     isWriteOutdated = true;
     writeNextGeneration();
+  }
+
+  /**
+   * Returns the incarnation that the next generation records. Restored voters register before the
+   * skip, so witnesses would otherwise keep the greater generations of their lost runs, and refute
+   * them at the next boot.
+   */
+  static long computeGenerationIncarnation(long incarnation, ClusterMetadata metadata) {
+    List<IdentifierSkip> skips = metadata.getIdentifierSkips();
+    return incarnation == 0 || skips.isEmpty()
+        ? incarnation
+        : Math.max(incarnation, skips.getLast().retiredIncarnation());
   }
 
   private void onTick() {

@@ -40,6 +40,9 @@ public final class VoterTracker {
   private VoterSet voters;
   private long clusterId;
 
+  /** Other nodes drop the declarations of a gateway, so it relays none. */
+  private boolean isGatewayOnly;
+
   /** {@code configuredVoters} need not vote any more; any running node of the cluster will do. */
   public VoterTracker(
       EventLoop loop,
@@ -95,6 +98,9 @@ public final class VoterTracker {
 
   /** As {@link #setAddress}. A node without a data directory may change its address undeclared. */
   public void setRegisteredNode(NodeDescriptor node) {
+    if (node.id() == messenger.getLocalEndpoint().nodeId()) {
+      isGatewayOnly = node.isGatewayOnly();
+    }
     if (node.hasRole(NodeRole.STORAGE)
         || node.hasRole(NodeRole.CONTROLLER)
         || configured.contains(node.id())) {
@@ -123,7 +129,7 @@ public final class VoterTracker {
       movingNodeIds.add(nodeId);
       fixAddress(nodeId, declaration.address());
     }
-    if (!declaration.isRelayed()) {
+    if (!declaration.isRelayed() && !isGatewayOnly) {
       sendToKnownNodes(new AddressDeclaration(nodeId, declaration.address(), true));
     }
   }

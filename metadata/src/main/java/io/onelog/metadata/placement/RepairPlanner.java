@@ -86,7 +86,7 @@ public final class RepairPlanner {
   private void planEnds() {
     for (int nodeId : membership.replacements().keySet()) {
       if (metadata.isAlive(nodeId)
-          && !VoterReplacer.hasSubstitute(membership, nodeId)
+          && !VoterReplacer.hasRedundantSubstitute(membership, nodeId)
           && metadata
               .streamShards()
               .map(ShardInfo::move)

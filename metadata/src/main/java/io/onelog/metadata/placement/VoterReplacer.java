@@ -47,8 +47,19 @@ public final class VoterReplacer {
         .findFirst();
   }
 
+  /**
+   * Returns whether the substitute of {@code nodeId} has yet to leave. It stays if an operator has
+   * meanwhile removed another voter, and too few would remain.
+   */
+  static boolean hasRedundantSubstitute(ClusterMembership membership, int nodeId) {
+    VoterSet voters = membership.voters();
+    return hasSubstitute(membership, nodeId)
+        && (voters.targetIds().size() > VoterRules.MIN_VOTER_COUNT
+            || voters.getChangingId() != ShardInfo.NO_NODE);
+  }
+
   /** Returns whether {@code nodeId} and its substitute are both among the intended voters. */
-  static boolean hasSubstitute(ClusterMembership membership, int nodeId) {
+  private static boolean hasSubstitute(ClusterMembership membership, int nodeId) {
     return membership
         .voters()
         .targetIds()

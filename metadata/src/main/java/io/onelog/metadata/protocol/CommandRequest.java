@@ -3,7 +3,7 @@ package io.onelog.metadata.protocol;
 import io.onelog.core.codec.TypeId;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.state.ControllerRecord;
-import io.onelog.transport.Message;
+import io.onelog.transport.GatewayMessage;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -15,7 +15,27 @@ import java.util.stream.IntStream;
  */
 @TypeId(102)
 public record CommandRequest(
-    ControllerRecord.CommandBatch batch, long term, List<Long> deadlinesNanos) implements Message {
+    ControllerRecord.CommandBatch batch, long term, List<Long> deadlinesNanos)
+    implements GatewayMessage {
+  @Override
+  public boolean isAllowedFromGateway(int senderId) {
+    return batch.nodeId() == senderId
+        && deadlinesNanos.size() == batch.commands().size()
+        && batch.commands().stream().allMatch(command -> isAboutOwnGateway(command, senderId));
+  }
+
+  private static boolean isAboutOwnGateway(Command command, int senderId) {
+    return switch (command) {
+      case Command.Barrier _, Command.ReportDevicesReleased _, Command.ReportVersionPrepared _ ->
+          true;
+      case Command.RegisterNode register ->
+          register.descriptor().id() == senderId && register.descriptor().isGatewayOnly();
+      case Command.AcquireStopLease acquire -> acquire.nodeId() == senderId;
+      case Command.ReleaseStopLease release -> release.nodeId() == senderId;
+      default -> false;
+    };
+  }
+
   /** Returns the batch without the commands that could undo a change made after their timeout. */
   public ControllerRecord.CommandBatch replaceExpiredCommands(long nowNanos) {
     List<Command> commands =

@@ -1,7 +1,7 @@
 package io.onelog.metadata.protocol;
 
 import io.onelog.core.codec.TypeId;
-import io.onelog.transport.Message;
+import io.onelog.transport.GatewayMessage;
 
 /**
  * Sent by every node to every voter, so that a new leader already knows who is alive. The leader
@@ -27,4 +27,14 @@ public record Heartbeat(
     long votersVersion,
     long sentAtNanos,
     boolean isLossAccepted)
-    implements Message {}
+    implements GatewayMessage {
+  /** Returns whether the sender has neither the storage nor the controller role. */
+  public boolean isGatewayOnly() {
+    return !needsGroups && voterId == 0;
+  }
+
+  @Override
+  public boolean isAllowedFromGateway(int senderId) {
+    return isGatewayOnly() && !isLossAccepted;
+  }
+}

@@ -112,6 +112,23 @@ public record MetadataDelta(
         identifierSkips);
   }
 
+  public MetadataDelta withAccessControl(AccessControl newAccessControl) {
+    return new MetadataDelta(
+        version,
+        clusterId,
+        commitQuorum,
+        nextStreamId,
+        newAccessControl,
+        membership,
+        nodes,
+        streams,
+        shards,
+        deletedStreamIds,
+        readers,
+        recentDeletions,
+        identifierSkips);
+  }
+
   /** Returns the target image, with {@code controllerId} as its controller. */
   public ClusterMetadata applyTo(ClusterMetadata base, int controllerId) {
     Map<Integer, NodeInfo> newNodes = new TreeMap<>();

@@ -2,6 +2,7 @@ package io.onelog.metadata.protocol;
 
 import io.onelog.core.codec.TypeId;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.transport.GatewayMessage;
 import io.onelog.transport.Message;
 import java.util.List;
 
@@ -24,5 +25,5 @@ public record UpdatePart(
     implements Message {
   /** Lets the controller's leader send another part. */
   @TypeId(111)
-  public record Ack(long version, int index) implements Message {}
+  public record Ack(long version, int index) implements GatewayMessage {}
 }

@@ -54,17 +54,4 @@ final class AllocatedFiles {
       return paths.filter(path -> path.toFile().getName().startsWith(namePrefix)).sorted().toList();
     }
   }
-
-  /**
-   * Returns the first path in {@code directory} that consists of {@code namePrefix} and a number,
-   * and has no file.
-   */
-  static Path findUnusedPath(Path directory, String namePrefix) throws IOException {
-    List<Path> usedPaths = listFiles(directory, namePrefix);
-    int number = 0;
-    while (usedPaths.contains(directory.resolve(namePrefix + number))) {
-      number++;
-    }
-    return directory.resolve(namePrefix + number);
-  }
 }

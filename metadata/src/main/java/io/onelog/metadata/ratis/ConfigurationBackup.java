@@ -20,7 +20,8 @@ final class ConfigurationBackup {
   private final Path ratisFile;
 
   ConfigurationBackup(Path groupDirectory) {
-    this.backupFile = new MirroredFile(groupDirectory.resolve("configuration-backup"));
+    this.backupFile =
+        new MirroredFile(new NativeVoterDisk(), groupDirectory.resolve("configuration-backup"));
     this.ratisFile = groupDirectory.resolve("current/raft-meta.conf");
   }
 

@@ -102,6 +102,11 @@ final class MessengerRpc implements RaftServerRpc {
     return reply.toByteArray();
   }
 
+  /** See {@link VoteHandler#trustEmptyLog}. */
+  void trustEmptyLog() {
+    voteHandler.trustEmptyLog();
+  }
+
   void enable(ElectionBackoff backoff) {
     electionBackoff = backoff;
     isEnabled = true;

@@ -2,7 +2,6 @@ package io.onelog.metadata.ratis;
 
 import io.onelog.metadata.consensus.ChecksumFrame;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -16,9 +15,11 @@ import org.jspecify.annotations.Nullable;
 final class MirroredFile {
   private static final int FILE_BYTES = 4096;
 
+  private final VoterDisk disk;
   private final List<Path> paths;
 
-  MirroredFile(Path path) {
+  MirroredFile(VoterDisk disk, Path path) {
+    this.disk = disk;
     this.paths = List.of(path, path.resolveSibling(path.getFileName() + "-mirror"));
   }
 
@@ -28,9 +29,9 @@ final class MirroredFile {
    * @throws IOException if no existing file is intact
    */
   synchronized byte @Nullable [] readValue() throws IOException {
-    List<Path> existingPaths = paths.stream().filter(path -> !Files.notExists(path)).toList();
+    List<Path> existingPaths = paths.stream().filter(disk::mayExist).toList();
     for (Path path : existingPaths) {
-      byte[] value = ChecksumFrame.unwrap(Files.readAllBytes(path));
+      byte[] value = ChecksumFrame.unwrap(disk.readFile(path));
       if (value != null) {
         return value;
       }
@@ -46,11 +47,11 @@ final class MirroredFile {
     byte[] frame = ChecksumFrame.wrap(value).array();
     byte[] contents = Arrays.copyOf(frame, Math.max(frame.length, FILE_BYTES));
     for (Path path : paths) {
-      if (Files.notExists(path)) {
-        VoterDirectories.replaceFile(path, contents);
-      } else if (!Arrays.equals(Files.readAllBytes(path), contents)) {
+      if (!disk.mayExist(path)) {
+        disk.replaceFile(path, contents);
+      } else if (!Arrays.equals(disk.readFile(path), contents)) {
         // An equal file is left alone, because it may be the only intact one.
-        AllocatedFiles.overwriteFile(path, contents);
+        disk.overwriteFile(path, contents);
       }
     }
   }

@@ -51,6 +51,7 @@ public final class RatisConsensusLog implements ConsensusLog {
   private final VoterDirectories directories;
   private final RpcChannel channel;
   private final CrashElection crashElection;
+  private final VoterLinks links;
   private final PeerChangeQueue changeQueue = new PeerChangeQueue();
   private final SlowFlushDetector slowFlushDetector = new SlowFlushDetector();
   private final Counter failedAppends;
@@ -87,7 +88,8 @@ public final class RatisConsensusLog implements ConsensusLog {
     this.config = config;
     this.directories = new VoterDirectories(directory);
     this.channel = new RpcChannel(loop, messenger, config.requestTimeout(), this::handleRequest);
-    this.crashElection = new CrashElection(loop, messenger);
+    this.crashElection = new CrashElection(loop, messenger, config.electionTimeout());
+    this.links = new VoterLinks(messenger, environment.getVersionGate());
     this.failedAppends = environment.metrics().counter("onelog.metadata.consensus.append.failures");
     this.restarts = environment.metrics().counter("onelog.metadata.consensus.restarts");
   }
@@ -222,6 +224,7 @@ public final class RatisConsensusLog implements ConsensusLog {
 
   private void registerHandlers() {
     channel.start();
+    links.registerHandler();
     messenger.register(CrashElection.Candidacy.class, this::onCandidacy);
     messenger.addListener(
         new PeerListener() {
@@ -233,9 +236,14 @@ public final class RatisConsensusLog implements ConsensusLog {
             }
           }
         });
+    loop.schedulePeriodic(crashElection.getCheckInterval(), this::checkLeaderSilence);
     loop.schedulePeriodic(
         config.electionTimeout().dividedBy(2),
         () -> {
+          RatisVoter current = voter;
+          if (current != null) {
+            links.onTick(current);
+          }
           if (run != null) {
             run.superviseVoter();
           }
@@ -295,6 +303,14 @@ public final class RatisConsensusLog implements ConsensusLog {
   private void stepDown(String reason) {
     LOG.info("Stepping down because {}", reason);
     submitRequest(running -> running.transferLeadership(null, config.requestTimeout()), _ -> {});
+  }
+
+  private void checkLeaderSilence() {
+    RatisVoter current = voter;
+    RaftPeerId leaderId = current == null ? null : crashElection.findSilentLeader(current);
+    if (leaderId != null) {
+      runOnVoter(running -> crashElection.announceCandidacy(running, PeerIds.getNodeId(leaderId)));
+    }
   }
 
   private void onCandidacy(Endpoint sender, CrashElection.Candidacy candidacy) {
@@ -467,7 +483,8 @@ public final class RatisConsensusLog implements ConsensusLog {
       if (isApplyOverdue) {
         current.suspendUntilApplied(commitIndex);
       }
-      if (flushTimer.checkOverdue(current.getFlushIndex(), majorityIndex, nowNanos)) {
+      if (flushTimer.checkOverdue(current.getFlushIndex(), majorityIndex, nowNanos)
+          && links.mayOthersFormQuorum()) {
         current.suspendUntilFlushed(majorityIndex);
         stepDown("the local disk has not flushed index=" + majorityIndex);
       } else if (isApplyOverdue && current.getInfo().isLeader()) {

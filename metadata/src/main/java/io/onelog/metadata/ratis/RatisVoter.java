@@ -94,6 +94,9 @@ final class RatisVoter {
             new CommittedEntryGuard(expectation.appliedIndex()),
             stateMachine::getTermGaps);
     StartupOption option = storage.prepareStart(!expectation.isFormatted());
+    if (option == StartupOption.RECOVER || membership.isNew()) {
+      rpc.trustEmptyLog();
+    }
     RaftServer server =
         RaftServer.newBuilder()
             .setServerId(self.getId())
@@ -285,6 +288,13 @@ final class RatisVoter {
                         RaftGroupIdProto.newBuilder().setId(getGroupId().toByteString())))
             .setLeaderLastEntry(readLastEntry().toProto())
             .build());
+  }
+
+  /** Returns whether this voter is a follower whose longest election timeout has passed. */
+  boolean isLeaderSilent() {
+    return getInfo().isFollower()
+        && getInfo().getRoleInfoProto().getFollowerInfo().getLeaderInfo().getLastRpcElapsedTimeMs()
+            >= division.properties().maxRpcTimeoutMs();
   }
 
   /** Returns the follower that has answered last, or null if there is none. */

@@ -1,7 +1,6 @@
 package io.onelog.metadata.ratis;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -23,15 +22,17 @@ final class SpareSegments {
   /** One is taken at a roll, and the other lasts while a snapshot releases the closed segment. */
   private static final int SPARE_COUNT = 2;
 
+  private final VoterDisk disk;
   private final Path directory;
   private final int segmentBytes;
   private final BlockingQueue<Path> zeroedFiles = new LinkedBlockingQueue<>();
   private final Queue<Path> dirtyFiles;
 
-  SpareSegments(Path directory, int segmentBytes) throws IOException {
+  SpareSegments(VoterDisk disk, Path directory, int segmentBytes) throws IOException {
+    this.disk = disk;
     this.directory = directory;
     this.segmentBytes = segmentBytes;
-    this.dirtyFiles = new ArrayDeque<>(AllocatedFiles.listFiles(directory, NAME_PREFIX));
+    this.dirtyFiles = new ArrayDeque<>(disk.listFiles(directory, NAME_PREFIX));
   }
 
   /**
@@ -43,14 +44,14 @@ final class SpareSegments {
   }
 
   /** Durably removes {@code segment} from the log, and keeps its blocks if a spare is missing. */
-  synchronized void recycleSegment(RaftSegment segment) throws IOException {
+  synchronized void recycleSegment(Path segment) throws IOException {
     if (zeroedFiles.size() >= SPARE_COUNT) {
-      Files.delete(segment.getPath());
-      VoterDirectories.syncPath(directory);
+      disk.deleteFile(segment);
+      disk.syncDirectory(directory);
     } else {
-      Path file =
-          Files.move(segment.getPath(), AllocatedFiles.findUnusedPath(directory, NAME_PREFIX));
-      VoterDirectories.syncPath(directory);
+      Path file = disk.findUnusedPath(directory, NAME_PREFIX);
+      disk.moveFile(segment, file);
+      disk.syncDirectory(directory);
       dirtyFiles.add(file);
     }
   }
@@ -58,7 +59,7 @@ final class SpareSegments {
   /** Zeroes or creates files until all spares exist. Calls must not overlap. */
   void allocateSpares() throws IOException {
     for (Path file = selectDirtyFile(); file != null; file = selectDirtyFile()) {
-      AllocatedFiles.writeZeros(file, 0, segmentBytes);
+      disk.writeZeros(file, 0, segmentBytes);
       synchronized (this) {
         dirtyFiles.remove(file);
         zeroedFiles.add(file);
@@ -70,13 +71,15 @@ final class SpareSegments {
   private synchronized @Nullable Path selectDirtyFile() throws IOException {
     if (zeroedFiles.size() >= SPARE_COUNT) {
       while (!dirtyFiles.isEmpty()) {
-        Files.delete(dirtyFiles.remove());
+        disk.deleteFile(dirtyFiles.remove());
       }
       return null;
     }
     if (dirtyFiles.isEmpty()) {
-      dirtyFiles.add(Files.createFile(AllocatedFiles.findUnusedPath(directory, NAME_PREFIX)));
+      Path file = disk.findUnusedPath(directory, NAME_PREFIX);
+      disk.createFile(file);
+      dirtyFiles.add(file);
     }
-    return Collections.max(dirtyFiles, Comparator.comparingLong(file -> file.toFile().length()));
+    return Collections.max(dirtyFiles, Comparator.comparingLong(disk::getSize));
   }
 }

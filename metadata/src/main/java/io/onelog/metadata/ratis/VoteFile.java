@@ -20,8 +20,9 @@ final class VoteFile {
    *
    * @param initialVote the contents of {@code raft-meta}, which apply if {@code path} has no file
    */
-  VoteFile(Path path, RaftStorageMetadata initialVote, long minimumTerm) throws IOException {
-    this.file = new MirroredFile(path);
+  VoteFile(VoterDisk disk, Path path, RaftStorageMetadata initialVote, long minimumTerm)
+      throws IOException {
+    this.file = new MirroredFile(disk, path);
     this.vote = initialVote;
     byte[] value = file.readValue();
     if (value != null) {

@@ -20,6 +20,13 @@ final class VoteHandler {
   /** The greatest term in which this voter has asked others for their votes. */
   private final AtomicLong candidacyTerm = new AtomicLong();
 
+  private volatile boolean isEmptyLogGenuine;
+
+  /** Declares that an empty log has never had an entry. */
+  void trustEmptyLog() {
+    isEmptyLogGenuine = true;
+  }
+
   /** Must precede the sending of this voter's own {@code request}. */
   void recordCandidacy(RequestVoteRequestProto request) {
     if (!request.getPreVote()) {
@@ -42,7 +49,7 @@ final class VoteHandler {
       }
     }
     if (!isFromAddedVoter(division, request)) {
-      return server.requestVote(request);
+      return hideEmptyLog(server.requestVote(request));
     }
     RequestVoteRequestProto.Builder substitute = request.toBuilder();
     substitute.getServerRequestBuilder().setRequestorId(server.getId().toByteString());
@@ -52,6 +59,16 @@ final class VoteHandler {
       throw new IOException("this voter was a candidate in term=" + request.getCandidateTerm());
     }
     return reply;
+  }
+
+  /**
+   * A candidate that has committed anything ignores a vote that names an empty log, which Ratis
+   * takes for an erased one. It counts a vote that names no log.
+   */
+  private RequestVoteReplyProto hideEmptyLog(RequestVoteReplyProto reply) {
+    return isEmptyLogGenuine && reply.getLastEntry().getTerm() <= 0
+        ? reply.toBuilder().clearLastEntry().build()
+        : reply;
   }
 
   /**

@@ -61,10 +61,11 @@ final class VoterLog extends RaftLogBase implements VoterLogWriter.Listener {
     this.stateMachine = stateMachine;
     this.directory = storage.getStorageDir().getCurrentDir().toPath();
     this.segmentBytes = segmentBytes;
+    VoterDisk disk = new NativeVoterDisk();
     this.voteFile =
         new VoteFile(
-            directory.resolve("vote"), storage.getMetadataFile().getMetadata(), minimumTerm);
-    SpareSegments spares = new SpareSegments(directory, segmentBytes);
+            disk, directory.resolve("vote"), storage.getMetadataFile().getMetadata(), minimumTerm);
+    SpareSegments spares = new SpareSegments(disk, directory, segmentBytes);
     this.writer = new VoterLogWriter(directory, spares, this);
     this.allocator =
         new VoterSpaceAllocator(logIndex, spares, stateMachine, segmentBytes, this::purge);

@@ -101,7 +101,7 @@ final class VoterLogWriter {
             if (segment.equals(openSegment)) {
               closeSegment();
             }
-            spares.recycleSegment(segment);
+            spares.recycleSegment(segment.getPath());
           }
           if (last != null) {
             reopenSegment(last);

@@ -3,9 +3,7 @@ package io.onelog.metadata.ratis;
 import io.onelog.metadata.consensus.ChecksumFrame;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -51,13 +49,15 @@ final class VoterSnapshots {
     }
   }
 
+  private final VoterDisk disk;
   private final Path directory;
   private volatile long contentBytes;
 
   /** The size that the spare files are known to have. */
   private long spareBytes;
 
-  VoterSnapshots(Path groupDirectory) {
+  VoterSnapshots(VoterDisk disk, Path groupDirectory) {
+    this.disk = disk;
     this.directory = groupDirectory.resolve("sm");
   }
 
@@ -75,7 +75,7 @@ final class VoterSnapshots {
     if (last == null) {
       return null;
     }
-    Snapshot snapshot = Snapshot.decodeContents(last, Files.readAllBytes(getPath(last)));
+    Snapshot snapshot = Snapshot.decodeContents(last, disk.readFile(getPath(last)));
     if (snapshot == null) {
       throw new IOException("checksum mismatch in " + getPath(last));
     }
@@ -85,20 +85,27 @@ final class VoterSnapshots {
 
   /** Makes {@code snapshot} durable, in place of the previous one. */
   synchronized void writeSnapshot(Snapshot snapshot) throws IOException {
-    TermIndex previous = findLatestEntry();
-
     spareBytes = 0;
     Path spareFile = listSpareFiles(1).getFirst();
-    AllocatedFiles.overwriteFile(spareFile, snapshot.encodeContents());
-    Path path = Files.move(spareFile, getPath(snapshot.last()), StandardCopyOption.ATOMIC_MOVE);
-    VoterDirectories.syncPath(directory);
+    disk.overwriteFile(spareFile, snapshot.encodeContents());
+    Path path = getPath(snapshot.last());
+    disk.moveFile(spareFile, path);
+    disk.syncDirectory(directory);
     contentBytes = snapshot.state().length;
-    if (previous != null && !previous.equals(snapshot.last())) {
-      Files.move(getPath(previous), spareFile);
-    }
-    for (Path other : AllocatedFiles.listFiles(directory, NAME_PREFIX)) {
-      if (!other.equals(path)) {
-        Files.delete(other);
+    recycleOtherSnapshots(path);
+  }
+
+  /** The rename to {@code currentPath} must be durable. */
+  private void recycleOtherSnapshots(Path currentPath) throws IOException {
+    for (Path other : disk.listFiles(directory, NAME_PREFIX)) {
+      if (other.equals(currentPath)) {
+        continue;
+      }
+      if (NAME_PATTERN.matcher(other.toFile().getName()).matches()
+          && disk.listFiles(directory, SPARE_NAME_PREFIX).isEmpty()) {
+        disk.moveFile(other, disk.findUnusedPath(directory, SPARE_NAME_PREFIX + "-"));
+      } else {
+        disk.deleteFile(other);
       }
     }
   }
@@ -109,24 +116,30 @@ final class VoterSnapshots {
       return;
     }
     for (Path file : listSpareFiles(findLatestEntry() == null ? 2 : 1)) {
-      if (Files.size(file) < sizeBytes) {
-        AllocatedFiles.writeZeros(file, Files.size(file), sizeBytes);
+      if (disk.getSize(file) < sizeBytes) {
+        disk.writeZeros(file, disk.getSize(file), sizeBytes);
       }
     }
     spareBytes = sizeBytes;
   }
 
   private List<Path> listSpareFiles(int minimumCount) throws IOException {
-    List<Path> files = new ArrayList<>(AllocatedFiles.listFiles(directory, SPARE_NAME_PREFIX));
+    TermIndex latest = findLatestEntry();
+    if (latest != null && disk.listFiles(directory, SPARE_NAME_PREFIX).isEmpty()) {
+      // After a crash, the previous snapshot may still have the spare's blocks.
+      disk.syncDirectory(directory);
+      recycleOtherSnapshots(getPath(latest));
+    }
+    List<Path> files = new ArrayList<>(disk.listFiles(directory, SPARE_NAME_PREFIX));
     while (files.size() < minimumCount) {
-      files.add(
-          Files.createFile(AllocatedFiles.findUnusedPath(directory, SPARE_NAME_PREFIX + "-")));
+      files.add(disk.findUnusedPath(directory, SPARE_NAME_PREFIX + "-"));
+      disk.createFile(files.getLast());
     }
     return files;
   }
 
   private @Nullable TermIndex findLatestEntry() throws IOException {
-    return AllocatedFiles.listFiles(directory, NAME_PREFIX).stream()
+    return disk.listFiles(directory, NAME_PREFIX).stream()
         .map(path -> NAME_PATTERN.matcher(path.toFile().getName()))
         .filter(Matcher::matches)
         .map(

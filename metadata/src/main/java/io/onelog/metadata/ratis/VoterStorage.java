@@ -32,7 +32,7 @@ final class VoterStorage {
     this.directory = directory.toAbsolutePath();
     this.groupId = RaftGroupId.valueOf(new UUID(clusterId, 0));
     this.groupDirectory = directory.resolve(groupId.getUuid().toString());
-    this.snapshots = new VoterSnapshots(groupDirectory);
+    this.snapshots = new VoterSnapshots(new NativeVoterDisk(), groupDirectory);
     this.configurationBackup = new ConfigurationBackup(groupDirectory);
   }
 

@@ -100,6 +100,8 @@ public final class MetadataService {
                 identityManager::getUnrefutedDiskId,
                 this::createLogReplay)
             : null;
+    new NodeKeyAuthorizer(environment, node, messenger, client, voters.keySet(), this::getClusterId)
+        .start(savedImage == null ? ClusterMetadata.EMPTY : savedImage.readImage());
     this.handover =
         controller == null
             ? null
@@ -204,6 +206,11 @@ public final class MetadataService {
         : null;
   }
 
+  /** Returns the term of the controller's last known leader. */
+  public long getControllerTerm() {
+    return client.getControllerTerm();
+  }
+
   /** Returns whether this node leads the controller. */
   public boolean isControllerLeader() {
     return controller != null && controller.isLeader();
@@ -306,6 +313,10 @@ public final class MetadataService {
       return Optional.of(state.getMetadata())
           .filter(_ -> state.getVersion() >= identity.consensusIndex());
     };
+  }
+
+  private long getClusterId() {
+    return identityManager == null ? client.getClusterId() : identityManager.getClusterId();
   }
 
   private boolean isVoter() {

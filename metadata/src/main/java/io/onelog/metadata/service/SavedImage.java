@@ -21,6 +21,7 @@ import io.onelog.metadata.protocol.MetadataDelta;
 import io.onelog.metadata.state.VersionedCodec;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -38,7 +39,11 @@ final class SavedImage {
   /** Written after {@link #PATH}, so it is never the newer one. */
   private static final String COPY_PATH = PATH + "-copy";
 
-  private static final VersionedCodec<Contents> CODEC = new VersionedCodec<>(Contents.class, 4, 6);
+  /** That of release dc5d4cc. */
+  private static final int OLDEST_FORMAT_VERSION = 4;
+
+  private static final VersionedCodec<Contents> CODEC =
+      new VersionedCodec<>(Contents.class, OLDEST_FORMAT_VERSION, 6);
 
   /**
    * The file's payload.
@@ -47,6 +52,8 @@ final class SavedImage {
    * @param image relative to the empty image
    */
   record Contents(long diskId, MetadataDelta image) {}
+
+  private record StoredFile(Contents contents, boolean hasOldestFormat) {}
 
   private final EventLoop loop;
   private final VersionGate versionGate;
@@ -97,6 +104,18 @@ final class SavedImage {
     return savedAccessVersion;
   }
 
+  /** Returns the saved image however old it is, or an empty one. Blocks. */
+  ClusterMetadata readImage() {
+    for (String path : List.of(PATH, COPY_PATH)) {
+      try {
+        return buildMetadata(readFile(path, new VersionGate()).contents());
+      } catch (IOException failure) {
+        LOG.debug("Cannot read {}: {}", path, failure.toString());
+      }
+    }
+    return ClusterMetadata.EMPTY;
+  }
+
   /** An ordinary boot registers before the image is loaded, and so replays its logs only once. */
   void start() {
     client.addListener(_ -> saveTimer.request());
@@ -119,9 +138,19 @@ final class SavedImage {
 
   /**
    * Release dc5d4cc stopped updating the file when a node gave up the storage role, so such a file
-   * can be arbitrarily old. It counts only if the node's consensus log is older still.
+   * can be arbitrarily old. It counts only if the node's consensus log is older still, and so never
+   * on a node without one.
    */
   private Optional<Contents> selectContents(
+      StoredFile file, IoExecutor.Task<Optional<ClusterMetadata>> replay) throws IOException {
+    if (!file.hasOldestFormat()) {
+      return compareWithLog(file.contents(), replay);
+    }
+    Optional<ClusterMetadata> image = replay.run();
+    return image.isEmpty() ? Optional.empty() : compareWithLog(file.contents(), () -> image);
+  }
+
+  private Optional<Contents> compareWithLog(
       Contents saved, IoExecutor.Task<Optional<ClusterMetadata>> replay) throws IOException {
     if (!hasSavedStorageRole(saved)) {
       return Optional.of(saved);
@@ -171,20 +200,22 @@ final class SavedImage {
     return new Contents(diskId, MetadataDelta.between(ClusterMetadata.EMPTY, image));
   }
 
-  private Contents readEitherCopy() throws IOException {
+  private StoredFile readEitherCopy() throws IOException {
     try {
-      return readContents(PATH);
+      return readFile(PATH, versionGate);
     } catch (IOException failure) {
       LOG.warn("Cannot read {}, so {} is used: {}", PATH, COPY_PATH, failure.toString());
-      return readContents(COPY_PATH);
+      return readFile(COPY_PATH, versionGate);
     }
   }
 
-  private Contents readContents(String path) throws IOException {
+  private StoredFile readFile(String path, VersionGate gate) throws IOException {
     try {
       return Optional.ofNullable(fileSystem.readFile(path))
           .map(ChecksumFrame::unwrap)
-          .map(payload -> CODEC.decode(payload, versionGate))
+          .map(
+              payload ->
+                  new StoredFile(CODEC.decode(payload, gate), payload[0] == OLDEST_FORMAT_VERSION))
           .orElseThrow(() -> new IOException(path + " is missing or damaged"));
     } catch (DecodeException failure) {
       throw new IOException(failure);

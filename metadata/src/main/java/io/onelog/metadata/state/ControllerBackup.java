@@ -11,6 +11,7 @@ import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.RestorePoint;
 import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.StagedOffsets;
 import io.onelog.metadata.StreamInfo;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -63,12 +64,15 @@ public final class ControllerBackup {
    * @param logStartOffsets a backup that is newer than {@code snapshot} may lack records that a
    *     group has read since
    * @param lastEpoch the greatest leader epoch in those backups
+   * @param isCut whether those backups are of the same instant, so that transactions can be
+   *     completed
    */
   public static byte[] prepareSnapshot(
       byte[] snapshot,
       List<StreamInfo> streams,
       Map<ShardId, Long> logStartOffsets,
-      int lastEpoch) {
+      int lastEpoch,
+      boolean isCut) {
     ControllerState state = ControllerState.decodeSnapshot(snapshot, new VersionGate());
     streams.forEach(state::putStream);
     ClusterMetadata metadata = state.getMetadata();
@@ -81,12 +85,12 @@ public final class ControllerBackup {
         state,
         metadata.streamShards().flatMap(shard -> shard.replicas().stream()).distinct().toList());
     metadata.getStoredStreams().stream()
-        .filter(stream -> !stream.isBackedUp() && !stream.isSealed())
+        .filter(stream -> !isCut && !stream.isBackedUp() && !stream.isSealed())
         .forEach(stream -> state.removeStream(stream.id()));
     state
         .getGroups()
         .getGroups()
-        .forEach(group -> state.putGroup(prepareGroup(group, logStartOffsets)));
+        .forEach(group -> state.putGroup(prepareGroup(group, logStartOffsets, isCut)));
     return state.captureSnapshot().get();
   }
 
@@ -143,19 +147,37 @@ public final class ControllerBackup {
         : null;
   }
 
-  /** An origin holds an index of the source's log, which would outrank every new commit. */
-  private static GroupInfo prepareGroup(GroupInfo group, Map<ShardId, Long> logStartOffsets) {
-    Map<ShardId, CommittedOffset> offsets = new TreeMap<>(group.offsets());
-    offsets.replaceAll(
-        (shardId, offset) ->
-            offset.raiseToBase(logStartOffsets.getOrDefault(shardId, 0L)).withOrigin(null));
+  /**
+   * Versions and origins hold indexes of the source's log, which would outrank every new commit.
+   */
+  private static GroupInfo prepareGroup(
+      GroupInfo group, Map<ShardId, Long> logStartOffsets, boolean keepsStagedOffsets) {
+    List<Long> versions =
+        group.stagedOffsets().values().stream().map(StagedOffsets::version).sorted().toList();
+    Map<String, StagedOffsets> stagedById =
+        new TreeMap<>(keepsStagedOffsets ? group.stagedOffsets() : Map.of());
+    stagedById.replaceAll(
+        (_, staged) ->
+            new StagedOffsets(
+                staged.transactionNumber(),
+                versions.indexOf(staged.version()) - (long) versions.size(),
+                prepareOffsets(staged.offsets(), logStartOffsets)));
     return new GroupInfo(
         group.groupId(),
         group.version(),
         group.membership(),
-        offsets,
+        prepareOffsets(group.offsets(), logStartOffsets),
         group.lastActiveMs(),
         group.protection(),
-        Map.of());
+        stagedById);
+  }
+
+  private static Map<ShardId, CommittedOffset> prepareOffsets(
+      Map<ShardId, CommittedOffset> source, Map<ShardId, Long> logStartOffsets) {
+    Map<ShardId, CommittedOffset> offsets = new TreeMap<>(source);
+    offsets.replaceAll(
+        (shardId, offset) ->
+            offset.raiseToBase(logStartOffsets.getOrDefault(shardId, 0L)).withOrigin(null));
+    return offsets;
   }
 }

@@ -2,6 +2,7 @@ package io.onelog.metadata.state;
 
 import static io.onelog.core.Invariants.checkInvariant;
 
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.VersionGate;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.Command;
@@ -142,6 +143,9 @@ public final class ControllerStateMachine {
             MembershipRules.recordReplicationFactor(state, false);
             UpgradeRules.setUpgrade(
                 state, UpgradeState.ofActiveVersion(initialize.clusterVersion()));
+            if (state.getClusterVersion().isAtLeast(ClusterVersion.V4)) {
+              state.setAccessControl(AccessControl.INITIAL_FROM_V4);
+            }
           }
         }
         case CommandBatch batch -> applyBatch(batch, resultListener);
@@ -242,6 +246,7 @@ public final class ControllerStateMachine {
       }
       case Command.AddShards add -> GrowthRules.requestShards(state, add);
       case Command.ReportShardUsage report -> GrowthRules.applyUsage(state, nodeId, report);
+      case Command.ReportRecordEnds report -> GrowthRules.storeRecordEnds(state, report);
       case Command.CompleteHandoff handoff -> GrowthRules.completeHandoff(state, nodeId, handoff);
       case Command.UpdateStreamConfig update -> StreamRules.updateConfig(state, update);
       case Command.AllocateProducerIds allocate -> allocateProducerIds(allocate.count());

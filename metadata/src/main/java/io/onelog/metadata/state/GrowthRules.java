@@ -113,6 +113,23 @@ final class GrowthRules {
     return CommandResult.OK;
   }
 
+  /** The ends follow from the committed log, so a deposed leader's report is right too. */
+  static CommandResult storeRecordEnds(ControllerState state, Command.ReportRecordEnds command) {
+    int index = command.parent().index();
+    StreamInfo stream = state.getStream(command.parent().streamId());
+    if (stream != null) {
+      List<GrowthStep> steps = new ArrayList<>(stream.growthSteps());
+      steps.replaceAll(
+          step ->
+              step.lacksRecordEnds(index)
+                      && step.handoffOffsets().get(index) == command.handoffOffset()
+                  ? step.withRecordEnds(index, command.ends())
+                  : step);
+      state.putStream(stream.withGrowth(steps, stream.growthRequest()));
+    }
+    return CommandResult.OK;
+  }
+
   private static boolean isLeader(@Nullable ShardInfo shard, int nodeId, int leaderEpoch) {
     return shard != null && shard.leaderId() == nodeId && shard.leaderEpoch() == leaderEpoch;
   }
@@ -137,7 +154,8 @@ final class GrowthRules {
   private static CommandResult decideRequest(
       ControllerState state, StreamInfo stream, GrowthRequest request) {
     Command.AddShards command = request.command();
-    boolean hasSubscribers = mayHaveSubscribers(state, stream);
+    boolean hasSubscribers =
+        state.getReaders().mayHaveSubscribers(stream.id(), state.getMetadata());
     if (!request.hasDeviceState() && !hasSubscribers) {
       return addShards(state, stream, command, false);
     }
@@ -158,14 +176,6 @@ final class GrowthRules {
               .formatted(stream.name(), command.shardCount(), stream.getShardCount()));
     }
     return addShards(state, stream, command, true);
-  }
-
-  /** A session shard extends its intent before it starts to read, so none can start unnoticed. */
-  private static boolean mayHaveSubscribers(ControllerState state, StreamInfo stream) {
-    ClusterMetadata metadata = state.getMetadata();
-    return IntStream.range(0, requireNonNull(metadata.getSessionStream()).getShardCount())
-        .anyMatch(
-            index -> state.getReaders().getReadIntent(index).mayReadStream(stream.id(), metadata));
   }
 
   private static CommandResult validateShards(
@@ -224,7 +234,8 @@ final class GrowthRules {
         new GrowthStep(
             previousCount,
             stream.getShardCount(),
-            Collections.nCopies(isSplit ? previousCount : 0, GrowthStep.PENDING));
+            Collections.nCopies(isSplit ? previousCount : 0, GrowthStep.PENDING),
+            Map.of());
     return stream.withGrowth(
         Stream.concat(stream.growthSteps().stream().filter(GrowthStep::isSplit), Stream.of(step))
             .toList(),

@@ -21,8 +21,7 @@ public final class NodeAdmission {
   public static @Nullable String findRefusal(ClusterMetadata metadata, NodeDescriptor node) {
     ClusterMembership membership = metadata.getMembership();
     if (membership.isRemoved(node.id())) {
-      return NodeRefusedException.describeRemoval(node.id())
-          + "; to join again, use a new node_id and an empty data directory";
+      return describeRemoval(node.id());
     }
     // Builds without cluster versions have logged registrations in what is now version 1.
     int newestVersion = Math.max(node.build().newestVersion(), ClusterVersion.OLDEST.getNumber());
@@ -42,6 +41,12 @@ public final class NodeAdmission {
           .formatted(node.id(), node.id());
     }
     return null;
+  }
+
+  /** Returns the refusal of a process that runs as the removed node {@code nodeId}. */
+  public static String describeRemoval(int nodeId) {
+    return NodeRefusedException.describeRemoval(nodeId)
+        + "; to join again, use a new node_id and an empty data directory";
   }
 
   /** Activates the cluster's version, or throws {@link NodeRefusedException} on too old a build. */

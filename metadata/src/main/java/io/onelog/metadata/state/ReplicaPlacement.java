@@ -1,5 +1,6 @@
 package io.onelog.metadata.state;
 
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
@@ -16,6 +17,10 @@ import java.util.TreeMap;
  * Chooses the replicas of a new stream. A shard's replicas go to distinct racks where possible.
  * Within that rule, preferred leaders and replicas are balanced first within the stream, because
  * streams differ greatly in traffic, and then across all streams.
+ *
+ * <p>The shards that divide evenly among the nodes get their leaders in the order of the node ids.
+ * Streams with equal shard counts hash a key alike, so a command then reaches its session without a
+ * hop to another node or site.
  */
 final class ReplicaPlacement {
   private static final int SITE_COUNT = 3;
@@ -54,15 +59,18 @@ final class ReplicaPlacement {
       int replicationFactor,
       int shardCount,
       int leaderEpoch,
-      boolean usesDeadSites) {
+      ClusterVersion version) {
     SortedMap<Integer, Load> loads = new TreeMap<>();
     List<NodeInfo> candidates = getCandidates(metadata, replicationFactor);
-    (usesDeadSites ? addDeadSites(metadata, candidates) : candidates)
+    (version.isAtLeast(ClusterVersion.V3) ? addDeadSites(metadata, candidates) : candidates)
         .forEach(node -> loads.put(node.id(), new Load(node, totals)));
     List<ShardInfo> shards = new ArrayList<>();
+    int alignedCount =
+        version.isAtLeast(ClusterVersion.V4) ? shardCount - shardCount % loads.size() : 0;
     for (int index = 0; index < shardCount; index++) {
-      shards.add(
-          createShard(metadata, chooseReplicas(loads.values(), replicationFactor), leaderEpoch));
+      List<Integer> replicas =
+          chooseReplicas(loads.values(), replicationFactor, index < alignedCount);
+      shards.add(createShard(metadata, replicas, leaderEpoch));
     }
     return shards;
   }
@@ -105,12 +113,13 @@ final class ReplicaPlacement {
     return nodes.stream().map(node -> node.descriptor().rack()).distinct().count();
   }
 
-  private static List<Integer> chooseReplicas(Collection<Load> loads, int replicationFactor) {
+  private static List<Integer> chooseReplicas(
+      Collection<Load> loads, int replicationFactor, boolean isAligned) {
     List<Load> remaining = new ArrayList<>(loads);
     List<Load> chosen = new ArrayList<>();
     Comparator<Load> leaderOrder =
         Comparator.<Load>comparingInt(load -> load.streamLeaderCount)
-            .thenComparingInt(load -> load.otherLeaderCount)
+            .thenComparingInt(load -> isAligned ? load.node.id() : load.otherLeaderCount)
             .thenComparingInt(load -> load.streamReplicaCount);
     Comparator<Load> followerOrder =
         Comparator.<Load>comparingLong(load -> chosen.stream().filter(load::sharesRack).count())

@@ -156,7 +156,7 @@ final class StreamRules {
             MembershipRules.computeReplicaCount(state),
             shardCount,
             leaderEpoch,
-            state.getClusterVersion().isAtLeast(ClusterVersion.V3))
+            state.getClusterVersion())
         : replicas.stream()
             .map(nodeIds -> ReplicaPlacement.createShard(metadata, nodeIds, leaderEpoch))
             .toList();

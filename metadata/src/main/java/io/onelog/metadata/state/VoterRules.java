@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Changes of the voter set, one node at a time. The controller's leader carries them out. */
 public final class VoterRules {
   /** Fewer voters tolerate no failure. */
-  private static final int MIN_VOTER_COUNT = 3;
+  public static final int MIN_VOTER_COUNT = 3;
 
   /** Leaves room to replace voters of five by adding first. */
   public static final int MAX_VOTER_COUNT = 7;

@@ -189,6 +189,24 @@ class RepairPlannerTest {
         .contains(new ReplaceVoter(2, 2, expectedId, false));
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, true"})
+  void shouldEndReplacementOfReturnedVoterOnlyIfItsSubstituteMustStay(
+      boolean hasFourthVoter, boolean isEnded) {
+    HostPort address = new HostPort("host", 1);
+    Map<Integer, HostPort> addresses = new HashMap<>(Map.of(0, address, 2, address, 4, address));
+    if (hasFourthVoter) {
+      addresses.put(1, address);
+    }
+    builder.updateMembership(
+        membership ->
+            membership
+                .withVoters(VoterSet.createConfigured(addresses))
+                .withReplacement(2, new NodeReplacement(true, 4)));
+
+    assertThat(planRepairs(8)).isEqualTo(isEnded ? List.of(new EndReplacement(2)) : List.of());
+  }
+
   private void setRacks(String... racks) {
     for (int id = 0; id < racks.length; id++) {
       builder.putNode(

@@ -370,7 +370,7 @@ class RatisConsensusLogTest extends VoterGroupTestBase {
               && leaderId != removedId;
         });
 
-    removed.replaceVoter(new ConsensusLog.Membership(7, 0x20, FOUNDERS, 0, 0));
+    removed.replaceVoter(new ConsensusLog.Membership(7, 0x20, FOUNDERS, 0, 0, false));
 
     waitUntil(() -> removed.isOpen);
   }
@@ -393,7 +393,8 @@ class RatisConsensusLogTest extends VoterGroupTestBase {
     assertThat(affected.state.entries()).hasSizeLessThan(expectedEntries.size());
 
     for (Path obstacle : obstacles) {
-      FileUtils.deleteFully(obstacle);
+      // The voter would delete the probe's directory as soon as it is empty.
+      Files.move(obstacle, directory.resolve("removed-" + obstacle.getFileName()));
     }
 
     commitEntries(1);
@@ -452,7 +453,7 @@ class RatisConsensusLogTest extends VoterGroupTestBase {
     int nodeId = delayAdmissionOfFollower();
     TestVoter voter = requireNonNull(voters.get(nodeId));
 
-    voter.replaceVoter(new ConsensusLog.Membership(7, 0x20, FOUNDERS, 0, 0));
+    voter.replaceVoter(new ConsensusLog.Membership(7, 0x20, FOUNDERS, 0, 0, false));
     waitUntil(() -> voter.isOpen);
     voter.deliverDelayedAdmissions();
     stopVoter(nodeId);
@@ -469,7 +470,7 @@ class RatisConsensusLogTest extends VoterGroupTestBase {
     voter.deliverAdmissionsAfter(
         log -> {
           log.retireVoter();
-          log.open(new ConsensusLog.Membership(7, 0x20, FOUNDERS, 0, 0), voter);
+          log.open(new ConsensusLog.Membership(7, 0x20, FOUNDERS, 0, 0, false), voter);
         });
     waitUntil(() -> voter.isOpen);
     stopVoter(nodeId);
@@ -492,7 +493,7 @@ class RatisConsensusLogTest extends VoterGroupTestBase {
             log.retireVoter();
           }
           if (event.equals("restart")) {
-            log.open(new ConsensusLog.Membership(7, voter.voterId, FOUNDERS, 0, 0), voter);
+            log.open(new ConsensusLog.Membership(7, voter.voterId, FOUNDERS, 0, 0, false), voter);
           }
         });
     waitUntil(() -> voter.isOpen || !event.equals("restart"));

@@ -3,6 +3,7 @@ package io.onelog.metadata.ratis;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.onelog.core.Environment;
 import io.onelog.core.HostPort;
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.RecordCodec;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.core.time.ClusterClock;
@@ -31,6 +32,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.ratis.server.RaftServer;
@@ -63,6 +65,9 @@ final class TestVoter implements ConsensusLog.Listener {
   volatile BiFunction<Integer, RpcChannel.Request, Duration> transmissionTime =
       (_, _) -> Duration.ZERO;
 
+  /** The nodes that get none of this voter's messages. */
+  volatile IntPredicate isCutOff = _ -> false;
+
   private final Map<Endpoint, Queue<RpcChannel.Request>> linkQueues = new HashMap<>();
   private final LoopGroup group;
   private final NativeEventLoop loop;
@@ -89,11 +94,9 @@ final class TestVoter implements ConsensusLog.Listener {
               for (int peerId = 0; peerId < addresses.size(); peerId++) {
                 messenger.setAddress(peerId, addresses.get(peerId));
               }
+              environment.getVersionGate().markActive(ClusterVersion.NEWEST);
               return RatisConsensusLog.create(
-                  new Environment(wrapLoop(), environment.metrics()),
-                  wrapMessenger(messenger),
-                  directory,
-                  CONFIG);
+                  environment.withLoop(wrapLoop()), wrapMessenger(messenger), directory, CONFIG);
             });
     loop.execute(() -> log.open(membership, this));
   }
@@ -110,6 +113,14 @@ final class TestVoter implements ConsensusLog.Listener {
   boolean hasFlushedEntry() {
     try {
       return readField(log, "voter") instanceof RatisVoter voter && voter.getFlushIndex() >= 0;
+    } catch (ReflectiveOperationException failure) {
+      throw new LinkageError(failure.getMessage(), failure);
+    }
+  }
+
+  boolean mayOthersFormQuorum() {
+    try {
+      return loop.call(((VoterLinks) readField(log, "links"))::mayOthersFormQuorum);
     } catch (ReflectiveOperationException failure) {
       throw new LinkageError(failure.getMessage(), failure);
     }
@@ -161,6 +172,9 @@ final class TestVoter implements ConsensusLog.Listener {
             new Class<?>[] {Messenger.class},
             (_, method, arguments) -> {
               boolean isSend = method.getName().equals("send");
+              if (isSend && isCutOff.test(((Endpoint) arguments[0]).nodeId())) {
+                return null;
+              }
               if (isSend && !isMuted && arguments[1] instanceof RpcChannel.Request request) {
                 Endpoint target = (Endpoint) arguments[0];
                 Queue<RpcChannel.Request> queue =

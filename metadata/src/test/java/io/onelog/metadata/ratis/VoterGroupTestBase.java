@@ -50,7 +50,7 @@ abstract class VoterGroupTestBase {
       addresses.add(new HostPort(host, FIRST_PORT + nodeId));
     }
     FOUNDERS.forEach((nodeId, voterId) -> startVoter(nodeId, voterId, 0));
-    // Once an entry has committed, Ratis ignores the vote of a founder whose log is still empty.
+    // Once an entry has committed, Ratis ignores the vote of such a founder while its log is empty.
     waitUntil(() -> voters.values().stream().allMatch(TestVoter::hasFlushedEntry));
   }
 
@@ -69,12 +69,14 @@ abstract class VoterGroupTestBase {
   }
 
   TestVoter startVoter(int nodeId, long voterId, long minimumIndex, long minimumTerm) {
+    return startVoter(
+        nodeId,
+        new ConsensusLog.Membership(7, voterId, FOUNDERS, minimumIndex, minimumTerm, false));
+  }
+
+  TestVoter startVoter(int nodeId, ConsensusLog.Membership membership) {
     TestVoter voter =
-        new TestVoter(
-            nodeId,
-            addresses,
-            directory.resolve(Integer.toString(nodeId)),
-            new ConsensusLog.Membership(7, voterId, FOUNDERS, minimumIndex, minimumTerm));
+        new TestVoter(nodeId, addresses, directory.resolve(Integer.toString(nodeId)), membership);
     voters.put(nodeId, voter);
     return voter;
   }

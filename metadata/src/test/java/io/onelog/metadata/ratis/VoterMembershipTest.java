@@ -3,9 +3,11 @@ package io.onelog.metadata.ratis;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.onelog.metadata.consensus.ConsensusLog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -24,6 +26,29 @@ class VoterMembershipTest extends VoterGroupTestBase {
     configurationFile = listFiles(2, "raft-meta.conf").getFirst();
     staleContents = Files.readAllBytes(configurationFile);
     restartVoter();
+  }
+
+  @Test
+  void shouldElectLeaderWithVoteOfFounderThatHasNoEntry() {
+    stopVoters();
+    expectedEntries.clear();
+    directory = directory.resolve("second-formation");
+    IntConsumer startFounder =
+        nodeId ->
+            startVoter(
+                nodeId,
+                new ConsensusLog.Membership(
+                    7, requireNonNull(FOUNDERS.get(nodeId)), FOUNDERS, 0, 0, true));
+    startFounder.accept(0);
+    startFounder.accept(1);
+    commitEntries(2);
+    waitForConvergence();
+
+    stopVoter(waitForLeader());
+    startFounder.accept(2);
+
+    commitEntries(1);
+    waitForConvergence();
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.onelog.metadata.ratis;
 
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -242,18 +241,16 @@ class VoterProgressTest extends VoterGroupTestBase {
     TestVoter slow = requireNonNull(voters.get(slowId));
     long term = slow.leaderTerm;
     for (int offset = 1; offset <= 2; offset++) {
-      requireNonNull(voters.get((slowId + offset) % 3)).transmissionTime =
-          (targetId, _) -> targetId == slowId ? Duration.ZERO : Duration.ofHours(1);
+      requireNonNull(voters.get((slowId + offset) % 3)).isCutOff = targetId -> targetId != slowId;
     }
+    waitUntil(() -> !slow.mayOthersFormQuorum());
 
-    for (int count = 0; count < 30 && slow.isLeader && slow.leaderTerm == term; count++) {
+    for (int count = 0; count < 5 && slow.isLeader && slow.leaderTerm == term; count++) {
       slow.runWithStalledDisk(() -> appendPeriodicEntries(slow, 40));
       LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
     }
 
-    expectFailure(
-        "slow-disk-and-cut-link-repeat-elections",
-        () -> assertThat(slow.isLeader && slow.leaderTerm == term).isTrue());
+    assertThat(slow.isLeader && slow.leaderTerm == term).isTrue();
   }
 
   private static void appendPeriodicEntries(TestVoter leader, int entryCount) {

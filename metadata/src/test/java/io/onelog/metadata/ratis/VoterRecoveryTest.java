@@ -140,7 +140,8 @@ class VoterRecoveryTest {
         0,
         List.of(new HostPort(InetAddress.getLoopbackAddress().getHostAddress(), 0)),
         logDirectory,
-        new ConsensusLog.Membership(7, VOTER_ID, Map.of(0, VOTER_ID), minimumIndex, minimumTerm));
+        new ConsensusLog.Membership(
+            7, VOTER_ID, Map.of(0, VOTER_ID), minimumIndex, minimumTerm, false));
   }
 
   private void commitEntry(String entry) {

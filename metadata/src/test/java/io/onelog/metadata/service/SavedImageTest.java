@@ -1,22 +1,28 @@
 package io.onelog.metadata.service;
 
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.onelog.core.codec.WireReader;
+import io.onelog.core.codec.WireWriter;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.access.AccessChange;
 import io.onelog.metadata.access.User;
+import io.onelog.metadata.consensus.ChecksumFrame;
 import io.onelog.metadata.testing.ClusterMetadataBuilder;
 import io.onelog.metadata.testing.SimulatedMetadataCluster.Node;
 import io.onelog.testkit.SimulatedDisk;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SavedImageTest extends ClusterTestBase {
@@ -37,22 +43,47 @@ class SavedImageTest extends ClusterTestBase {
     assertThat(loaded.getAccessControl().users()).doesNotContainKey("former");
   }
 
-  @Test
-  void shouldNotLoadDeletedUserOnNonVoterThatRegainsStorageRole() {
+  /** Release dc5d4cc may have stopped updating its file, and only a consensus log can tell. */
+  @ParameterizedTest
+  @CsvSource({"0, true, true", "3, true, false", "3, false, true"})
+  void shouldLoadFileOfOldestReleaseOnlyOnVoter(int nodeId, boolean isOldest, boolean isLoaded)
+      throws IOException {
     cluster.startVoters();
-    var descriptor = ClusterMetadataBuilder.createDescriptor(3, NodeRole.STORAGE);
-    cluster.startNode(descriptor);
+    var nonVoter = ClusterMetadataBuilder.createDescriptor(3, NodeRole.STORAGE);
+    cluster.startNode(nonVoter);
     cluster.waitUntilReady();
-    stopAllWithOutdatedFiles(3, 4);
+    simulator.runFor(TIMEOUT);
+    IntStream.range(0, 4).forEach(this::crashNode);
+    if (isOldest) {
+      installFileOfOldestRelease(nodeId);
+    }
 
-    Node node = cluster.startNode(descriptor);
+    Node node =
+        cluster.startNode(
+            nodeId == 3 ? nonVoter : ClusterMetadataBuilder.createDescriptor(0, NodeRole.values()));
     simulator.runFor(TIMEOUT);
 
-    ClusterMetadata loaded = node.service().getSavedView().getMetadata();
-    assertThat(loaded.getNodes()).hasSize(4);
-    expectFailure(
-        "upgraded-non-voter-loads-deleted-user",
-        () -> assertThat(loaded.getAccessControl().users()).doesNotContainKey("former"));
+    assertThat(node.service().getSavedView().getMetadata().getVersion() > 0).isEqualTo(isLoaded);
+  }
+
+  /** A payload starts with its format version and the disk id, which must be the node's. */
+  private void installFileOfOldestRelease(int nodeId) throws IOException {
+    SimulatedDisk.Image disk = getDisk(nodeId).copyImage();
+    Map<String, byte[]> files = new TreeMap<>(disk.files());
+    WireReader current =
+        new WireReader(
+            requireNonNull(ChecksumFrame.unwrap(requireNonNull(files.get("metadata-image")))));
+    current.skip(1);
+    try (InputStream input = getClass().getResourceAsStream("metadata-image-dc5d4cc")) {
+      ByteBuffer oldest =
+          ByteBuffer.wrap(requireNonNull(ChecksumFrame.unwrap(input.readAllBytes())));
+      WireWriter payload = new WireWriter().writeByte(oldest.get());
+      var _ = new WireReader(oldest).readVarint();
+      payload.writeVarint(current.readVarint()).writeRaw(oldest);
+      files.put("metadata-image", ChecksumFrame.wrap(payload.toByteArray()).array());
+    }
+    files.remove("metadata-image-copy");
+    getDisk(nodeId).restoreImage(new SimulatedDisk.Image(files, disk.directories()));
   }
 
   /** An undeclared copy equals the directory of a survivor that restarts. */

@@ -11,6 +11,7 @@ import io.onelog.metadata.CommandResult.Status;
 import io.onelog.metadata.CommittedOffset;
 import io.onelog.metadata.GroupOrder;
 import io.onelog.metadata.ReadIntent;
+import io.onelog.metadata.RecordEnds;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.ShardRouting;
 import io.onelog.metadata.StreamInfo;
@@ -128,9 +129,34 @@ class GrowthRulesTest extends StateMachineTestBase {
     assertThat(mustWait(waitingOffset)).isFalse();
   }
 
+  @Test
+  void shouldHoldGroupOnlyForRecordsThatItsIsolationShows() {
+    prepareCluster(4);
+    commitOffset(SHARD, 5);
+    decideRequest(6, true, false);
+    electLeaders();
+    long waitingOffset = getCommittedOffset(CHILD);
+    completeHandoff(getShard().leaderEpoch(), 9);
+
+    executeCommand(0, new Command.ReportRecordEnds(SHARD, 4, new RecordEnds(3, 3)));
+    assertThat(mustWait(waitingOffset, true)).as("a report for another hand-off").isTrue();
+
+    executeCommand(0, new Command.ReportRecordEnds(SHARD, 9, new RecordEnds(8, 6)));
+    assertThat(mustWait(waitingOffset, true)).isTrue();
+    commitOffset(SHARD, 6);
+    assertThat(mustWait(waitingOffset, true)).isFalse();
+    assertThat(mustWait(waitingOffset, false)).isTrue();
+    commitOffset(SHARD, 8);
+    assertThat(mustWait(waitingOffset, false)).isFalse();
+  }
+
   /** Finalizes the upgrade, and records that no session shard reads a stream. */
   private void prepareCluster() {
-    activateVersion3();
+    prepareCluster(3);
+  }
+
+  private void prepareCluster(int version) {
+    activateVersion(version);
     electLeaders();
     ReadIntent intent = new ReadIntent(0, stateMachine.getMetadata().getNextStreamId(), Set.of());
     IntStream.range(0, 3)
@@ -189,7 +215,12 @@ class GrowthRulesTest extends StateMachineTestBase {
   }
 
   private boolean mustWait(long offset) {
-    return GroupOrder.mustWait(stateMachine.getGroups(), getStream(), CHILD.index(), offset);
+    return mustWait(offset, false);
+  }
+
+  private boolean mustWait(long offset, boolean isReadCommitted) {
+    return GroupOrder.mustWait(
+        stateMachine.getGroups(), getStream(), CHILD.index(), offset, isReadCommitted);
   }
 
   private StreamInfo getStream() {

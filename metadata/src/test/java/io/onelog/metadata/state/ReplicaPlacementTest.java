@@ -3,6 +3,7 @@ package io.onelog.metadata.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.HostPort;
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.NodeDescriptor;
 import io.onelog.metadata.NodeInfo;
@@ -50,6 +51,35 @@ class ReplicaPlacementTest {
     }
     assertBalanced(shards.stream().map(ShardInfo::leaderId).toList(), nodeCount);
     assertBalanced(shards.stream().flatMap(shard -> shard.replicas().stream()).toList(), nodeCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 0", "6, 3", "9, 3", "15, 3", "24, 3"})
+  void shouldLeadEqualShardIndexesOfStreamsOnOneNode(int nodeCount, int rackCount) {
+    ClusterMetadataBuilder builder = new ClusterMetadataBuilder();
+    for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
+      builder.putNode(
+          createNode(nodeId, rackCount == 0 ? "" : "rack" + nodeId * rackCount / nodeCount, true));
+    }
+    List<ShardInfo> allShards = new ArrayList<>();
+    for (int streamId = 0; streamId < 4; streamId++) {
+      List<ShardInfo> shards = placeShards(builder.build(), 48);
+      builder.putStream(
+          new StreamInfo(
+              streamId,
+              new UUID(1, streamId),
+              "s" + streamId,
+              StreamConfig.createDefault("s"),
+              shards));
+      allShards.addAll(shards);
+      for (int index = 0; index < 48 - 48 % nodeCount; index++) {
+        assertThat(shards.get(index).leaderId()).isEqualTo(allShards.get(index).leaderId());
+      }
+      assertBalanced(
+          shards.stream().flatMap(shard -> shard.replicas().stream()).toList(), nodeCount);
+    }
+
+    assertBalanced(allShards.stream().map(ShardInfo::leaderId).toList(), nodeCount);
   }
 
   @Test
@@ -105,6 +135,6 @@ class ReplicaPlacementTest {
   private static List<ShardInfo> placeShards(ClusterMetadata metadata, int shardCount) {
     StreamTotals totals = new StreamTotals();
     metadata.getStreams().forEach(stream -> totals.countStream(stream, 1));
-    return ReplicaPlacement.placeShards(metadata, totals, 3, shardCount, 1, true);
+    return ReplicaPlacement.placeShards(metadata, totals, 3, shardCount, 1, ClusterVersion.NEWEST);
   }
 }

@@ -98,10 +98,14 @@ abstract class StateMachineTestBase {
   }
 
   final void activateVersion3() {
+    activateVersion(3);
+  }
+
+  final void activateVersion(int version) {
     List<Integer> nodeIds = List.of(0, 1, 2);
     nodeIds.forEach(
-        nodeId -> applyRecord(createRegistration(nodeId, 1, new NodeBuild("new", 3, 5000))));
-    executeCommand(0, new Command.FinalizeUpgrade(3));
-    nodeIds.forEach(nodeId -> executeCommand(nodeId, new Command.ReportVersionPrepared(3)));
+        nodeId -> applyRecord(createRegistration(nodeId, 1, new NodeBuild("new", version, 5000))));
+    executeCommand(0, new Command.FinalizeUpgrade(version));
+    nodeIds.forEach(nodeId -> executeCommand(nodeId, new Command.ReportVersionPrepared(version)));
   }
 }

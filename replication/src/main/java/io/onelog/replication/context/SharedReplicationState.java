@@ -1,5 +1,8 @@
 package io.onelog.replication.context;
 
+import io.onelog.core.ShardId;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.replication.BulkWriteDetector;
 import io.onelog.replication.ReplicationConfig;
 import io.onelog.replication.round.RoundClock;
 import io.onelog.replication.round.SyncBarrier;
@@ -11,6 +14,8 @@ public final class SharedReplicationState {
   private final int transfersPerPeer;
   private final RoundClock roundClock;
   private final SyncBarrier syncBarrier = new SyncBarrier();
+  private final BulkWriteDetector.NodeRate sessionWriteRate = new BulkWriteDetector.NodeRate();
+  private final BulkWriteDetector.NodeRate streamWriteRate = new BulkWriteDetector.NodeRate();
   private final ScrubPasses scrubPasses = new ScrubPasses();
   private final Map<Integer, TransferSlots> transferSlotsByPeerId = new ConcurrentHashMap<>();
 
@@ -23,6 +28,11 @@ public final class SharedReplicationState {
 
   public RoundClock getRoundClock() {
     return roundClock;
+  }
+
+  /** A command is a write to a stream and one to a session shard, so those are counted apart. */
+  public BulkWriteDetector.NodeRate getBulkWriteRate(ShardId shardId) {
+    return shardId.streamId() == StreamInfo.SESSION_STREAM_ID ? sessionWriteRate : streamWriteRate;
   }
 
   public ScrubPasses getScrubPasses() {

@@ -5,6 +5,7 @@ import io.onelog.replication.context.ReplicationEvent;
 import io.onelog.replication.log.ReplicaLog;
 import io.onelog.replication.log.ShardSnapshot;
 import io.onelog.replication.protocol.SnapshotChunk.LogOrigin;
+import io.onelog.replication.remote.RemoteIndex;
 import io.onelog.storage.ShardLog;
 import io.onelog.storage.Snapshot;
 import java.util.function.LongConsumer;
@@ -61,7 +62,8 @@ public final class SnapshotInstaller {
   private void replaceLog(ShardSnapshot snapshot, LogOrigin origin) {
     ShardLog storedLog = log.getStoredLog();
     if (snapshot.getIndex() + 1 >= storedLog.getFirstIndex()
-        && log.hasEntry(snapshot.getIndex(), snapshot.getEpoch())) {
+        && log.hasEntry(snapshot.getIndex(), snapshot.getEpoch())
+        && !lacksEvictedRecords(snapshot, origin)) {
       // Only the state was lost. The entries that it was to be replayed from are fetched again.
       storedLog.truncateAfter(snapshot.getIndex(), snapshot.getEndOffset());
     } else {
@@ -70,5 +72,15 @@ public final class SnapshotInstaller {
     log.getDriver().loadLeaderSnapshot(snapshot);
     context.getStore().sync();
     context.countEvent(ReplicationEvent.SNAPSHOTS_INSTALLED);
+  }
+
+  /**
+   * Returns whether the disk has evicted records whose objects {@code snapshot} does not list. The
+   * lost snapshot listed them, and without it they would count as deleted.
+   */
+  private boolean lacksEvictedRecords(ShardSnapshot snapshot, LogOrigin origin) {
+    RemoteIndex remoteIndex = snapshot.getRemoteIndex();
+    return remoteIndex.findFirstOffset(log.getStoredLog().getStartOffset())
+        > Math.max(remoteIndex.findFirstOffset(origin.startOffset()), log.getLogStartOffset());
   }
 }

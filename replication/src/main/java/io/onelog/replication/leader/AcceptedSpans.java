@@ -55,12 +55,22 @@ final class AcceptedSpans {
       return null;
     }
     minSnapshotIndex = Math.max(minSnapshotIndex, unreadable.lastIndex());
-    boolean hasAskedAllReplicas =
-        links.stream()
-            .map(FollowerLink::getNodeId)
-            .allMatch(id -> log.getRepairer().isPeerAsked(id) || lostNodeIds.contains(id));
-    return hasAskedAllReplicas && log.getStoredLog().getSnapshotIndex() >= minSnapshotIndex
+    return areAllReplicasAsked() && log.getStoredLog().getSnapshotIndex() >= minSnapshotIndex
         ? unreadable
         : null;
+  }
+
+  /** Returns whether the running repair of {@code index} may end in its replacement. */
+  boolean mayReplaceEntry(long index) {
+    EntrySpan unreadable = log.getRepairer().findUnreadableSpan(index);
+    return unreadable != null
+        && spans.stream().anyMatch(unreadable::overlapsSpan)
+        && areAllReplicasAsked();
+  }
+
+  private boolean areAllReplicasAsked() {
+    return links.stream()
+        .map(FollowerLink::getNodeId)
+        .allMatch(id -> log.getRepairer().isPeerAsked(id) || lostNodeIds.contains(id));
   }
 }

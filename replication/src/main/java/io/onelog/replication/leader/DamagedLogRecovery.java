@@ -74,6 +74,11 @@ final class DamagedLogRecovery implements LogRepairer.LossHandler {
   }
 
   @Override
+  public boolean mayReplaceEntry(long index) {
+    return acceptedSpans.mayReplaceEntry(index);
+  }
+
+  @Override
   public void createReplacement(long firstIndex, long lastIndex, Consumer<ByteBuffer> callback) {
     SegmentSummary segment = findSegment(firstIndex);
     EntrySpan accepted = acceptedSpans.findReplaceableSpan(firstIndex);

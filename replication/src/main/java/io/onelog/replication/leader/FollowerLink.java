@@ -1,6 +1,7 @@
 package io.onelog.replication.leader;
 
 import io.onelog.core.codec.WireWriter;
+import io.onelog.metadata.ShardInfo;
 import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.context.ReplicationEvent;
 import io.onelog.replication.log.EpochHistories;
@@ -185,6 +186,24 @@ final class FollowerLink {
     requestAppend();
   }
 
+  /**
+   * Sends the epoch-start entry to a live member without a probe, since its log usually ends where
+   * the leader's does. It checks the append in any case, and a mismatch costs what the probe would.
+   */
+  void startEpoch() {
+    long previousIndex = log.getLastIndex() - 1;
+    if (previousIndex >= log.getFirstIndex()
+        && leaderState.getEpoch() - log.getEpochAt(previousIndex) < ShardInfo.LOSS_EPOCH_STEP / 2
+        && leaderState.isIntactMember(this)
+        && context.getMetadata().isAlive(getNodeId())) {
+      beginProbing(previousIndex);
+      requestAppend();
+      chooseLane();
+    } else {
+      restartProbing();
+    }
+  }
+
   /** Restarts probing if the follower's node has booted again. */
   void observeIncarnation(long currentIncarnation) {
     if (currentIncarnation > incarnation) {
@@ -366,9 +385,9 @@ final class FollowerLink {
   }
 
   /**
-   * A new leader's first probe names its epoch-start entry, so it always fails. If the leader has
-   * the entry that the follower names instead, the logs are equal up to there, and a second probe
-   * would only delay the failover. The follower checks each append in any case.
+   * If a new leader has the entry that the follower names in its first mismatch, the logs are equal
+   * up to there, and a second probe would only delay the failover. The follower checks each append
+   * in any case.
    */
   private void onMismatched(long followerIndex, int followerEpoch) {
     long possibleMatch = EpochHistories.findPossibleMatch(log, followerIndex, followerEpoch);

@@ -190,6 +190,14 @@ public final class GroupCommit {
     }
   }
 
+  /** Sends the pending appends without waiting for the next round, which still takes place. */
+  void sendFramesNow() {
+    long roundTime = clock.getRoundTime(loop.getMonotonicNanos());
+    for (PeerChannel channel : channels) {
+      channel.sendFrames(roundTime, false);
+    }
+  }
+
   /** A link that has more to send than this round takes requests the next one. */
   private void sendFrames(long roundTime, boolean isPaced) {
     promptDeadlineNanos = NEVER;

@@ -4,12 +4,15 @@ import static io.onelog.core.Invariants.checkInvariant;
 
 import io.onelog.core.time.AppendTime;
 import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.StreamKind;
 import io.onelog.replication.ResultCallback;
 import io.onelog.replication.RetentionGuard;
 import io.onelog.replication.ShardStateMachine;
+import io.onelog.replication.SkippedOffsets;
 import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.context.ReplicationEvent;
+import io.onelog.replication.log.EpochHistories;
 import io.onelog.replication.log.ReplicaLog;
 import io.onelog.replication.log.UnreportedDeletions;
 import io.onelog.replication.protocol.Ack;
@@ -97,7 +100,7 @@ public final class LeaderState {
     this.baseOffsetInitializer = new BaseOffsetInitializer(context, this);
     this.damagedLogRecovery = new DamagedLogRecovery(context, log, links, inSyncSet);
     this.uploads = new LeaderUploads(context, this);
-    links.forEach(FollowerLink::restartProbing);
+    links.forEach(FollowerLink::startEpoch);
   }
 
   public LeaderUploads getUploads() {
@@ -232,6 +235,11 @@ public final class LeaderState {
     appendControlEntry(EntryType.EPOCH_START, NO_BYTES);
   }
 
+  SkippedOffsets getSkippedOffsets() {
+    StreamInfo stream = context.getMetadata().getStoredStream(log.getShardId().streamId());
+    return EpochHistories.findSkippedOffsets(storedLog, stream == null ? List.of() : stream.gaps());
+  }
+
   /** Appends an entry that the state machine does not see. A ready leader is required. */
   void commitControlEntry(EntryType type, ByteBuffer state, ResultCallback callback) {
     flushStateMachine();
@@ -267,9 +275,11 @@ public final class LeaderState {
     return isHandingOver;
   }
 
-  /** Returns the first entry that a follower is about to receive. */
+  /** Returns the first entry that a follower or a backup is about to receive. */
   public long getRetainedIndex() {
-    return links.stream().mapToLong(FollowerLink::getRetainedIndex).min().orElse(Long.MAX_VALUE);
+    return links.stream()
+        .mapToLong(FollowerLink::getRetainedIndex)
+        .reduce(uploads.getRetainedIndex(), Math::min);
   }
 
   /** Returns how many entries the followers that are catching up have yet to make durable. */
@@ -333,8 +343,8 @@ public final class LeaderState {
     advanceCommit();
   }
 
-  private void advanceCommit() {
-    if (uncommittedBytes > 0) {
+  void advanceCommit() {
+    if (uncommittedBytes > 0 && !uploads.areCommitsPaused()) {
       commitQuorumIndex();
     }
     completeConfirmations();
@@ -391,6 +401,12 @@ public final class LeaderState {
       context.countEvent(ReplicationEvent.LEADERSHIPS_ACQUIRED);
       stateMachine.onLeadershipAcquired();
     }
+  }
+
+  /** Sends the followers everything that the state machine has, ahead of {@link #close}. */
+  public void sendFinalAppends() {
+    flushStateMachine();
+    groupCommit.sendFramesNow();
   }
 
   /** Ends the epoch and fails everything that waits for it. */

@@ -4,6 +4,7 @@ import static io.onelog.core.Invariants.checkInvariant;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.ClusterVersion;
+import io.onelog.metadata.StreamKind;
 import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.log.CommittedLogReader;
 import io.onelog.replication.log.ReplicaLog;
@@ -32,6 +33,8 @@ public final class LeaderUploads implements UploadableLog {
   private final CommittedLogReader reader;
   private RemoteIndex expandedIndex = RemoteIndex.EMPTY;
   private List<RemoteRange> expandedRanges = List.of();
+  private long retainedIndex = Long.MAX_VALUE;
+  private boolean areCommitsPaused;
 
   LeaderUploads(ReplicationContext context, LeaderState leaderState) {
     this.context = context;
@@ -85,6 +88,45 @@ public final class LeaderUploads implements UploadableLog {
   @Override
   public long getCommitIndex() {
     return log.getCommitIndex();
+  }
+
+  @Override
+  public long getCommitOffset() {
+    return log.getCommitOffset();
+  }
+
+  @Override
+  public long getFirstLocalIndex() {
+    return storedLog.getFirstIndex();
+  }
+
+  @Override
+  public boolean isContentBackedUp() {
+    return StreamKind.fromStreamId(getShardId().streamId()).isInternal()
+        || isTiered()
+        || log.getStateMachine().getRetentionPolicy().keepsCompactedRecords();
+  }
+
+  @Override
+  public void setRetainedIndex(long index) {
+    retainedIndex = index;
+  }
+
+  long getRetainedIndex() {
+    return retainedIndex;
+  }
+
+  @Override
+  public void setCommitsPaused(boolean isPaused) {
+    boolean isResumed = areCommitsPaused && !isPaused;
+    areCommitsPaused = isPaused;
+    if (isResumed && isLeader()) {
+      leaderState.advanceCommit();
+    }
+  }
+
+  boolean areCommitsPaused() {
+    return areCommitsPaused;
   }
 
   @Override

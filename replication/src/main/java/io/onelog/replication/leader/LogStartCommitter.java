@@ -12,6 +12,7 @@ import io.onelog.metadata.UnreadRecords;
 import io.onelog.metadata.UnreadTotal;
 import io.onelog.replication.RemovedRecords;
 import io.onelog.replication.ResultCallback;
+import io.onelog.replication.SkippedOffsets;
 import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.context.ReplicationEvent;
 import io.onelog.replication.log.ReplicaLog;
@@ -42,18 +43,21 @@ final class LogStartCommitter {
       long endOffset,
       List<UnreadPosition> groups,
       List<UnreadPosition> sessions,
-      ReaderState earlierReaders) {
+      ReaderState earlierReaders,
+      SkippedOffsets skippedOffsets) {
     List<UnreadPosition> listPositions() {
       return Stream.concat(groups.stream(), sessions.stream())
           .filter(position -> position.countDeletedRecords(startOffset, endOffset) > 0)
           .limit(MAX_POSITION_COUNT)
-          .map(
-              position ->
-                  new UnreadPosition(
-                      position.holder(),
-                      Math.max(startOffset, position.offset()),
-                      position.compactedCount()))
+          .map(this::excludeSkippedOffsets)
           .toList();
+    }
+
+    UnreadPosition excludeSkippedOffsets(UnreadPosition position) {
+      return new UnreadPosition(
+          position.holder(),
+          skippedOffsets.excludeFromStart(Math.max(startOffset, position.offset()), endOffset),
+          position.compactedCount());
     }
   }
 
@@ -96,7 +100,8 @@ final class LogStartCommitter {
             Math.min(offset, log.getCommitOffset()),
             listGroupPositions(),
             sessions,
-            context.getMetadata().getReaders());
+            context.getMetadata().getReaders(),
+            leaderState.getSkippedOffsets());
     List<UnreadPosition> positions =
         context.getVersionGate().isActive(ClusterVersion.V3) ? deletion.listPositions() : List.of();
     if (dependsOnController() || (!positions.isEmpty() && canUseController())) {
@@ -249,6 +254,7 @@ final class LogStartCommitter {
     context.countEvents(
         ReplicationEvent.UNREAD_RECORDS_DELETED,
         deletion.groups().stream()
+            .map(deletion::excludeSkippedOffsets)
             .mapToLong(group -> group.countDeletedRecords(startOffset, endOffset))
             .max()
             .orElse(0));

@@ -164,22 +164,27 @@ public final class RetentionEnforcer {
   private long updateHolds(Limits limits) {
     long minOffset = Math.max(limits.forcedOffset(), log.getLogStartOffset());
     long expiredOffset = limits.expiredOffset();
-    holds =
+    List<Position> positions =
         Stream.concat(streamGroupPositions(), limits.sessions().stream())
             .filter(position -> Math.max(minOffset, position.offset()) < expiredOffset)
             .sorted(Comparator.comparingLong(Position::offset))
             .limit(MAX_HOLD_COUNT)
+            .toList();
+    holds =
+        positions.stream()
             .map(
                 position ->
                     createHold(
                         position.holder(), Math.max(minOffset, position.offset()), expiredOffset))
+            .filter(hold -> hold.getHeldRecordCount() > 0)
             .toList();
     if (!holds.isEmpty() && !holdLogged) {
       LOGGER.warn("Retention is held back: {}", holds.getFirst());
     }
     holdLogged = !holds.isEmpty();
     return Math.min(
-        limits.maxOffset(), holds.isEmpty() ? expiredOffset : holds.getFirst().heldOffset());
+        limits.maxOffset(),
+        positions.isEmpty() ? expiredOffset : Math.max(minOffset, positions.getFirst().offset()));
   }
 
   private List<Position> listSessionPositions(long guardOffset) {
@@ -215,7 +220,12 @@ public final class RetentionEnforcer {
                 segment -> segment.endOffset() > heldOffset && segment.endOffset() <= expiredOffset)
             .mapToLong(SegmentSummary::sizeBytes)
             .sum();
-    return new RetentionHold(log.getShardId(), holder, heldOffset, expiredOffset, heldBytes);
+    return new RetentionHold(
+        log.getShardId(),
+        holder,
+        leaderState.getSkippedOffsets().excludeFromStart(heldOffset, expiredOffset),
+        expiredOffset,
+        heldBytes);
   }
 
   /** Only the size limit may move the log start beyond compacted records that are still recent. */

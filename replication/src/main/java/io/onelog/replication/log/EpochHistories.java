@@ -1,6 +1,8 @@
 package io.onelog.replication.log;
 
+import io.onelog.metadata.OffsetGap;
 import io.onelog.replication.Replica.EpochEnd;
+import io.onelog.replication.SkippedOffsets;
 import io.onelog.storage.EpochStart;
 import io.onelog.storage.ShardLog;
 import java.util.List;
@@ -33,6 +35,11 @@ public final class EpochHistories {
       }
     }
     return epoch;
+  }
+
+  /** Returns the offsets of {@code log} that {@code gaps} cover. */
+  public static SkippedOffsets findSkippedOffsets(ShardLog log, List<OffsetGap> gaps) {
+    return SkippedOffsets.fromGaps(gaps, epoch -> findEpochEnd(log, epoch).endOffset());
   }
 
   /**

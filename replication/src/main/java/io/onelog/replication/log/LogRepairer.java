@@ -2,6 +2,7 @@ package io.onelog.replication.log;
 
 import static java.util.Objects.requireNonNull;
 
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.replication.EntrySpan;
 import io.onelog.replication.context.ReplicationContext;
@@ -9,6 +10,7 @@ import io.onelog.replication.context.ReplicationEvent;
 import io.onelog.replication.protocol.RepairRequest;
 import io.onelog.replication.protocol.RepairResponse;
 import io.onelog.storage.Entry;
+import io.onelog.storage.EntryType;
 import io.onelog.storage.IoClass;
 import io.onelog.storage.ReadCallback;
 import io.onelog.storage.ShardLog;
@@ -61,6 +63,9 @@ public final class LogRepairer {
      */
     void createReplacement(long firstIndex, long lastIndex, Consumer<ByteBuffer> callback);
 
+    /** Returns whether entry {@code index} is given up unless a live peer has it. */
+    boolean mayReplaceEntry(long index);
+
     /** The borrowed entries from {@code first} to {@code last} have joined the log. */
     void onReplaced(Entry first, Entry last);
 
@@ -78,6 +83,7 @@ public final class LogRepairer {
   private List<Waiter> waiters = new ArrayList<>();
   private long firstIndex = NO_INDEX;
   private long lastIndex;
+  private long lastCopiedPlaceholderIndex;
   private boolean isClosed;
   private @Nullable LossHandler lossHandler;
   private long lastLoggedIndex = NO_INDEX;
@@ -111,6 +117,13 @@ public final class LogRepairer {
   /** Returns whether the running repair asks {@code nodeId}, which it does not if that was dead. */
   public boolean isPeerAsked(int nodeId) {
     return askedPeerIds.contains(nodeId);
+  }
+
+  /**
+   * Returns the last placeholder of a lost entry that a repair has copied since the start, or 0.
+   */
+  long getLastCopiedPlaceholderIndex() {
+    return lastCopiedPlaceholderIndex;
   }
 
   public void setLossHandler(@Nullable LossHandler handler) {
@@ -168,6 +181,9 @@ public final class LogRepairer {
 
           @Override
           public void onDamaged(long firstDamagedIndex, long lastDamagedIndex) {
+            if (request.isLossAccepted() && skippedRangeCount == 0) {
+              unreadableSpans.addSpan(firstDamagedIndex, lastDamagedIndex);
+            }
             if (skippedRangeCount < MAX_SKIPPED_RANGE_COUNT) {
               sendReadableEntries(peerId, request, lastDamagedIndex + 1, skippedRangeCount + 1);
             } else {
@@ -185,6 +201,16 @@ public final class LogRepairer {
     if (!entries.hasRemaining()) {
       requestFromNextPeer();
       return;
+    }
+    writeCopiedEntries(entries);
+  }
+
+  private void writeCopiedEntries(ByteBuffer entries) {
+    for (EntryCursor cursor = new EntryCursor(entries); cursor.advance(); ) {
+      if (cursor.getEntry().getType() == EntryType.LOST) {
+        lastCopiedPlaceholderIndex =
+            Math.max(lastCopiedPlaceholderIndex, cursor.getEntry().getIndex());
+      }
     }
     writeEntries(entries, (_, _) -> {});
   }
@@ -272,7 +298,12 @@ public final class LogRepairer {
     if (peerId != null) {
       requestedPeerId = peerId;
       requestedAtNanos = context.getTickNanos();
-      context.send(peerId, Lane.BULK, new RepairRequest(log.getShardId(), firstIndex));
+      boolean isLossAccepted =
+          lossHandler != null
+              && lossHandler.mayReplaceEntry(firstIndex)
+              && context.getVersionGate().isActive(ClusterVersion.V4);
+      context.send(
+          peerId, Lane.BULK, new RepairRequest(log.getShardId(), firstIndex, isLossAccepted));
     } else if (firstIndex <= remoteTier.getIndex().getLastIndex()) {
       requestedPeerId = ShardInfo.NO_NODE;
       remoteTier.readByIndex(
@@ -289,7 +320,7 @@ public final class LogRepairer {
     }
     ByteBuffer matching = entries == null ? NO_ENTRIES : selectMatchingEntries(entries);
     if (matching.hasRemaining()) {
-      writeEntries(matching, (_, _) -> {});
+      writeCopiedEntries(matching);
     } else {
       onPeersExhausted();
     }

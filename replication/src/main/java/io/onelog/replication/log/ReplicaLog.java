@@ -46,7 +46,7 @@ public final class ReplicaLog {
     driver =
         new StateMachineDriver(
             context, storedLog, stateMachine, remoteTier, repairer, progressListener);
-    snapshotWriter = new SnapshotWriter(context, storedLog, driver, remoteTier);
+    snapshotWriter = new SnapshotWriter(context, storedLog, driver, remoteTier, repairer);
   }
 
   public ShardId getShardId() {

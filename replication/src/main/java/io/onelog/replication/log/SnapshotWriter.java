@@ -26,6 +26,7 @@ public final class SnapshotWriter {
   private final ShardLog log;
   private final StateMachineDriver driver;
   private final RemoteTier remoteTier;
+  private final LogRepairer repairer;
   private @Nullable EncodedSnapshot pendingSnapshot;
   private @Nullable SlicedTask encoding;
   private boolean writing;
@@ -34,7 +35,12 @@ public final class SnapshotWriter {
   private long appliedBytesAtSnapshot;
 
   SnapshotWriter(
-      ReplicationContext context, ShardLog log, StateMachineDriver driver, RemoteTier remoteTier) {
+      ReplicationContext context,
+      ShardLog log,
+      StateMachineDriver driver,
+      RemoteTier remoteTier,
+      LogRepairer repairer) {
+    this.repairer = repairer;
     this.context = context;
     this.log = log;
     this.driver = driver;
@@ -51,7 +57,17 @@ public final class SnapshotWriter {
   }
 
   public boolean isSnapshotDue() {
-    return (requested || hasLogGrownEnough()) && isIdle() && driver.isCurrent();
+    return (requested || hasLogGrownEnough() || precedesPlaceholder())
+        && isIdle()
+        && driver.isCurrent();
+  }
+
+  /**
+   * No replay passes a placeholder, so such a snapshot restores neither this replica nor another.
+   */
+  private boolean precedesPlaceholder() {
+    return log.getSnapshotIndex()
+        < Math.min(repairer.getLastCopiedPlaceholderIndex(), log.getLastIndex());
   }
 
   private boolean hasLogGrownEnough() {

@@ -1,5 +1,6 @@
 package io.onelog.replication.node;
 
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.LogEnd;
 import io.onelog.metadata.ShardInfo;
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * epoch needs no disk: each boot starts from metadata that is newer than anything it promised.
  */
 final class ReplicaRole {
+  private static final int FINAL_APPEND_TICK_COUNT = 3;
+
   private final NodeServices services;
   private final ReplicationContext context;
   private final ReplicaLog log;
@@ -40,6 +43,11 @@ final class ReplicaRole {
   private ShardInfo shard;
   private int epoch;
   private int leaderId = ShardInfo.NO_NODE;
+
+  /** The latest epoch whose start has waited for the previous leader's final append. */
+  private int awaitedEpoch;
+
+  private long awaitedSinceNanos;
   private int votedEpoch;
   private long votedIncarnation;
   private boolean resigning;
@@ -107,6 +115,43 @@ final class ReplicaRole {
 
   void onShardChanged(ShardInfo newShard) {
     shard = newShard;
+    if (checkOrAwaitFinalAppend()) {
+      followShard();
+    }
+  }
+
+  /**
+   * A session shard changes until its leadership ends. The successor takes those last entries
+   * before it votes, or the resigned leader would truncate them and rebuild its whole state. The
+   * wait is as safe as an image that arrives late. See journal/2841-handover-without-truncation.md.
+   */
+  private boolean checkOrAwaitFinalAppend() {
+    if (followerState == null || !isHandover(leaderId, context.getNodeId())) {
+      return true;
+    }
+    if (awaitedEpoch != shard.leaderEpoch()) {
+      awaitedEpoch = shard.leaderEpoch();
+      awaitedSinceNanos = context.getTickNanos();
+    }
+    return context.hasElapsed(
+        awaitedSinceNanos,
+        context.getTimeouts().tickInterval().multipliedBy(FINAL_APPEND_TICK_COUNT));
+  }
+
+  /** Returns whether the controller has ended this replica's epoch for such a handover. */
+  private boolean isHandover(int resignedLeaderId, int successorId) {
+    return !shard.hasLeader()
+        && shard.leaderEpoch() == epoch + 1
+        && shard.resignedLeaderId() == resignedLeaderId
+        && shard.successorId() == successorId
+        && context.getVersionGate().isActive(ClusterVersion.V4);
+  }
+
+  private void followShard() {
+    if (leaderState != null && isHandover(context.getNodeId(), shard.successorId())) {
+      leaderState.sendFinalAppends();
+      announceEpoch(shard.successorId(), shard.leaderEpoch());
+    }
     enterEpoch(shard.leaderEpoch());
     log.advanceLogStart(shard.minLogStartOffset());
     damageReporter.reportDamage(shard);
@@ -147,7 +192,12 @@ final class ReplicaRole {
   }
 
   void onAck(int senderId, long incarnation, Ack ack) {
+    boolean isAwaited = ack.epoch() == awaitedEpoch && ack.epoch() > epoch;
     enterEpoch(ack.epoch());
+    if (isAwaited) {
+      followShard();
+      return;
+    }
     if (leaderState != null && ack.epoch() == epoch) {
       leaderState.onAck(senderId, incarnation, ack);
     }
@@ -266,8 +316,7 @@ final class ReplicaRole {
   private @Nullable FollowerState acceptLeader(int senderId, int senderEpoch) {
     if (senderEpoch < epoch) {
       context.countEvent(ReplicationEvent.STALE_EPOCH_MESSAGES);
-      Ack refusal = new Ack(log.getShardId(), epoch, -1, Ack.Status.MISMATCHED, 0, 0);
-      services.ackSender().enqueueAck(senderId, refusal);
+      announceEpoch(senderId, epoch);
       return null;
     }
     enterEpoch(senderEpoch);
@@ -281,6 +330,13 @@ final class ReplicaRole {
           new FollowerState(context, log, services.ackSender(), installer, senderId, epoch);
     }
     return followerState;
+  }
+
+  private void announceEpoch(int nodeId, int announcedEpoch) {
+    services
+        .ackSender()
+        .enqueueAck(
+            nodeId, new Ack(log.getShardId(), announcedEpoch, -1, Ack.Status.MISMATCHED, 0, 0));
   }
 
   /** Reports the log end once it is durable, so that the vote stays true after a power loss. */

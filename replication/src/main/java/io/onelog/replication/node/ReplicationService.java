@@ -49,6 +49,7 @@ public final class ReplicationService implements ReadableReplicas {
   private static final int MAX_SNAPSHOTS_PER_TICK = 8;
 
   private final ReplicationContext context;
+  private final Messenger messenger;
   private final ReplicaTable replicas = new ReplicaTable();
   private final GroupCommit groupCommit;
   private final AckSender ackSender;
@@ -73,6 +74,7 @@ public final class ReplicationService implements ReadableReplicas {
       LogStore store,
       Messenger messenger,
       MetadataClient metadataClient) {
+    this.messenger = messenger;
     context = new ReplicationContext(environment, config, store, messenger, metadataClient);
     groupCommit = new GroupCommit(context);
     ackSender = new AckSender(context);
@@ -116,6 +118,10 @@ public final class ReplicationService implements ReadableReplicas {
   /** Lets the replicas read uploaded entries, and delete their local copies. */
   public void setRemoteStore(RemoteStore store) {
     context.setRemoteStore(store);
+  }
+
+  public Messenger getMessenger() {
+    return messenger;
   }
 
   /** Returns the shards of which this loop is the ready leader. */

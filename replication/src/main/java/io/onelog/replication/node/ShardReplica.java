@@ -9,6 +9,7 @@ import io.onelog.core.time.AppendTime;
 import io.onelog.metadata.OffsetGap;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.replication.BulkWriteDetector;
 import io.onelog.replication.EntrySpan;
 import io.onelog.replication.EntryVisitor;
 import io.onelog.replication.ReadListener;
@@ -16,6 +17,7 @@ import io.onelog.replication.Replica;
 import io.onelog.replication.Replica.EpochEnd;
 import io.onelog.replication.ResultCallback;
 import io.onelog.replication.ShardStateMachine;
+import io.onelog.replication.SkippedOffsets;
 import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.leader.LeaderState;
 import io.onelog.replication.log.CommittedLogReader;
@@ -216,6 +218,11 @@ final class ShardReplica implements Replica {
   }
 
   @Override
+  public BulkWriteDetector createBulkWriteDetector() {
+    return new BulkWriteDetector(context.getSharedState().getBulkWriteRate(getShardId()));
+  }
+
+  @Override
   public void requestBulkFlush() {
     LeaderState leaderState = role.getLeadership();
     if (leaderState != null) {
@@ -363,6 +370,11 @@ final class ShardReplica implements Replica {
       }
     }
     return nextOffset;
+  }
+
+  @Override
+  public SkippedOffsets getSkippedOffsets() {
+    return EpochHistories.findSkippedOffsets(log.getStoredLog(), gaps);
   }
 
   private @Nullable LeaderState getReadyLeadership() {

@@ -37,6 +37,22 @@ public interface UploadableLog {
 
   long getCommitIndex();
 
+  long getCommitOffset();
+
+  /** Returns the first entry on this node's disk. */
+  long getFirstLocalIndex();
+
+  /** Returns false if the stream's settings keep its records out of the store. */
+  boolean isContentBackedUp();
+
+  /** Keeps the entries from {@code index} on the disk. {@link Long#MAX_VALUE} releases them. */
+  void setRetainedIndex(long index);
+
+  /**
+   * While commits are paused, entries are appended and replicated, and no client learns of them.
+   */
+  void setCommitsPaused(boolean isPaused);
+
   /** Returns the offset after the records that are uploaded or deleted. */
   default long getUploadOffset() {
     return Math.max(getRemoteIndex().getEndOffset(), getLogStartOffset());

@@ -64,10 +64,10 @@ final class GroupLagMonitor {
   }
 
   /** Starts a sample, which may take several loop cycles, unless one is running. */
-  void takeSample(List<ReplicaReport> replicas) {
+  void takeSample(StorageSample storage) {
     if (!isSampling) {
       isSampling = true;
-      new BudgetedJob(loop, new Sample(replicas)::runStep).runSteps();
+      new BudgetedJob(loop, new Sample(storage)::runStep).runSteps();
     }
   }
 
@@ -80,6 +80,7 @@ final class GroupLagMonitor {
 
   /** One pass over the groups. */
   private final class Sample {
+    private final StorageSample storage;
     private final Map<Integer, List<ReplicaReport>> leadersByStream;
     private final long nowNanos = loop.getMonotonicNanos();
     private final Iterator<GroupInfo> groups = metadata.getGroups().getGroups().iterator();
@@ -88,8 +89,9 @@ final class GroupLagMonitor {
     private final Map<SeriesGauge.Series, Long> idleLags = new HashMap<>();
     private final List<UnreadRecords> idle = new ArrayList<>();
 
-    Sample(List<ReplicaReport> replicas) {
-      leadersByStream = groupLeadersByStream(replicas);
+    Sample(StorageSample storage) {
+      this.storage = storage;
+      leadersByStream = groupLeadersByStream(storage.replicas());
     }
 
     boolean runStep() {
@@ -113,7 +115,8 @@ final class GroupLagMonitor {
         }
         loop.getWorkBudget().charge(Math.ceilDiv(leaders.size(), SHARDS_PER_WORK_UNIT));
         Key key = new Key(group.groupId(), stream.id());
-        Progress progress = measureProgress(group, leaders, progressByKey.get(key), nowNanos);
+        Progress progress =
+            measureProgress(group, storage, leaders, progressByKey.get(key), nowNanos);
         measured.put(key, progress);
         var series = new SeriesGauge.Series(group.groupId(), stream.name());
         lags.put(series, progress.lag());
@@ -128,12 +131,19 @@ final class GroupLagMonitor {
   }
 
   private static Progress measureProgress(
-      GroupInfo group, List<ReplicaReport> leaders, @Nullable Progress previous, long nowNanos) {
+      GroupInfo group,
+      StorageSample storage,
+      List<ReplicaReport> leaders,
+      @Nullable Progress previous,
+      long nowNanos) {
     long lag = 0;
     long offsetSum = 0;
     for (ReplicaReport leader : leaders) {
       long offset = group.getFirstUnreadOffset(leader.shardId());
-      lag += Math.max(0, leader.commitOffset() - Math.max(offset, leader.startOffset()));
+      lag +=
+          storage
+              .getSkippedOffsets(leader.shardId())
+              .countRecords(Math.max(offset, leader.startOffset()), leader.commitOffset());
       offsetSum += offset;
     }
     return new Progress(

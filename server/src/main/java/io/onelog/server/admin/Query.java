@@ -7,7 +7,7 @@ import io.onelog.core.codec.TypeId;
 import io.onelog.replication.EntrySpan;
 import io.onelog.session.server.shard.leader.SessionAdministration;
 import io.onelog.session.server.shard.listing.SessionFilter;
-import io.onelog.transport.Message;
+import io.onelog.transport.GatewayMessage;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -100,5 +100,13 @@ public sealed interface Query {
 
   /** Carries a query between nodes. */
   @TypeId(480)
-  record Envelope(long queryId, Query query) implements Message {}
+  record Envelope(long queryId, Query query) implements GatewayMessage {
+    /** A gateway's probes and cluster status need these, which change nothing. */
+    @Override
+    public boolean isAllowedFromGateway(int senderId) {
+      return query instanceof ReportNode
+          || query instanceof ListGroups
+          || query instanceof ProbeLog;
+    }
+  }
 }

@@ -30,9 +30,7 @@ public final class QueryClient implements PeerListener {
     failedQueries = environment.metrics().counter("onelog.admin.queries.failed");
     // An answer to a query of the previous boot must not match.
     nextQueryId = loop.getRandom().nextLong();
-    messenger.register(
-        QueryResult.Envelope.class,
-        (_, envelope) -> completeQuery(envelope.queryId(), envelope.answer()));
+    messenger.register(QueryResult.Envelope.class, this::handleAnswer);
     messenger.addListener(this);
   }
 
@@ -63,6 +61,14 @@ public final class QueryClient implements PeerListener {
             queryId ->
                 completeQuery(
                     queryId, new QueryResult.Unknown("no connection to node " + peer.nodeId())));
+  }
+
+  /** Query ids are consecutive, so a gateway could otherwise answer for another node. */
+  private void handleAnswer(Endpoint sender, QueryResult.Envelope envelope) {
+    PendingQuery pending = pendingQueries.get(envelope.queryId());
+    if (pending != null && pending.peer().equals(sender)) {
+      completeQuery(envelope.queryId(), envelope.answer());
+    }
   }
 
   private void completeQuery(long queryId, QueryResult answer) {

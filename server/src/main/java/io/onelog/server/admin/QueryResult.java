@@ -11,7 +11,7 @@ import io.onelog.metadata.clock.ClockReport;
 import io.onelog.replication.EntrySpan;
 import io.onelog.session.server.shard.leader.SessionAdministration;
 import io.onelog.session.server.shard.listing.SessionPage;
-import io.onelog.transport.Message;
+import io.onelog.transport.GatewayMessage;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -139,5 +139,5 @@ public sealed interface QueryResult {
 
   /** Carries an answer between nodes. */
   @TypeId(481)
-  record Envelope(long queryId, QueryResult answer) implements Message {}
+  record Envelope(long queryId, QueryResult answer) implements GatewayMessage {}
 }

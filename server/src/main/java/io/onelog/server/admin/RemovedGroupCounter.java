@@ -54,7 +54,11 @@ final class RemovedGroupCounter {
             .map(
                 replica ->
                     new Command.ShardRange(
-                        replica.shardId(), replica.startOffset(), replica.commitOffset()))
+                        replica.shardId(),
+                        replica.startOffset(),
+                        sample
+                            .getSkippedOffsets(replica.shardId())
+                            .trimEnd(replica.commitOffset())))
             .toList();
     if (ranges.isEmpty()) {
       isReporting = false;

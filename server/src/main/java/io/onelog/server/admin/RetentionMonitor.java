@@ -9,6 +9,7 @@ import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.UnreadRecords;
 import io.onelog.replication.RetentionHold;
+import io.onelog.replication.SkippedOffsets;
 import io.onelog.tiering.TieringReport;
 import io.onelog.tiering.TieringService;
 import java.time.Duration;
@@ -43,6 +44,7 @@ public final class RetentionMonitor {
   private final SeriesGauge heldRecords;
   private final SeriesGauge heldBytes;
   private Map<ShardId, Long> replicaSizes = Map.of();
+  private Map<ShardId, SkippedOffsets> skippedOffsets = Map.of();
   private int rateSampleCount;
   private boolean isSampling;
   private volatile double writtenBytesPerSecond;
@@ -82,7 +84,13 @@ public final class RetentionMonitor {
         .register(environment.metrics());
   }
 
+  /** Returns the skipped offsets of each local replica, as of the last report. */
+  public Map<ShardId, SkippedOffsets> getSkippedOffsets() {
+    return skippedOffsets;
+  }
+
   RetentionReport createReport(StorageSample sample) {
+    skippedOffsets = sample.skippedOffsets();
     return new RetentionReport(
         selectLargest(sample.holds(), RetentionHold::heldBytes),
         selectLargest(groups.listIdleGroups(), UnreadRecords::recordCount),
@@ -107,7 +115,7 @@ public final class RetentionMonitor {
 
   private void onSample(StorageSample sample) {
     isSampling = false;
-    groups.takeSample(sample.replicas());
+    groups.takeSample(sample);
     removedGroups.reportOffsetsIfDue();
     heldRecords.setValues(sumHolds(sample, RetentionHold::getHeldRecordCount));
     heldBytes.setValues(sumHolds(sample, RetentionHold::heldBytes));

@@ -11,6 +11,7 @@ import io.onelog.stream.server.shard.ShardTransactions;
 import io.onelog.stream.server.transaction.OpenTransaction;
 import io.onelog.tiering.keys.KeyIndexer;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of one shard loop that queries use. They are confined to {@code loop}. */
@@ -37,7 +38,9 @@ public record ShardLoopAccess(
         replicas.listIncompleteShards(),
         replicas.getRetentionHolds(),
         replicas.hasStalledRead(),
-        replicas.isReplaying());
+        replicas.isReplaying(),
+        replicas.getReplicas().stream()
+            .collect(Collectors.toMap(Replica::getShardId, Replica::getSkippedOffsets)));
   }
 
   private QueryResult.ReplicaReport describeReplica(Replica replica) {

@@ -2,8 +2,11 @@ package io.onelog.server.admin;
 
 import io.onelog.core.ShardId;
 import io.onelog.replication.RetentionHold;
+import io.onelog.replication.SkippedOffsets;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The state of a node's replicas, or of those on one shard loop. */
 record StorageSample(
@@ -11,9 +14,12 @@ record StorageSample(
     List<ShardId> incompleteShardIds,
     List<RetentionHold> holds,
     boolean hasStalledRead,
-    boolean isReplaying) {
+    boolean isReplaying,
+    Map<ShardId, SkippedOffsets> skippedOffsets) {
   /** Combines the {@code samples} of all loops. */
   static StorageSample mergeSamples(List<StorageSample> samples) {
+    Map<ShardId, SkippedOffsets> skippedOffsets = new HashMap<>();
+    samples.forEach(sample -> skippedOffsets.putAll(sample.skippedOffsets()));
     return new StorageSample(
         samples.stream()
             .flatMap(sample -> sample.replicas().stream())
@@ -22,6 +28,11 @@ record StorageSample(
         samples.stream().flatMap(sample -> sample.incompleteShardIds().stream()).toList(),
         samples.stream().flatMap(sample -> sample.holds().stream()).toList(),
         samples.stream().anyMatch(StorageSample::hasStalledRead),
-        samples.stream().anyMatch(StorageSample::isReplaying));
+        samples.stream().anyMatch(StorageSample::isReplaying),
+        skippedOffsets);
+  }
+
+  SkippedOffsets getSkippedOffsets(ShardId shardId) {
+    return skippedOffsets.getOrDefault(shardId, SkippedOffsets.NONE);
   }
 }

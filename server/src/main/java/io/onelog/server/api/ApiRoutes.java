@@ -2,7 +2,7 @@ package io.onelog.server.api;
 
 import io.onelog.server.http.Routes;
 
-/** Assembles the routes that docs/http-api.md lists. */
+/** Assembles the routes that docs/reference/http-api.md lists. */
 public final class ApiRoutes {
   private ApiRoutes() {}
 
@@ -26,6 +26,9 @@ public final class ApiRoutes {
     new PublishRoutes(context).addRoutes(routes);
     new ReadRoutes(context).addRoutes(routes);
     new ConsoleRoutes(context).addRoutes(routes);
+    if (context.config().hasGatewayPrivilege()) {
+      routes.setRedirector(new GatewayRedirector(context));
+    }
     return routes;
   }
 }

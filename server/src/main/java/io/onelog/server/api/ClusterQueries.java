@@ -6,6 +6,7 @@ import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
+import io.onelog.replication.SkippedOffsets;
 import io.onelog.server.admin.Query;
 import io.onelog.server.admin.QueryClient;
 import io.onelog.server.admin.QueryResult;
@@ -42,8 +43,15 @@ public final class ClusterQueries {
   private final MainLoop mainLoop;
   private final MetadataClient metadata;
   private final QueryClient client;
+  private final Supplier<Map<ShardId, SkippedOffsets>> localSkippedOffsets;
 
-  public ClusterQueries(MainLoop mainLoop, MetadataClient metadata, QueryClient client) {
+  /** {@code localSkippedOffsets} is called on the main loop. */
+  public ClusterQueries(
+      MainLoop mainLoop,
+      MetadataClient metadata,
+      QueryClient client,
+      Supplier<Map<ShardId, SkippedOffsets>> localSkippedOffsets) {
+    this.localSkippedOffsets = localSkippedOffsets;
     this.mainLoop = mainLoop;
     this.metadata = metadata;
     this.client = client;
@@ -86,7 +94,8 @@ public final class ClusterQueries {
                           isControllerReachable,
                           metadata.getDiskStatus(),
                           image,
-                          selectReports(answers))));
+                          selectReports(answers),
+                          localSkippedOffsets.get())));
         });
   }
 

@@ -89,7 +89,7 @@ final class ClusterRoutes {
     return new Overview(
         Health.evaluateSnapshot(snapshot),
         NodeView.describeNodes(snapshot),
-        StreamView.describeStreams(snapshot.getMetadata(), shards),
+        StreamView.describeStreams(snapshot, shards),
         shards,
         catchUp,
         groups == null ? null : GroupView.describeGroups(snapshot, groups),

@@ -8,8 +8,10 @@ import io.onelog.metadata.DiskStatus;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.UnreadRecords;
 import io.onelog.replication.RetentionHold;
+import io.onelog.replication.SkippedOffsets;
 import io.onelog.server.admin.QueryResult;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -30,6 +32,7 @@ final class ClusterSnapshot {
   private final DiskStatus diskStatus;
   private final ClusterMetadata metadata;
   private final Map<Integer, QueryResult.NodeReport> reports;
+  private final Map<ShardId, SkippedOffsets> localSkippedOffsets;
   private final Map<ReplicaKey, QueryResult.ReplicaReport> replicas = new HashMap<>();
   private final Set<ReplicaKey> incompleteReplicas = new HashSet<>();
 
@@ -39,6 +42,17 @@ final class ClusterSnapshot {
       DiskStatus diskStatus,
       ClusterMetadata metadata,
       Map<Integer, QueryResult.NodeReport> reports) {
+    this(localNodeId, isControllerReachable, diskStatus, metadata, reports, Map.of());
+  }
+
+  ClusterSnapshot(
+      int localNodeId,
+      boolean isControllerReachable,
+      DiskStatus diskStatus,
+      ClusterMetadata metadata,
+      Map<Integer, QueryResult.NodeReport> reports,
+      Map<ShardId, SkippedOffsets> localSkippedOffsets) {
+    this.localSkippedOffsets = localSkippedOffsets;
     this.localNodeId = localNodeId;
     this.isControllerReachable = isControllerReachable;
     this.diskStatus = diskStatus;
@@ -94,6 +108,24 @@ final class ClusterSnapshot {
   QueryResult.@Nullable ReplicaReport findLeader(ShardId shardId) {
     QueryResult.ReplicaReport replica = findReplica(shardId, metadata.getLeaderId(shardId));
     return replica != null && replica.isLeader() ? replica : null;
+  }
+
+  /**
+   * Returns the records of {@code leader} from {@code fromOffset} to below {@code endOffset}. Only
+   * a replica knows where a restore's gap begins, so the result is null if the range may include a
+   * gap that no local replica has passed.
+   */
+  @Nullable Long countRecords(QueryResult.ReplicaReport leader, long fromOffset, long endOffset) {
+    long startOffset = Math.max(fromOffset, leader.startOffset());
+    StreamInfo stream = metadata.getStream(leader.shardId().streamId());
+    if (stream == null || startOffset >= Math.min(endOffset, stream.getGapEndOffset())) {
+      return SkippedOffsets.NONE.countRecords(startOffset, endOffset);
+    }
+    QueryResult.ReplicaReport local = findReplica(leader.shardId(), localNodeId);
+    SkippedOffsets skippedOffsets = localSkippedOffsets.get(leader.shardId());
+    return skippedOffsets == null || local == null || local.endOffset() < stream.getGapEndOffset()
+        ? null
+        : skippedOffsets.countRecords(startOffset, endOffset);
   }
 
   /** Returns whether a shard refuses writes although the controller and its ISR have answered. */

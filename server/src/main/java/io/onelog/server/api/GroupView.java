@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * A consumer group in {@code GET /v1/groups}.
  *
  * @param lag the records that it has yet to read in all shards of its streams; null if a shard's
- *     leader did not answer
+ *     leader did not answer, or as in {@link ClusterSnapshot#countRecords}
  * @param isProtected whether it is established, and so does not expire while it holds a stream
  * @param releasedStreams those of {@code streams} in which it does not hold retention
  * @param heldRecords the expired records that retention keeps for it
@@ -74,8 +74,7 @@ public record GroupView(
                       leader == null ? null : leader.commitOffset(),
                       leader == null
                           ? null
-                          : Math.max(
-                              0, leader.commitOffset() - Math.max(offset, leader.startOffset()))));
+                          : snapshot.countRecords(leader, offset, leader.commitOffset())));
             });
     return new GroupView(
         group.groupId(),

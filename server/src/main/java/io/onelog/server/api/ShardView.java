@@ -104,7 +104,9 @@ public record ShardView(
         leader == null ? null : leader.sizeBytes(),
         shard.replicas().stream()
             .filter(nodeId -> !isr.contains(nodeId))
-            .map(nodeId -> measureLag(nodeId, leader, snapshot.findReplica(shardId, nodeId)))
+            .map(
+                nodeId ->
+                    measureLag(snapshot, nodeId, leader, snapshot.findReplica(shardId, nodeId)))
             .toList(),
         hold,
         leader == null ? null : leader.startOffset() + leader.remoteOnlyCount(),
@@ -113,6 +115,7 @@ public record ShardView(
 
   /** What retention has deleted from the leader is never copied, and so does not count. */
   private static LaggingReplica measureLag(
+      ClusterSnapshot snapshot,
       int nodeId,
       QueryResult.@Nullable ReplicaReport leader,
       QueryResult.@Nullable ReplicaReport follower) {
@@ -123,7 +126,7 @@ public record ShardView(
     long lagEntries = Math.clamp(leader.lastIndex() - follower.lastIndex(), 0, entryCount);
     return new LaggingReplica(
         nodeId,
-        Math.max(0, leader.endOffset() - Math.max(follower.endOffset(), leader.startOffset())),
+        snapshot.countRecords(leader, follower.endOffset(), leader.endOffset()),
         (long) ((double) leader.sizeBytes() * lagEntries / Math.max(1, entryCount)));
   }
 }

@@ -46,7 +46,7 @@ final class StreamRoutes {
     ClusterSnapshot snapshot = context.queries().takeSnapshot();
     StreamNames.requireSessionStream(snapshot.getMetadata());
     return new StreamView.Listing(
-        StreamView.describeStreams(snapshot.getMetadata(), ShardView.describeShards(snapshot)));
+        StreamView.describeStreams(snapshot, ShardView.describeShards(snapshot)));
   }
 
   private StreamView describeStream(ApiRequest request) {
@@ -57,7 +57,7 @@ final class StreamRoutes {
         ShardView.describeShards(snapshot).stream()
             .filter(shard -> shard.stream().equals(stream.name()))
             .toList();
-    return StreamView.describeStream(stream, shards, true);
+    return StreamView.describeStream(snapshot, stream, shards, true);
   }
 
   private Object createStream(ApiRequest request) {

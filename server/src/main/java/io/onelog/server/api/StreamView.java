@@ -1,11 +1,12 @@
 package io.onelog.server.api;
 
+import io.onelog.core.ShardId;
 import io.onelog.metadata.CleanupConfig;
-import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.EventSetting;
 import io.onelog.metadata.ExpiryStart;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.server.admin.QueryResult;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -16,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * A stream in {@code GET /v1/streams}. The totals are null while a shard has no leader.
  *
  * @param state the worst state of its shards
- * @param recordCount the offsets from the start to the end of its shards; compaction leaves fewer
- *     records
+ * @param recordCount the offsets from the start to the end of its shards, as in {@link
+ *     ClusterSnapshot#countRecords}; compaction leaves fewer records
  * @param sizeBytes the size of one replica of each shard
  * @param shards null in a listing
  */
@@ -46,17 +47,20 @@ public record StreamView(
   public record Listing(List<StreamView> streams) {}
 
   /** Describes every stream but the internal one, given the views of all shards. */
-  static List<StreamView> describeStreams(ClusterMetadata metadata, List<ShardView> allShards) {
+  static List<StreamView> describeStreams(ClusterSnapshot snapshot, List<ShardView> allShards) {
     Map<String, List<ShardView>> shardsByStream =
         allShards.stream().collect(Collectors.groupingBy(ShardView::stream));
-    return metadata.getStreams().stream()
+    return snapshot.getMetadata().getStreams().stream()
         .filter(stream -> !stream.isInternal())
-        .map(s -> describeStream(s, shardsByStream.getOrDefault(s.name(), List.of()), false))
+        .map(
+            s ->
+                describeStream(
+                    snapshot, s, shardsByStream.getOrDefault(s.name(), List.of()), false))
         .toList();
   }
 
   static StreamView describeStream(
-      StreamInfo stream, List<ShardView> shards, boolean includesShards) {
+      ClusterSnapshot snapshot, StreamInfo stream, List<ShardView> shards, boolean includesShards) {
     StreamConfig config = stream.config();
     return new StreamView(
         stream.name(),
@@ -76,14 +80,14 @@ public record StreamView(
         config.getTiering().localRetentionBytes(),
         config.events(),
         shards.stream().map(ShardView::state).max(Comparator.naturalOrder()).orElseThrow(),
-        Totals.sumIfKnown(shards, StreamView::countRecords),
+        Totals.sumIfKnown(
+            shards, shard -> countRecords(snapshot, new ShardId(stream.id(), shard.index()))),
         Totals.sumIfKnown(shards, ShardView::sizeBytes),
         includesShards ? shards : null);
   }
 
-  private static @Nullable Long countRecords(ShardView shard) {
-    return shard.endOffset() == null || shard.startOffset() == null
-        ? null
-        : shard.endOffset() - shard.startOffset();
+  private static @Nullable Long countRecords(ClusterSnapshot snapshot, ShardId shardId) {
+    QueryResult.ReplicaReport leader = snapshot.findLeader(shardId);
+    return leader == null ? null : snapshot.countRecords(leader, 0, leader.commitOffset());
   }
 }

@@ -6,7 +6,8 @@ import java.time.Duration;
  * The limits of the HTTP listener.
  *
  * @param maxBufferedBodyBytes the sum of the request bodies in memory; administrators have another
- *     {@code maxBodyBytes}
+ *     {@code maxBodyBytes}. When it is full, a user's first body replaces uploads that are over 2 s
+ *     old.
  * @param requestTimeout the time for a client to send a whole request, the TLS handshake included
  * @param handlerTimeout the time that a handler waits for each call onto the main loop
  * @param responseTimeout the time from the end of a request to the end of its response

@@ -12,6 +12,7 @@ import io.onelog.session.SessionConfig;
 import io.onelog.storage.StorageConfig;
 import io.onelog.storage.disk.LocalFileSystem;
 import io.onelog.stream.client.PublishConfig;
+import io.onelog.stream.protocol.RelayConfig;
 import io.onelog.stream.server.StreamServiceConfig;
 import io.onelog.tiering.TieringServiceConfig;
 import io.onelog.transaction.server.TransactionConfig;
@@ -33,6 +34,7 @@ public record ModuleConfigs(
     TieringServiceConfig tiering,
     TransactionConfig transaction,
     PublishConfig publish,
+    RelayConfig relay,
     SessionConfig session,
     MqttConfig mqtt,
     ReleaseConfig release,
@@ -158,6 +160,7 @@ public record ModuleConfigs(
         TieringServiceConfig.DEFAULT,
         TransactionConfig.DEFAULT,
         PublishConfig.DEFAULT,
+        RelayConfig.DEFAULT,
         SessionConfig.DEFAULT,
         mqtt,
         ReleaseConfig.DEFAULT,

@@ -46,6 +46,11 @@ public record NodeConfig(
     return roles.contains(role);
   }
 
+  /** Returns whether other nodes accept from this one only what a gateway needs to send. */
+  public boolean hasGatewayPrivilege() {
+    return tls.cluster() != null && !hasRole(NodeRole.STORAGE) && !hasRole(NodeRole.CONTROLLER);
+  }
+
   /** Returns the bind addresses of the Kafka listener and of its site ports. */
   public List<HostPort> listKafkaBindAddresses() {
     return Stream.concat(Stream.of(kafka.bind().port()), kafkaSitePorts.values().stream())

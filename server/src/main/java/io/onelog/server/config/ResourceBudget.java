@@ -10,7 +10,7 @@ import java.util.TreeMap;
 
 /**
  * Divides a node's {@link NodeResources} among its listeners, queues and caches, by lowering the
- * defaults of their settings. {@link HeapShare} divides the heap. See docs/limits.md.
+ * defaults of their settings. {@link HeapShare} divides the heap. See docs/reference/limits.md.
  *
  * @param walBytes the direct memory that mirrors the write-ahead log; 0 without the storage role
  */

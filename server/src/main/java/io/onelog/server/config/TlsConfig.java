@@ -57,6 +57,11 @@ public record TlsConfig(
               ? PeerIdentity.Kind.DEVICE
               : takeEnum(table + ".default_identity", PeerIdentity.Kind.class)
                   .orElse(PeerIdentity.Kind.DEVICE);
+      TlsSettings.Provider provider =
+          name.equals("http")
+              ? TlsSettings.Provider.JDK
+              : takeEnum(table + ".provider", TlsSettings.Provider.class)
+                  .orElse(TlsSettings.Provider.AUTO);
       // Any TLS key counts, so that a forgotten one is an error and never means plaintext.
       boolean isConfigured =
           files.certificate().or(files::key).or(files::ca).isPresent()
@@ -72,7 +77,8 @@ public record TlsConfig(
             isCluster || name.equals("http") ? null : ticketSecretFile,
             clientCertificates,
             defaultKind,
-            CipherSuites.DEFAULT);
+            CipherSuites.DEFAULT,
+            provider);
       } catch (IllegalArgumentException e) {
         throw new ConfigException(table + ": " + e.getMessage(), e);
       }

@@ -3,12 +3,27 @@ package io.onelog.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.net.HttpURLConnection;
+import org.jspecify.annotations.Nullable;
 
-/** A complete response. */
+/** A complete response. Only a redirect has a {@code location}. */
 @SuppressWarnings("ArrayRecordComponent") // The body is written once and never compared.
-public record ApiResponse(int status, String contentType, byte[] body) {
+public record ApiResponse(int status, String contentType, byte[] body, @Nullable String location) {
   static final String JSON_TYPE = "application/json";
+
+  public ApiResponse(int status, String contentType, byte[] body) {
+    this(status, contentType, body, null);
+  }
+
+  /** Makes the client repeat its request, with the same method and body, at {@code location}. */
+  static ApiResponse createRedirect(String location) {
+    return new ApiResponse(
+        HttpResponseStatus.TEMPORARY_REDIRECT.code(),
+        "text/plain; charset=utf-8",
+        ("a gateway does not serve this request; repeat it at " + location + "\n").getBytes(UTF_8),
+        location);
+  }
 
   public static ApiResponse createText(int status, String text) {
     return new ApiResponse(status, "text/plain; charset=utf-8", text.getBytes(UTF_8));

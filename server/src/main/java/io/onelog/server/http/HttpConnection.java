@@ -173,6 +173,11 @@ final class HttpConnection implements ConnectionAdmission.Connection {
       return body.toByteArray();
     }
 
+    @Override
+    public void abort() {
+      channel.eventLoop().execute(timeouts::closeSocket);
+    }
+
     /** Returns whether the connection can carry another request. */
     boolean answerRequest() throws IOException {
       timeouts.startRequestTimer();

@@ -21,4 +21,7 @@ interface HttpExchange {
 
   /** Blocks until the body has arrived. Call it at most once, with the checked Content-Length. */
   byte[] readBody(int bodyBytes) throws IOException;
+
+  /** Closes the connection, which ends {@link #readBody}. Thread-safe. */
+  void abort();
 }

@@ -7,6 +7,7 @@ import io.onelog.server.config.HttpConfig;
 import io.onelog.server.http.ApiException.Code;
 import java.io.IOException;
 import java.net.URI;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,6 +20,7 @@ import org.slf4j.LoggerFactory;
  */
 final class RequestDispatcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(RequestDispatcher.class);
+  private static final Duration UPLOAD_GRACE_PERIOD = Duration.ofSeconds(2);
 
   private final HttpConfig config;
   private final Routes routes;
@@ -43,8 +45,9 @@ final class RequestDispatcher {
     this.logins = logins;
     this.crossSiteGuard = crossSiteGuard;
     this.metrics = metrics;
-    this.bodyBudget = new RequestBodyBudget(config.maxBufferedBodyBytes());
-    this.administratorBodyBudget = new RequestBodyBudget(config.maxBodyBytes());
+    this.bodyBudget = new RequestBodyBudget(config.maxBufferedBodyBytes(), UPLOAD_GRACE_PERIOD);
+    this.administratorBodyBudget =
+        new RequestBodyBudget(config.maxBodyBytes(), UPLOAD_GRACE_PERIOD);
   }
 
   /** Returns the response, also for a refused request. Throws if the body cannot be read. */
@@ -76,8 +79,17 @@ final class RequestDispatcher {
       ApiRequest.checkPermission(caller, route.permission(), "");
     }
     int bodyBytes = getBodyLength(head.headers(), route);
-    RequestBodyBudget budget = acquireBodyBytes(caller, bodyBytes);
-    try {
+    try (RequestBodyBudget.Reservation reservation = reserveBody(caller, bodyBytes, exchange)) {
+      // A client that is still sending its body would not read a redirect.
+      byte[] body = exchange.readBody(bodyBytes);
+      if (!reservation.completeUpload()) {
+        throw new IOException("the upload was aborted for another user's request");
+      }
+      String origin = routes.findRedirectOrigin(route);
+      if (origin != null) {
+        return ApiResponse.createRedirect(
+            origin + uri.getRawPath() + (uri.getRawQuery() == null ? "" : "?" + uri.getRawQuery()));
+      }
       return callHandler(
           route,
           uri.getRawPath(),
@@ -86,24 +98,31 @@ final class RequestDispatcher {
               exchange.getClientHost(),
               match.pathParameters(),
               RequestParser.parseQuery(uri),
-              exchange.readBody(bodyBytes)));
-    } finally {
-      budget.releaseBytes(caller.getName(), bodyBytes);
+              body));
     }
   }
 
-  /** Returns the budget that was charged. Other users cannot exhaust that of administrators. */
-  private RequestBodyBudget acquireBodyBytes(Caller caller, int bodyBytes) {
-    if (bodyBudget.tryAcquireBytes(caller.getName(), bodyBytes)) {
-      return bodyBudget;
+  /** Other users cannot exhaust the budget of administrators, so those need not wait. */
+  private RequestBodyBudget.Reservation reserveBody(
+      Caller caller, int bodyBytes, HttpExchange exchange) {
+    String name = caller.getName();
+    RequestBodyBudget.Reservation reservation =
+        bodyBudget.tryReserve(name, bodyBytes, exchange::abort);
+    if (reservation == null
+        && (caller.isAllowed(Permission.MANAGE_SECURITY, "")
+            || caller.isAllowed(Permission.MANAGE_CLIENT, ""))) {
+      reservation = administratorBodyBudget.tryReserve(name, bodyBytes, exchange::abort);
     }
-    boolean isAdministrator =
-        caller.isAllowed(Permission.MANAGE_SECURITY, "")
-            || caller.isAllowed(Permission.MANAGE_CLIENT, "");
-    if (isAdministrator && administratorBodyBudget.tryAcquireBytes(caller.getName(), bodyBytes)) {
-      return administratorBodyBudget;
+    if (reservation == null) {
+      // The other half of the request's time is for its upload.
+      reservation =
+          bodyBudget.awaitReservation(
+              name, bodyBytes, exchange::abort, config.requestTimeout().dividedBy(2));
     }
-    throw new ApiException(Code.UNAVAILABLE, "too many request bodies are in progress");
+    if (reservation == null) {
+      throw new ApiException(Code.UNAVAILABLE, "too many request bodies are in progress");
+    }
+    return reservation;
   }
 
   private Caller authenticateRequest(HttpExchange exchange) {

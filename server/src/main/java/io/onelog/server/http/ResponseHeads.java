@@ -42,6 +42,9 @@ final class ResponseHeads {
     if (head.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
       head.headers().set("WWW-Authenticate", "Basic realm=\"onelog\", charset=\"UTF-8\"");
     }
+    if (response.location() != null) {
+      head.headers().set("Location", response.location());
+    }
     return head;
   }
 }

@@ -30,7 +30,25 @@ public final class Routes {
 
   record Match(Route route, Map<String, String> pathParameters) {}
 
+  /** Sends the requests that this node may not serve to another one. */
+  public interface Redirector {
+    /**
+     * Returns the scheme, host and port of the node that serves a route, or null for this node. It
+     * may block, and throw {@link ApiException}.
+     */
+    @Nullable String findOrigin(String pathPattern, Permission permission);
+  }
+
   private final List<Route> routes = new ArrayList<>();
+  private Redirector redirector = (_, _) -> null;
+
+  public void setRedirector(Redirector newRedirector) {
+    redirector = newRedirector;
+  }
+
+  @Nullable String findRedirectOrigin(Route route) {
+    return redirector.findOrigin(String.join("/", route.segments()), route.permission());
+  }
 
   /**
    * Adds a route. Routes are matched in the order of addition. Unless {@code method} is GET, each
@@ -73,7 +91,8 @@ public final class Routes {
       }
     }
     throw otherMethods.isEmpty()
-        ? new ApiException(ApiException.Code.NOT_FOUND, "no such path; see docs/http-api.md")
+        ? new ApiException(
+            ApiException.Code.NOT_FOUND, "no such path; see docs/reference/http-api.md")
         : new ApiException(
             ApiException.Code.METHOD_NOT_ALLOWED,
             "this path accepts only " + String.join(", ", otherMethods));

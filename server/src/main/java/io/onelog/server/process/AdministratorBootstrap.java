@@ -35,14 +35,24 @@ final class AdministratorBootstrap {
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
 
   private final SecurityConfig config;
+  private final boolean hasGatewayPrivilege;
   private final @Nullable User administrator;
   private volatile boolean isResetPending;
   private boolean hasStarted;
 
-  /** Reads and hashes the password, which blocks. Throws {@link ConfigException}. */
-  AdministratorBootstrap(SecurityConfig config) {
+  /**
+   * Reads and hashes the password, which blocks. Throws {@link ConfigException}.
+   *
+   * @param hasGatewayPrivilege whether the controller refuses this node's changes of users
+   */
+  AdministratorBootstrap(SecurityConfig config, boolean hasGatewayPrivilege) {
     this.config = config;
-    Path file = config.adminPasswordFile();
+    this.hasGatewayPrivilege = hasGatewayPrivilege;
+    if (hasGatewayPrivilege && config.resetsAdminPassword()) {
+      throw new ConfigException(
+          "security.reset_admin_password needs a node with the storage or controller role");
+    }
+    Path file = hasGatewayPrivilege ? null : config.adminPasswordFile();
     // The file may be deleted once the administrator exists.
     boolean hasFile = file != null && !Files.notExists(file);
     if (config.resetsAdminPassword() && !hasFile) {
@@ -64,7 +74,7 @@ final class AdministratorBootstrap {
         image -> {
           if (!hasStarted && image.getVersion() > 0) {
             hasStarted = true;
-            if (config.authenticatesKafka()) {
+            if (config.authenticatesKafka() && !hasGatewayPrivilege) {
               DecoyKeyInitializer.initializeKey(loop, metadata);
             }
             checkAdministrator(loop, metadata);
@@ -83,7 +93,7 @@ final class AdministratorBootstrap {
       submitUser(loop, metadata, administrator);
     } else if (config.authenticatesHttp()) {
       LOGGER.warn(
-          "The cluster has no administrator yet; start one node with security.admin_password_file");
+          "The cluster has no administrator yet; start a storage node with security.admin_password_file");
     }
   }
 

@@ -2,6 +2,7 @@ package io.onelog.server.process;
 
 import static java.util.Objects.requireNonNull;
 
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.RestorePoint;
 import io.onelog.metadata.identity.Declaration;
@@ -24,11 +25,15 @@ public final class BackupDownload {
    * What the cluster will be restored to.
    *
    * @param time everything that the source had committed by then is restored
+   * @param isCut whether all parts are from one instant
+   * @param latestTime the {@code time} of the latest backups, which are no cut
    * @param shardsWithoutBackup the shards that start empty, as {@code STREAM/INDEX}
    */
   public record Result(
       String sourceClusterId,
       Instant time,
+      boolean isCut,
+      Instant latestTime,
       long firstOffset,
       int storageNodeCount,
       int shardCount,
@@ -42,7 +47,7 @@ public final class BackupDownload {
   }
 
   /** Fences the store's owner, unless {@code config} only reads the store. */
-  public static Result downloadBackup(NodeConfig config) throws IOException {
+  public static Result downloadBackup(NodeConfig config, boolean prefersLatest) throws IOException {
     Path directory = Files.createDirectories(requireNonNull(config.dataDirectory()));
     requireUnusedDirectory(directory);
     BlockingStore store =
@@ -50,12 +55,17 @@ public final class BackupDownload {
             .openBlockingStore(1, config.modules().tiering().requestTimeout());
     RestorePlanner.Report report =
         new RestorePlanner(store)
-            .planRestore(config.objectStore().isReadOnly(), System.currentTimeMillis());
-    writePlan(directory, report.plan().encode());
+            .planRestore(
+                config.objectStore().isReadOnly(),
+                prefersLatest ? RestorePlanner.Selection.LATEST : RestorePlanner.Selection.CUT,
+                System.currentTimeMillis());
+    writePlan(directory, report.plan().encode(ClusterVersion.NEWEST));
     RestorePoint point = report.plan().point();
     return new Result(
         point.sourceClusterId(),
         Instant.ofEpochMilli(point.timeMillis()),
+        point.isCut(),
+        Instant.ofEpochMilli(report.latestTimeMillis()),
         point.firstOffset(),
         Math.max(
             report.plan().toBackup().getMinNodeCount(),

@@ -83,7 +83,8 @@ public final class Server implements AutoCloseable {
    * @param failureHandler gets whatever escapes a state machine, and must stop the process
    */
   public Server(NodeConfig config, Consumer<Throwable> failureHandler) throws IOException {
-    AdministratorBootstrap bootstrap = new AdministratorBootstrap(config.security());
+    AdministratorBootstrap bootstrap =
+        new AdministratorBootstrap(config.security(), config.hasGatewayPrivilege());
     ClusterClock clock =
         new ClusterClock(
             BootClock.createForHost()::getNanos,
@@ -188,7 +189,10 @@ public final class Server implements AutoCloseable {
         new MainLoop(mainLoop, node.getMetadataService().getClient(), httpConfig.handlerTimeout());
     ClusterQueries queries =
         new ClusterQueries(
-            calls, node.getMetadataService().getClient(), mainLoop.call(node::startQueries));
+            calls,
+            node.getMetadataService().getClient(),
+            mainLoop.call(node::startQueries),
+            node::getSkippedOffsets);
     return new HttpApi(
         config.http(),
         httpConfig,
@@ -206,7 +210,9 @@ public final class Server implements AutoCloseable {
             () ->
                 new PendingResetAuthenticator(
                     new UserHttpAuthenticator(
-                        calls, metadata, UserAuthenticators.create(mainLoop, metadata)),
+                        calls,
+                        metadata,
+                        UserAuthenticators.create(mainLoop, metadata, node.getRemoteKeyVerifier())),
                     bootstrap::getPendingReset))
         : HttpAuthenticator.ANONYMOUS;
   }

@@ -45,6 +45,9 @@ class CertificateLoginTest {
     public byte[] readBody(int bodyBytes) {
       return new byte[0];
     }
+
+    @Override
+    public void abort() {}
   }
 
   private final Logins logins = new Logins(HttpConfig.DEFAULT, () -> 0);

@@ -198,15 +198,27 @@ class HttpApiTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"admin, 100 Continue", "other, 503"})
-  void shouldAdmitOnlyAdministratorsBodyWhileBudgetIsFull(String userName, String expectedStatus)
-      throws IOException {
+  @CsvSource({"admin, 100 Continue", "guest, 503"})
+  void shouldAdmitAdministratorsBodyButNotHoldersWhileBudgetIsFull(
+      String userName, String expectedStatus) throws IOException {
     try (Socket first = announceLargeBody("guest")) {
       assertThat(readStatusLine(first)).contains("100 Continue");
 
       try (Socket second = announceLargeBody(userName)) {
         assertThat(readStatusLine(second)).contains(expectedStatus);
       }
+    }
+  }
+
+  @Test
+  void shouldCloseStalledUploadForAnotherUsersBody() throws IOException {
+    try (Socket first = announceLargeBody("guest")) {
+      assertThat(readStatusLine(first)).contains("100 Continue");
+
+      try (Socket second = announceLargeBody("other")) {
+        assertThat(readStatusLine(second)).contains("100 Continue");
+      }
+      assertThat(first.getInputStream().readAllBytes()).asString().doesNotContain("HTTP");
     }
   }
 

@@ -15,12 +15,9 @@ import io.onelog.session.protocol.SessionRequest;
 import io.onelog.session.protocol.ShardFrame;
 import io.onelog.transport.Endpoint;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedMap;
-import java.util.SequencedSet;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,8 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class ClientChannel {
   private final int shardIndex;
   private final EventLoop loop;
-  private final SessionConfig.Limits limits;
-  private final ConnectWindow connectWindow;
+  private final SessionConfig config;
   private final RequestSender sender;
   private final VersionGate versionGate;
   private final Counter staleConnects;
@@ -47,10 +43,13 @@ final class ClientChannel {
   private final Long2ObjectHashMap<SessionConnection> drainingConnections =
       new Long2ObjectHashMap<>();
 
-  /** With the time at which each was admitted. */
-  private final SequencedMap<SessionConnection, Long> connectsInFlight = new LinkedHashMap<>();
+  private final AdmissionQueue connects;
 
-  private final SequencedSet<SessionConnection> waitingConnects = new LinkedHashSet<>();
+  /** The reports of lost connections. Each may publish a will, which costs more than a resume. */
+  private final AdmissionQueue endReports;
+
+  /** The connections that this channel attaches only with their end reports. */
+  private final LongHashSet unattachedConnectionIds = new LongHashSet();
 
   /** Null while there is no channel. */
   private @Nullable Endpoint leader;
@@ -66,6 +65,7 @@ final class ClientChannel {
   private long nextReceiveSequence;
   private long receivedBytes;
   private long ownershipEpoch;
+  private int knownNextStreamId;
   private int unansweredHeartbeatCount;
 
   /** Whether a batch, even an empty one, goes out at the end of this loop cycle. */
@@ -73,14 +73,17 @@ final class ClientChannel {
 
   private List<SessionRequest> requests = new ArrayList<>();
   private long requestBytes;
-  private long minConnectNanos = Long.MAX_VALUE;
-  private boolean isAdmissionScheduled;
+  private long lastContactNanos;
+
+  /** Until this time, a replay follows a silence that was longer than the grace period. */
+  private long lateReplayEndNanos = Long.MIN_VALUE;
 
   ClientChannel(
       int shardIndex,
       EventLoop loop,
       SessionConfig config,
-      ConnectWindow connectWindow,
+      AdmissionWindow connectWindow,
+      AdmissionWindow endWindow,
       RequestSender sender,
       VersionGate versionGate,
       Counter staleConnects,
@@ -89,11 +92,13 @@ final class ClientChannel {
     this.staleConnects = staleConnects;
     this.shardIndex = shardIndex;
     this.loop = loop;
-    this.limits = config.limits();
+    this.config = config;
     pendingAttachments =
         new PendingAttachments(
             loop, config.timeouts().heartbeatInterval(), this::sendRequest, this::confirmOwnership);
-    this.connectWindow = connectWindow;
+    connects = new AdmissionQueue(loop, connectWindow, this::isOpen, this::sendConnect);
+    endReports = new AdmissionQueue(loop, endWindow, this::isOpen, this::sendEndReport);
+    lastContactNanos = loop.getCycleNanos();
     this.sender = sender;
     this.versionGate = versionGate;
     leaderTimeout = new LeaderTimeout(loop.getCycleNanos());
@@ -119,6 +124,11 @@ final class ClientChannel {
   /** Returns an epoch that precedes the end of every connection that is not closed yet. */
   long getOwnershipEpoch() {
     return ownershipEpoch;
+  }
+
+  /** Returns the value of the latest {@link SessionEvent.StreamsKnown}, or 0. */
+  int getKnownNextStreamId() {
+    return knownNextStreamId;
   }
 
   void countStaleConnect() {
@@ -147,7 +157,8 @@ final class ClientChannel {
     close();
     if (newLeaderEpoch != leaderEpoch) {
       restartLeaderTimeout();
-      minConnectNanos = Long.MAX_VALUE;
+      connects.onLeaderChanged();
+      endReports.onLeaderChanged();
     }
     leader = newLeader;
     leaderEpoch = newLeaderEpoch;
@@ -164,6 +175,7 @@ final class ClientChannel {
     isFlushDue = false;
     requests.clear();
     pendingAttachments.clear();
+    unattachedConnectionIds.clear();
     requestBytes = 0;
   }
 
@@ -201,7 +213,7 @@ final class ClientChannel {
    * Takes this shard's elements of a heartbeat's reply, and returns false if they end the channel.
    */
   boolean handleHeartbeatReply(long replyChannelId, long nextSequence) {
-    restartLeaderTimeout();
+    recordContact();
     if (leader == null || replyChannelId != channelId) {
       return true;
     }
@@ -211,19 +223,25 @@ final class ClientChannel {
   }
 
   /** Sends or queues the connect of {@code connection}, unless too many are waiting. */
-  boolean addConnection(SessionConnection connection) {
-    if (isOpen() && waitingConnects.isEmpty() && hasRoomForConnect()) {
-      admitConnect(connection);
-      connection.replayRequests();
-      return true;
+  boolean addConnection(SessionConnection connection, long arrivalNanos) {
+    boolean hasCapacity = connects.getWaitingCount() < config.limits().maxWaitingConnects();
+    if (hasCapacity) {
+      connects.addRequest(connection, arrivalNanos);
     }
-    scheduleAdmission();
-    return waitingConnects.size() < limits.maxWaitingConnects() && waitingConnects.add(connection);
+    return hasCapacity;
+  }
+
+  /**
+   * Calls {@link SessionConnection#sendEndReport} in its turn, or at the leader's next event for
+   * {@code connection}. To the leader, that is a gateway which has noticed the end later.
+   */
+  void queueEndReport(SessionConnection connection) {
+    endReports.addRequest(connection, loop.getMonotonicNanos());
   }
 
   /** Forgets {@code connection} and returns true if the shard has never been told of it. */
   boolean cancelUnsentConnect(SessionConnection connection) {
-    waitingConnects.remove(connection);
+    connects.cancelWaitingRequest(connection);
     return !connections.containsKey(connection.getConnectionId());
   }
 
@@ -281,7 +299,7 @@ final class ClientChannel {
 
   /** Processes {@code batch}, and returns false if it ends the current channel. */
   boolean handleBatch(ShardFrame.EventBatch batch) {
-    restartLeaderTimeout();
+    recordContact();
     if (leader == null || batch.channelId() != channelId) {
       return true;
     }
@@ -296,57 +314,40 @@ final class ClientChannel {
     batch.events().forEach(this::handleEvent);
     if (batch.sentBytes() != receivedBytes) {
       // Every batch reports the new value. Acknowledgments usually cause one soon enough.
-      long step = ShardFrame.computeWindowStep(limits.channelWindowBytes());
+      long step = ShardFrame.computeWindowStep(config.limits().channelWindowBytes());
       if (batch.sentBytes() / step != receivedBytes / step) {
         requestFlush();
       }
       receivedBytes = batch.sentBytes();
     }
-    admitWaitingConnects();
+    endReports.admitWaitingRequests();
+    connects.admitWaitingRequests();
     return true;
   }
 
-  private void admitWaitingConnects() {
-    while (isOpen() && !waitingConnects.isEmpty() && hasRoomForConnect()) {
-      SessionConnection connection = waitingConnects.removeFirst();
-      admitConnect(connection);
-      connection.replayRequests();
+  private void recordContact() {
+    restartLeaderTimeout();
+    long nowNanos = loop.getCycleNanos();
+    if (nowNanos - lastContactNanos > config.timeouts().gatewayGracePeriod().toNanos()) {
+      lateReplayEndNanos = nowNanos + config.timeouts().requestTimeout().toNanos();
     }
-    if (!waitingConnects.isEmpty()) {
-      scheduleAdmission();
-    }
-  }
-
-  private void scheduleAdmission() {
-    if (!isAdmissionScheduled && isOpen()) {
-      isAdmissionScheduled = true;
-      loop.schedule(
-          ConnectWindow.MAX_ADMISSION_INTERVAL,
-          () -> {
-            isAdmissionScheduled = false;
-            admitWaitingConnects();
-          });
-    }
-  }
-
-  private void completeConnect(SessionConnection connection) {
-    Long sentAtNanos = connectsInFlight.remove(connection);
-    if (sentAtNanos != null && connection.isEstablished()) {
-      long nowNanos = loop.getMonotonicNanos();
-      minConnectNanos = Math.min(minConnectNanos, nowNanos - sentAtNanos);
-      connectWindow.recordAnswer(sentAtNanos, nowNanos - sentAtNanos - minConnectNanos, nowNanos);
-    }
+    lastContactNanos = nowNanos;
   }
 
   private void requestFlush() {
     if (!isFlushDue) {
       isFlushDue = true;
-      sender.requestFlush(this);
+      sender.requestPacedFlush(this);
     }
   }
 
   private void addRequest(SessionRequest request) {
     requests.add(request);
+    if (isFlushDue
+        && sender.isPaced()
+        && requests.size() == ChannelHeartbeat.MAX_PACED_BATCH_SIZE) {
+      sender.requestFlush(this);
+    }
     requestBytes += MessageSizes.estimateBytes(request);
     if (requestBytes >= SessionFrameBatcher.TARGET_FRAME_BYTES) {
       flushBatch();
@@ -359,15 +360,23 @@ final class ClientChannel {
       confirmedLeaderEpoch = leaderEpoch;
       return;
     }
+    if (event instanceof SessionEvent.StreamsKnown known) {
+      knownNextStreamId = known.nextStreamId();
+      return;
+    }
     if (event instanceof SessionEvent.IdleContinued answer) {
       pendingAttachments.handleAnswer(answer.isAccepted());
       return;
+    }
+    SessionConnection connection = connections.get(event.connectionId());
+    boolean isEndReportQueued = connection != null && connection.isEndReportQueued();
+    if (connection != null && isEndReportQueued) {
+      endReports.expediteRequest(connection);
     }
     if (event instanceof SessionEvent.RequestAttach) {
       pendingAttachments.attachConnection(event.connectionId());
       return;
     }
-    SessionConnection connection = connections.get(event.connectionId());
     if (connection == null) {
       connection = drainingConnections.get(event.connectionId());
     }
@@ -377,14 +386,19 @@ final class ClientChannel {
       }
       return;
     }
+    if (event instanceof SessionEvent.ConnectHeld) {
+      connects.onRequestHeld(connection);
+      return;
+    }
     if (event instanceof SessionEvent.Closed) {
+      endReports.completeRequest(connection, !isEndReportQueued);
       connections.remove(event.connectionId());
       pendingAttachments.removeConnection(event.connectionId());
     }
     connection.handleEvent(event);
     if (event instanceof SessionEvent.Closed
         || (event instanceof SessionEvent.Connected && connection.isEstablished())) {
-      completeConnect(connection);
+      connects.completeRequest(connection, connection.isEstablished());
     }
   }
 
@@ -395,8 +409,12 @@ final class ClientChannel {
         replayedLeaderEpoch != leaderEpoch && versionGate.isActive(ClusterVersion.V3);
     replayedLeaderEpoch = leaderEpoch;
     drainingConnections.values().forEach(SessionConnection::reportPendingPublishes);
+    boolean isLate = loop.getCycleNanos() < lateReplayEndNanos;
     for (SessionConnection connection : connections.values()) {
-      if (connection.isEstablished() && mayDefer && connection.isIdle()) {
+      if (isLate && connection.isEndReportQueued()) {
+        // The leader has ended this connection already, and needs nothing from it soon.
+        unattachedConnectionIds.add(connection.getConnectionId());
+      } else if (connection.isEstablished() && mayDefer && connection.isIdle()) {
         pendingAttachments.addConnection(connection);
       } else if (connection.isEstablished()) {
         connection.replayRequests();
@@ -405,7 +423,8 @@ final class ClientChannel {
     pendingAttachments.scheduleCompletion(
         leaderEpoch / ShardInfo.LOSS_EPOCH_STEP
             != confirmedLeaderEpoch / ShardInfo.LOSS_EPOCH_STEP);
-    connectsInFlight.keySet().forEach(SessionConnection::replayRequests);
+    endReports.admitWaitingRequests();
+    connects.getAdmittedConnections().forEach(SessionConnection::replayRequests);
 
     confirmOwnership();
   }
@@ -419,15 +438,15 @@ final class ClientChannel {
     }
   }
 
-  private boolean hasRoomForConnect() {
-    return connectWindow.hasCapacity(connectsInFlight.size())
-        || (connectsInFlight.size() < connectWindow.getMaxSize()
-            && loop.getMonotonicNanos() - connectsInFlight.lastEntry().getValue()
-                >= ConnectWindow.MAX_ADMISSION_INTERVAL.toNanos());
+  private void sendEndReport(SessionConnection connection) {
+    if (unattachedConnectionIds.remove(connection.getConnectionId())) {
+      connection.replayPosition();
+    }
+    connection.sendEndReport();
   }
 
-  private void admitConnect(SessionConnection connection) {
-    connections.put(connection.getConnectionId(), connection);
-    connectsInFlight.put(connection, loop.getMonotonicNanos());
+  private void sendConnect(SessionConnection connection) {
+    retainConnection(connection);
+    connection.replayRequests();
   }
 }

@@ -2,6 +2,7 @@ package io.onelog.session.client;
 
 import io.micrometer.core.instrument.Counter;
 import io.onelog.core.Environment;
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.VersionGate;
 import io.onelog.core.loop.Cancellable;
 import io.onelog.core.loop.EventLoop;
@@ -37,6 +38,12 @@ import org.jspecify.annotations.Nullable;
  * and replaces the channel when the leader changes, resets it or falls silent.
  */
 public final class GatewaySessionClient implements SessionClient {
+  /**
+   * A backlog of readings keeps the connect window at its floor, and a device gets no command until
+   * it has resumed. The floors of all gateways together leave resumes about a third of the cluster.
+   */
+  private static final int MIN_CONNECT_WINDOW_DIVISOR = 32;
+
   private final EventLoop loop;
   private final SessionConfig config;
   private final Messenger messenger;
@@ -49,7 +56,9 @@ public final class GatewaySessionClient implements SessionClient {
   private final Counter channelResets;
   private final Counter staleConnects;
   private final Counter expiredDeliveries;
-  private final ConnectWindow connectWindow = new ConnectWindow();
+  private final AdmissionWindow connectWindow = new AdmissionWindow();
+  private final AdmissionWindow endWindow = new AdmissionWindow();
+  private final CongestionDetector congestion = new CongestionDetector();
   private long lastConnectionId;
   private boolean reopenScheduled;
 
@@ -73,7 +82,7 @@ public final class GatewaySessionClient implements SessionClient {
     largePayloads = new LargePayloadCache(loop);
     messenger.register(LargeDeliveryFrame.class, this::handleLargeDelivery);
     messenger.register(ShardFrame.class, (_, frame) -> handleFrame(frame));
-    messenger.register(ChannelHeartbeat.Reply.class, (_, reply) -> handleHeartbeatReply(reply));
+    messenger.register(ChannelHeartbeat.Reply.class, this::handleHeartbeatReply);
     messenger.addListener(
         new PeerListener() {
           @Override
@@ -100,7 +109,7 @@ public final class GatewaySessionClient implements SessionClient {
     ClientChannel channel = getChannel(sessionStream, options.clientId());
     SessionConnection connection =
         new SessionConnection(loop, channel, ++lastConnectionId, options, listener);
-    if (sessionStream == null || !channel.addConnection(connection)) {
+    if (sessionStream == null || !channel.addConnection(connection, listener.getArrivalNanos())) {
       refusedConnects.increment();
       loop.execute(() -> connection.close(CloseReason.SERVER_BUSY));
     }
@@ -121,9 +130,13 @@ public final class GatewaySessionClient implements SessionClient {
     // use.
     StreamInfo sessionStream = metadata.getSessionStream();
     if (sessionStream != null) {
+      int maxWindowSize =
+          config.limits().computeConnectWindow(metadata.getLiveNodes(NodeRole.GATEWAY).size());
       connectWindow.setBounds(
-          config.limits().computeConnectWindow(metadata.getLiveNodes(NodeRole.GATEWAY).size()),
+          Math.ceilDiv(maxWindowSize, MIN_CONNECT_WINDOW_DIVISOR),
+          maxWindowSize,
           sessionStream.getShardCount());
+      endWindow.setBounds(1, maxWindowSize, sessionStream.getShardCount());
       IntStream.range(0, sessionStream.getShardCount()).forEach(this::getChannel);
     }
     channels.forEach(this::followLeader);
@@ -145,6 +158,7 @@ public final class GatewaySessionClient implements SessionClient {
               loop,
               config,
               connectWindow,
+              endWindow,
               sender,
               versionGate,
               staleConnects,
@@ -207,6 +221,7 @@ public final class GatewaySessionClient implements SessionClient {
   /** Counts heartbeats and not time, so that a pause of this process resets no channel. */
   private void sendHeartbeats() {
     largePayloads.removeIdlePayloads();
+    sender.setPaced(congestion.endInterval() && versionGate.isActive(ClusterVersion.V4));
     checkUnreachableLeaders();
     SessionConfig.Timeouts timeouts = config.timeouts();
     long maxUnanswered = timeouts.requestTimeout().dividedBy(timeouts.heartbeatInterval());
@@ -243,14 +258,18 @@ public final class GatewaySessionClient implements SessionClient {
 
   private void sendHeartbeat(Endpoint leader, List<ClientChannel> leaderChannels) {
     ChannelHeartbeat heartbeat =
-        ChannelHeartbeat.createEmpty(loop.getMonotonicNanos(), leaderChannels.size());
+        ChannelHeartbeat.createEmpty(
+            loop.getMonotonicNanos(), leaderChannels.size(), sender.isPaced());
     for (int index = 0; index < leaderChannels.size(); index++) {
       leaderChannels.get(index).fillHeartbeat(heartbeat, index);
     }
     messenger.send(leader, heartbeat);
   }
 
-  private void handleHeartbeatReply(ChannelHeartbeat.Reply reply) {
+  private void handleHeartbeatReply(Endpoint leader, ChannelHeartbeat.Reply reply) {
+    if (reply.sentAtNanos() != 0) {
+      congestion.recordRoundTrip(leader.nodeId(), loop.getMonotonicNanos() - reply.sentAtNanos());
+    }
     for (int index = 0; index < reply.shardIndexes().length; index++) {
       ClientChannel channel = channels.get(reply.shardIndexes()[index]);
       if (channel != null

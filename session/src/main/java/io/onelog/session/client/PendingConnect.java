@@ -1,5 +1,6 @@
 package io.onelog.session.client;
 
+import io.onelog.core.loop.EventLoop;
 import io.onelog.session.ClientState;
 import io.onelog.session.protocol.SessionEvent;
 import io.onelog.session.protocol.SessionRequest;
@@ -22,12 +23,16 @@ final class PendingConnect {
   /** How often a request is repeated because its round-trip time left the order undetermined. */
   private static final int MAX_ORDER_RETRY_COUNT = 3;
 
+  private static final long MAX_POLL_DELAY_NANOS = Duration.ofMillis(50).toNanos();
+  private static final long MIN_POLL_DELAY_NANOS = Duration.ofMillis(1).toNanos();
+
   private final long turnStartNanos;
   private long epochLimit;
   private long limitSetAtNanos;
   private long requestedAtNanos;
   private long sentAtNanos;
   private int orderRetryCount;
+  private boolean isScheduled;
   private boolean isAwaitingAnswer;
   private boolean mayHaveBeenAccepted;
 
@@ -38,7 +43,23 @@ final class PendingConnect {
     this.requestedAtNanos = nowNanos;
   }
 
-  long getWaitNanos(long nowNanos) {
+  boolean isScheduled() {
+    return isScheduled;
+  }
+
+  /** Runs {@code transmission} after a delay that grows with the wait so far. */
+  void scheduleTransmission(EventLoop loop, Runnable transmission) {
+    isScheduled = true;
+    long waitNanos = getWaitNanos(loop.getMonotonicNanos());
+    loop.schedule(
+        Duration.ofNanos(Math.clamp(waitNanos / 4, MIN_POLL_DELAY_NANOS, MAX_POLL_DELAY_NANOS)),
+        () -> {
+          isScheduled = false;
+          transmission.run();
+        });
+  }
+
+  private long getWaitNanos(long nowNanos) {
     return nowNanos - requestedAtNanos;
   }
 

@@ -4,6 +4,7 @@ import io.onelog.core.loop.AlignedTimer;
 import io.onelog.core.loop.CoalescingTimer;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.session.SessionConfig;
+import io.onelog.session.protocol.ChannelHeartbeat;
 import io.onelog.session.protocol.GatewayFrame;
 import io.onelog.session.protocol.GatewayIds;
 import io.onelog.session.protocol.SessionFrameBatcher;
@@ -20,10 +21,13 @@ final class RequestSender {
   private final SessionFrameBatcher<GatewayFrame.RequestBatch> batcher;
   private final CoalescingTimer flushTimer;
   private final AlignedTimer deferralTimer;
+  private final AlignedTimer pacingTimer;
 
   // A channel may be listed repeatedly, but at most once for each of its batches.
   private final List<ClientChannel> dueChannels = new ArrayList<>();
   private final List<ClientChannel> deferredChannels = new ArrayList<>();
+  private final List<ClientChannel> pacedChannels = new ArrayList<>();
+  private boolean isPaced;
 
   RequestSender(EventLoop loop, SessionConfig.Timeouts timeouts, Messenger messenger) {
 
@@ -38,6 +42,26 @@ final class RequestSender {
             loop,
             timeouts.tickInterval().dividedBy(DEFERRALS_PER_TICK),
             () -> flushChannels(deferredChannels));
+    pacingTimer =
+        new AlignedTimer(loop, ChannelHeartbeat.PACING_PERIOD, () -> flushChannels(pacedChannels));
+  }
+
+  boolean isPaced() {
+    return isPaced;
+  }
+
+  void setPaced(boolean isPaced) {
+    this.isPaced = isPaced;
+  }
+
+  /** As {@link #requestFlush}, or later while the channels are paced. */
+  void requestPacedFlush(ClientChannel channel) {
+    if (isPaced) {
+      pacedChannels.add(channel);
+      pacingTimer.requestRun();
+    } else {
+      requestFlush(channel);
+    }
   }
 
   /** Calls {@link ClientChannel#flushBatch} at the end of this loop cycle. */

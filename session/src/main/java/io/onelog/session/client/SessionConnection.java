@@ -34,8 +34,6 @@ final class SessionConnection implements SessionHandle {
   /** An ended connection's wait for the publishes of {@code listener}. */
   private record Drain(SessionListener listener, long deadlineNanos, Cancellable timer) {}
 
-  private static final long MAX_POLL_DELAY_NANOS = Duration.ofMillis(50).toNanos();
-  private static final long MIN_POLL_DELAY_NANOS = Duration.ofMillis(1).toNanos();
   private static final long TAKEOVER_RETRY_WINDOW_NANOS = Duration.ofSeconds(30).toNanos();
 
   private final EventLoop loop;
@@ -58,11 +56,11 @@ final class SessionConnection implements SessionHandle {
   /** Set from {@link #disconnect} on. */
   private @Nullable SessionRequest disconnectRequest;
 
+  /** Set until the channel admits {@link #disconnectRequest}, and with it the start of a drain. */
+  private boolean isEndReportQueued;
+
   /** Null once the connect request is answered. */
   private @Nullable PendingConnect pendingConnect;
-
-  /** Set while the next transmission of the connect request is scheduled. */
-  private boolean isConnectScheduled;
 
   private @Nullable Drain drain;
 
@@ -81,6 +79,7 @@ final class SessionConnection implements SessionHandle {
   /** Until this time, a takeover does not wait, because the wait of another one has timed out. */
   private long takeoverAllowedUntilNanos = Long.MIN_VALUE;
 
+  private int inheritedNextStreamId;
   private int callCount;
   private boolean established;
   private boolean writable = true;
@@ -188,7 +187,7 @@ final class SessionConnection implements SessionHandle {
   public void setWritable(boolean writable) {
     if (listener != null && this.writable != writable) {
       this.writable = writable;
-      reportWritability();
+      channel.sendRequest(new SessionRequest.SetWritable(connectionId, writable));
     }
   }
 
@@ -210,6 +209,18 @@ final class SessionConnection implements SessionHandle {
   @Override
   public List<String> getDueWillTopics() {
     return dueWillTopics;
+  }
+
+  @Override
+  public boolean isStreamKnownToShard(int streamId) {
+    // A leader announces nothing before cluster version 4.
+    return streamId < channel.getKnownNextStreamId() || channel.getKnownNextStreamId() == 0;
+  }
+
+  @Override
+  public int getInheritedNextStreamId() {
+    // A restored controller may have lost a creation.
+    return Math.min(inheritedNextStreamId, channel.getKnownNextStreamId());
   }
 
   @Override
@@ -235,12 +246,31 @@ final class SessionConnection implements SessionHandle {
       }
       return;
     }
+    // Any other report has information that the leader could not infer from this gateway's loss.
+    isEndReportQueued =
+        established && reason != EndReason.CLIENT_DISCONNECT && reason != EndReason.GATEWAY_STOPPED;
     endConnection();
     options = options.withoutWill();
     if (!channel.cancelUnsentConnect(this)) {
       disconnectRequest = createDisconnect(reason, publishWill, expirySeconds);
-      channel.sendRequest(disconnectRequest);
+      if (isEndReportQueued) {
+        channel.queueEndReport(this);
+      } else {
+        channel.sendRequest(disconnectRequest);
+      }
     }
+  }
+
+  boolean isEndReportQueued() {
+    return isEndReportQueued;
+  }
+
+  void sendEndReport() {
+    isEndReportQueued = false;
+    if (drain != null) {
+      reportPendingPublishes();
+    }
+    channel.sendRequest(Objects.requireNonNull(disconnectRequest));
   }
 
   private SessionRequest createDisconnect(
@@ -284,7 +314,7 @@ final class SessionConnection implements SessionHandle {
     } else if (disconnectRequest == null) {
       sendConnect();
     }
-    if (disconnectRequest != null) {
+    if (disconnectRequest != null && !isEndReportQueued) {
       channel.sendRequest(disconnectRequest);
     } else if (calls != null) {
       channel.sendRequest(calls.element().request());
@@ -293,7 +323,7 @@ final class SessionConnection implements SessionHandle {
 
   /** Returns whether this established connection waits for nothing from the session shard. */
   boolean isIdle() {
-    return listener != null
+    return (listener != null || isEndReportQueued)
         && calls == null
         && takeoverTimer == null
         && !isAwaitingPredecessors()
@@ -301,7 +331,13 @@ final class SessionConnection implements SessionHandle {
   }
 
   void reportPendingPublishes() {
-    channel.sendRequest(new SessionRequest.Drain(connectionId, options.clientId(), false));
+    reportDrain(false);
+  }
+
+  private void reportDrain(boolean isComplete) {
+    if (!isEndReportQueued) {
+      channel.sendRequest(new SessionRequest.Drain(connectionId, options.clientId(), isComplete));
+    }
   }
 
   void handleEvent(SessionEvent event) {
@@ -348,6 +384,7 @@ final class SessionConnection implements SessionHandle {
         established = true;
         options = options.withoutWill();
         pendingConnect = null;
+        inheritedNextStreamId = channel.getKnownNextStreamId();
         arePublishesHeld = connected.arePublishesHeld();
         hasNoLocalSubscription = connected.hasNoLocalSubscription();
         receiver.onConnected(connected.session());
@@ -420,7 +457,7 @@ final class SessionConnection implements SessionHandle {
     boolean isInDoubt = pendingConnect != null && pendingConnect.mayHaveBeenAccepted();
     close(isInDoubt && reason != CloseReason.SERVER_BUSY ? CloseReason.CONNECTION_LOST : reason);
     if (reason == CloseReason.TAKEN_OVER && drain == null) {
-      channel.sendRequest(new SessionRequest.Drain(connectionId, options.clientId(), true));
+      reportDrain(true);
     }
   }
 
@@ -429,7 +466,6 @@ final class SessionConnection implements SessionHandle {
     finalOwnershipEpoch = channel.getOwnershipEpoch();
     listener = null;
     calls = null;
-
     cancelTakeoverTimer();
     if (established && receiver.watchPendingWork().hasPublishes()) {
       drain =
@@ -449,11 +485,10 @@ final class SessionConnection implements SessionHandle {
         && (mayDiscardWill || loop.getMonotonicNanos() < current.deadlineNanos())) {
       return;
     }
-
     current.timer().cancel();
     drain = null;
     channel.setDraining(this, false);
-    channel.sendRequest(new SessionRequest.Drain(connectionId, options.clientId(), true));
+    reportDrain(true);
   }
 
   private boolean isAwaitingPredecessors() {
@@ -463,6 +498,7 @@ final class SessionConnection implements SessionHandle {
   private void resumePublishes(List<String> willTopics) {
     SessionListener receiver = drain == null ? listener : drain.listener();
     if (isAwaitingPredecessors() && receiver != null) {
+      inheritedNextStreamId = channel.getKnownNextStreamId();
       dueWillTopics = willTopics;
       arePublishesHeld = false;
       receiver.onPublishesResumed();
@@ -471,12 +507,15 @@ final class SessionConnection implements SessionHandle {
 
   /** The client's state is read after the epoch limit was learned, which the order relies on. */
   private void sendConnect() {
-    if (listener == null || pendingConnect == null || isConnectScheduled || !channel.isOpen()) {
+    if (listener == null
+        || pendingConnect == null
+        || pendingConnect.isScheduled()
+        || !channel.isOpen()) {
       return;
     }
     ClientState state = listener.pollClientState();
     if (state == ClientState.UNDETERMINED) {
-      scheduleConnect(pendingConnect);
+      pendingConnect.scheduleTransmission(loop, this::sendConnect);
     } else {
       channel.sendRequest(
           new SessionRequest.Connect(
@@ -497,16 +536,6 @@ final class SessionConnection implements SessionHandle {
     }
   }
 
-  private void scheduleConnect(PendingConnect pending) {
-    isConnectScheduled = true;
-    schedulePoll(
-        pending.getWaitNanos(loop.getMonotonicNanos()),
-        () -> {
-          isConnectScheduled = false;
-          sendConnect();
-        });
-  }
-
   private void handleConflict(SessionEvent.ConnectConflict conflict, SessionListener receiver) {
     PendingConnect pending = Objects.requireNonNull(pendingConnect);
     ClientState state = receiver.pollClientState();
@@ -517,16 +546,8 @@ final class SessionConnection implements SessionHandle {
     } else if (state == ClientState.WAITING) {
       sendConnect();
     } else {
-      scheduleConnect(pending);
+      pending.scheduleTransmission(loop, this::sendConnect);
     }
-  }
-
-  /** The delay grows with the {@code elapsedNanos} of the wait. */
-  private void schedulePoll(long elapsedNanos, Runnable task) {
-
-    loop.schedule(
-        Duration.ofNanos(Math.clamp(elapsedNanos / 4, MIN_POLL_DELAY_NANOS, MAX_POLL_DELAY_NANOS)),
-        task);
   }
 
   void replayPosition() {
@@ -536,12 +557,8 @@ final class SessionConnection implements SessionHandle {
       channel.sendRequest(new SessionRequest.AwaitPredecessors(connectionId));
     }
     if (!writable) {
-      reportWritability();
+      channel.sendRequest(new SessionRequest.SetWritable(connectionId, false));
     }
-  }
-
-  private void reportWritability() {
-    channel.sendRequest(new SessionRequest.SetWritable(connectionId, writable));
   }
 
   private OutboundDeliveries getOrCreateDeliveries() {

@@ -1,6 +1,7 @@
 package io.onelog.session.protocol;
 
 import static io.onelog.core.codec.ClusterVersion.V3;
+import static io.onelog.core.codec.ClusterVersion.V4;
 
 import io.onelog.core.codec.Since;
 import io.onelog.core.codec.TypeId;
@@ -28,6 +29,14 @@ public sealed interface SessionEvent {
       boolean hasNoLocalSubscription,
       boolean arePublishesHeld)
       implements SessionEvent {}
+
+  /**
+   * The connect waits for an earlier connection of its client id or for a will, so the rest of its
+   * round trip indicates no congestion.
+   */
+  @Since(V4)
+  @TypeId(2470)
+  record ConnectHeld(long connectionId) implements SessionEvent {}
 
   /** The connection does not own a session, and never will. */
   @TypeId(2)
@@ -134,6 +143,19 @@ public sealed interface SessionEvent {
   @Since(V3)
   @TypeId(2200)
   record IdleContinued(boolean isAccepted) implements SessionEvent {
+    @Override
+    public long connectionId() {
+      return 0;
+    }
+  }
+
+  /**
+   * This leader, and so every later one, knows the streams below {@code nextStreamId}. It precedes
+   * every other event of a channel, and follows each creation.
+   */
+  @Since(V4)
+  @TypeId(2370)
+  record StreamsKnown(int nextStreamId) implements SessionEvent {
     @Override
     public long connectionId() {
       return 0;

@@ -3,6 +3,7 @@ package io.onelog.session.server;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.session.protocol.ChannelHeartbeat;
 import io.onelog.session.protocol.GatewayFrame;
+import io.onelog.session.protocol.SessionRequest;
 import io.onelog.transport.Endpoint;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -21,6 +22,9 @@ final class RequestBatchQueue {
   private record Item(Endpoint gateway, int cost, Runnable action) {}
 
   private static final int HEARTBEAT_CHANNELS_PER_REQUEST = 8;
+
+  /** The cost of a Connect or a Disconnect, in acknowledgments of deliveries. */
+  private static final int CONNECTION_CHANGE_COST = 8;
 
   /** The bound of the queue, in cycles. Beyond it, batches are handled without yielding. */
   private static final int MAX_QUEUED_CYCLES = 2048;
@@ -43,9 +47,20 @@ final class RequestBatchQueue {
       addItem(
           new Item(
               gateway,
-              1 + batch.requests().size(),
+              computeCost(batch),
               () -> handler.handleBatch(gateway, frame.gatewayId(), batch)));
     }
+  }
+
+  private static int computeCost(GatewayFrame.RequestBatch batch) {
+    int cost = 1;
+    for (SessionRequest request : batch.requests()) {
+      cost +=
+          request instanceof SessionRequest.Connect || request instanceof SessionRequest.Disconnect
+              ? CONNECTION_CHANGE_COST
+              : 1;
+    }
+    return cost;
   }
 
   /** Runs {@code action}, which handles {@code heartbeat}, after the earlier batches. */

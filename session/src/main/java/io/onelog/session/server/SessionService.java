@@ -2,6 +2,7 @@ package io.onelog.session.server;
 
 import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.metadata.CommandSubmitter;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.StreamInfo;
@@ -81,7 +82,7 @@ public final class SessionService {
       int maxEntryBytes) {
     this.messenger = messenger;
     this.replicas = replicas;
-    SubscriptionIndex index = new SubscriptionIndex();
+    SubscriptionIndex index = new SubscriptionIndex(environment.loop().getRandom().nextLong());
     ShareTransport shareTransport =
         new ShareTransport(environment.loop(), messenger, metadataView, leaders);
     services =
@@ -111,7 +112,7 @@ public final class SessionService {
             new SessionAccess(metadataView),
             index,
             new Router(environment, config, messenger, metadataView, controller, index),
-            new LogReader(environment, config, messenger, metadataView, index),
+            new LogReader(environment, config, messenger, metadataView, controller, index),
             new CommitOffsetConfirmer(environment, messenger, metadataView, replicas),
             fenceClients,
             new StateBudget(
@@ -161,8 +162,7 @@ public final class SessionService {
   /** Must follow the creation of the router, whose listener has to see each image first. */
   private void registerEventHandlers(Environment environment, MetadataView metadataView) {
     environment.gauges().registerSum("onelog.session.events.backlog", eventBacklogCount::get);
-    metadataView.addListener(
-        _ -> leaders.values().forEach(leader -> leader.getEvents().applySettings()));
+    metadataView.addListener(_ -> leaders.values().forEach(ShardLeader::onMetadataChanged));
     messenger.register(
         EventBatch.Reply.class,
         (_, reply) ->
@@ -224,7 +224,10 @@ public final class SessionService {
         .sendHeartbeatReply(
             gateway,
             new ChannelHeartbeat.Reply(
-                heartbeat.shardIndexes(), heartbeat.channelIds(), nextSequences));
+                heartbeat.shardIndexes(),
+                heartbeat.channelIds(),
+                nextSequences,
+                context.versionGate().isActive(ClusterVersion.V4) ? heartbeat.sentAtNanos() : 0));
   }
 
   private void handleQuery(Endpoint peer, UnreadOffsetsQuery query) {

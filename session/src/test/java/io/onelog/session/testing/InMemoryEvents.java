@@ -29,6 +29,11 @@ public final class InMemoryEvents {
   private final List<Map<String, String>> deliveries = new ArrayList<>();
   private boolean isAvailable = true;
   private boolean areRepliesLost;
+  private boolean isNextBatchLost;
+
+  public void dropNextBatch() {
+    isNextBatchLost = true;
+  }
 
   public void setAvailable(boolean isAvailable) {
     this.isAvailable = isAvailable;
@@ -60,6 +65,10 @@ public final class InMemoryEvents {
     messenger.register(
         EventBatch.class,
         (sender, batch) -> {
+          if (isNextBatchLost) {
+            isNextBatchLost = false;
+            return;
+          }
           long endSequence = isAvailable ? appendEvents(batch) : EventBatch.Reply.REFUSED;
           if (!areRepliesLost) {
             messenger.send(
@@ -83,6 +92,9 @@ public final class InMemoryEvents {
 
   private long appendEvents(EventBatch batch) {
     Writer writer = new Writer(batch.shard().streamId(), batch.sessionShardIndex());
+    if (endSequences.getOrDefault(writer, 0L) < batch.requiredEndSequence()) {
+      return EventBatch.Reply.REFUSED;
+    }
     for (EventBatch.EventRecord event : batch.records()) {
       if (event.sequence() >= endSequences.getOrDefault(writer, 0L)) {
         endSequences.put(writer, event.sequence() + 1);

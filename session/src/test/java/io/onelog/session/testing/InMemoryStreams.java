@@ -254,6 +254,11 @@ public final class InMemoryStreams {
     }
 
     @Override
+    public boolean isCatchAll(ShardId shard) {
+      return false;
+    }
+
+    @Override
     public int getNextStreamId() {
       throw new UnsupportedOperationException("only a gateway calls getNextStreamId");
     }

@@ -2,11 +2,16 @@ package io.onelog.simulation.check;
 
 import static java.util.Objects.requireNonNull;
 
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.state.ControllerStateMachine;
 import io.onelog.replication.Replica;
 import io.onelog.replication.log.ShardSnapshot;
 import io.onelog.replication.remote.RemoteRange;
+import io.onelog.server.Node;
 import io.onelog.simulation.cluster.ClusterShape;
 import io.onelog.simulation.cluster.SimulatedCluster;
 import io.onelog.simulation.cluster.SimulatedNode;
@@ -25,19 +30,32 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A backup has everything that was committed at the time that it states, the latest one of each
- * shard is complete at every moment, and a healthy cluster keeps writing them.
+ * shard is complete at every moment, and a healthy cluster keeps writing them and deletes the
+ * earlier ones. The same holds for cuts, each of which is one instant: every commit in it precedes
+ * every commit outside it.
  */
 final class BackupChecker extends Checker {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  /**
+   * When a commit was first seen.
+   *
+   * @param order its position among the commits of all shards
+   * @param controllerVersion the greatest that a voter had applied, or -1 if that is unknown
+   */
+  private record Commit(long order, long controllerVersion) {}
 
   private final SimulatedCluster cluster;
   private final Coverage coverage;
@@ -48,6 +66,13 @@ final class BackupChecker extends Checker {
   private final NavigableMap<Long, Long> metadataVersions = new TreeMap<>();
   private final Set<String> checkedKeys = new HashSet<>();
 
+  private final Map<ShardDirectory, NavigableMap<Long, Commit>> commitsByIndex = new HashMap<>();
+
+  /** The keys that the backups after {@link #requiredTimeMillis} have superseded. */
+  private @Nullable Set<String> supersededKeys;
+
+  private ControllerStateMachine cutState = new ControllerStateMachine();
+  private long commitCount;
   private long requiredTimeMillis;
 
   BackupChecker(SimulatedCluster cluster, Coverage coverage) {
@@ -77,11 +102,56 @@ final class BackupChecker extends Checker {
       }
     }
     String key = findLatestKey(BackupKeys.CONTROLLER_PREFIX);
-    return key == null
-            || decodeObject(BackupObject.ControllerSnapshot.class, key).timeMillis()
-                < requiredTimeMillis
-        ? "the controller has no backup after timeMillis=" + requiredTimeMillis
-        : null;
+    if (key == null
+        || decodeObject(BackupObject.ControllerSnapshot.class, key).timeMillis()
+            < requiredTimeMillis) {
+      return "the controller has no backup after timeMillis=" + requiredTimeMillis;
+    }
+    String cutKey = findLatestKey(BackupKeys.CUTS_PREFIX);
+    if (hasCuts()
+        && (cutKey == null
+            || decodeObject(BackupObject.ControllerSnapshot.class, cutKey).timeMillis()
+                < requiredTimeMillis)) {
+      return "the cluster has no cut after timeMillis=" + requiredTimeMillis;
+    }
+    if (supersededKeys == null) {
+      supersededKeys = listSupersededKeys(key, cutKey);
+    }
+    supersededKeys.retainAll(getStore().getObjects().keySet());
+    return supersededKeys.isEmpty() ? null : "later backups have superseded " + supersededKeys;
+  }
+
+  private boolean hasCuts() {
+    return cluster.getNodes().stream()
+        .map(SimulatedNode::getNode)
+        .anyMatch(node -> node != null && node.getVersionGate().isActive(ClusterVersion.V4));
+  }
+
+  private Set<String> listSupersededKeys(String controllerKey, @Nullable String cutKey) {
+    NavigableMap<String, byte[]> objects = getStore().getObjects();
+    Set<String> keys =
+        new TreeSet<>(objects.subMap(BackupKeys.CONTROLLER_PREFIX, controllerKey).keySet());
+    if (cutKey != null) {
+      keys.addAll(objects.subMap(BackupKeys.CUTS_PREFIX, cutKey).keySet());
+    }
+    for (ShardDirectory directory : listDirectories()) {
+      String prefix = BackupKeys.formatShardPrefix(directory);
+      String headKey = requireNonNull(findLatestKey(prefix));
+      objects.subMap(prefix, headKey).keySet().stream()
+          .filter(BackupKeys::isHeadKey)
+          .forEach(keys::add);
+      String cutHeadKey = cutKey == null ? null : findCutHeadKey(directory, cutKey);
+      keys.addAll(
+          objects
+              .subMap(
+                  prefix,
+                  cutHeadKey == null
+                      ? BackupKeys.getParentPrefix(headKey)
+                      : BackupKeys.getCutPrefix(cutHeadKey))
+              .keySet());
+    }
+    coverage.add("backups.superseded_keys_awaited", keys.size());
+    return keys;
   }
 
   private void recordCommit(SimulatedNode node, Replica replica) {
@@ -90,7 +160,26 @@ final class BackupChecker extends Checker {
     if (directory != null && directory.shardId().equals(replica.getShardId())) {
       recordIncrease(
           commitIndexes.computeIfAbsent(directory, _ -> new TreeMap<>()), replica.getCommitIndex());
+      NavigableMap<Long, Commit> commits =
+          commitsByIndex.computeIfAbsent(directory, _ -> new TreeMap<>());
+      if (commits.ceilingKey(replica.getCommitIndex()) == null) {
+        commits.put(replica.getCommitIndex(), new Commit(commitCount++, findControllerVersion()));
+      }
     }
+  }
+
+  private long findControllerVersion() {
+    long version = 0;
+    for (SimulatedNode voter : cluster.getNodes(NodeRole.CONTROLLER)) {
+      Node node = voter.getNode();
+      ControllerStateMachine state =
+          node == null || !voter.isRunning() ? null : node.getMetadataService().findCurrentState();
+      if (state == null) {
+        return -1;
+      }
+      version = Math.max(version, state.getVersion());
+    }
+    return version;
   }
 
   private void recordIncrease(NavigableMap<Long, Long> valuesByTime, long value) {
@@ -104,6 +193,7 @@ final class BackupChecker extends Checker {
 
     recordIncrease(metadataVersions, cluster.getMetadata().getVersion());
     listDirectories().forEach(this::checkShard);
+    checkLatestCut();
     String key = findLatestKey(BackupKeys.CONTROLLER_PREFIX);
     if (key != null && checkedKeys.add(key)) {
       BackupObject.ControllerSnapshot backup =
@@ -114,29 +204,135 @@ final class BackupChecker extends Checker {
     }
   }
 
-  private void checkShard(ShardDirectory directory) {
-    String key = findLatestKey(BackupKeys.formatShardPrefix(directory));
+  private void checkLatestCut() {
+    String key = findLatestKey(BackupKeys.CUTS_PREFIX);
     if (key == null) {
       return;
     }
-    BackupObject.ShardHead head = decodeObject(BackupObject.ShardHead.class, key);
-    if (checkedKeys.add(key) && head.stream().gaps().isEmpty()) {
-      checkTime(
-          key,
-          head.timeMillis(),
-          head.log().snapshotIndex(),
-          commitIndexes.getOrDefault(directory, new TreeMap<>()));
+    boolean isNew = checkedKeys.add(key);
+    if (isNew) {
+      cutState = new ControllerStateMachine();
+      cutState.restoreSnapshot(decodeObject(BackupObject.ControllerSnapshot.class, key).snapshot());
     }
+    ClusterMetadata metadata = cutState.getMetadata();
+    Map<ShardDirectory, Long> lastIndexes = new LinkedHashMap<>();
+    for (StreamInfo stream : metadata.getStreams()) {
+
+      stream.forEachShard(
+          (shardId, shard) -> {
+            ShardDirectory directory = requireNonNull(ShardDirectory.find(metadata, shardId));
+            BackupObject.CutHead head = checkCutPart(directory, key);
+            // A loss repeats indexes, and a local stream has no entries in the store.
+            if (shard.leaderEpoch() < ShardInfo.LOSS_EPOCH_STEP
+                && stream.gaps().isEmpty()
+                && !head.isLocal()) {
+              lastIndexes.put(directory, head.lastIndex());
+            }
+          });
+    }
+    if (isNew && metadata.getIdentifierSkips().isEmpty()) {
+      checkInstant(key, lastIndexes);
+    }
+  }
+
+  private BackupObject.CutHead checkCutPart(ShardDirectory directory, String cutKey) {
+    String headKey = findCutHeadKey(directory, cutKey);
+    require(headKey != null, "the latest cut ", cutKey, " lacks ", directory);
+    BackupObject.CutHead head = decodeObject(BackupObject.CutHead.class, requireNonNull(headKey));
+    for (int index = 0; index < head.partCount(); index++) {
+      requireObject(
+          headKey, BackupKeys.getCutPrefix(headKey) + BackupKeys.formatEntriesName(index));
+    }
+    checkObjects(directory, headKey, head.base());
+    return head;
+  }
+
+  private void checkInstant(String key, Map<ShardDirectory, Long> lastIndexes) {
+    long version = cutState.getVersion();
+    long lastIncludedOrder = -1;
+    long firstExcludedOrder = Long.MAX_VALUE;
+    for (Map.Entry<ShardDirectory, Long> shard : lastIndexes.entrySet()) {
+      NavigableMap<Long, Commit> commits =
+          commitsByIndex.getOrDefault(shard.getKey(), new TreeMap<>());
+      Map.Entry<Long, Commit> included = commits.floorEntry(shard.getValue());
+      Map.Entry<Long, Commit> excluded = commits.higherEntry(shard.getValue());
+      if (included != null) {
+        require(
+            included.getValue().controllerVersion() <= version,
+            key,
+            " has ",
+            included,
+            " of ",
+            shard.getKey(),
+            ", and an older controller");
+        lastIncludedOrder = Math.max(lastIncludedOrder, included.getValue().order());
+      }
+      if (excluded != null) {
+        long laterVersion = excluded.getValue().controllerVersion();
+        require(
+            laterVersion < 0 || laterVersion >= version,
+            key,
+            " lacks ",
+            excluded,
+            " of ",
+            shard.getKey(),
+            ", and has a newer controller");
+        firstExcludedOrder = Math.min(firstExcludedOrder, excluded.getValue().order());
+      }
+    }
+    require(
+        lastIncludedOrder < firstExcludedOrder,
+        key,
+        " has commit ",
+        lastIncludedOrder,
+        ", and lacks the earlier commit ",
+        firstExcludedOrder);
+    coverage.increment("backups.cuts_checked");
+  }
+
+  private @Nullable String findCutHeadKey(ShardDirectory directory, String cutKey) {
+    String cutName = BackupKeys.getCutName(cutKey);
+    return streamKeys(BackupKeys.formatShardPrefix(directory))
+        .filter(key -> BackupKeys.isCutHeadKey(key, cutName) && isIntact(key))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** A deposed leader's head may be the only one of a restore, so every head must be true. */
+  private void checkShard(ShardDirectory directory) {
+    List<String> keys =
+        streamKeys(BackupKeys.formatShardPrefix(directory))
+            .filter(key -> BackupKeys.isHeadKey(key) && isIntact(key))
+            .toList();
+    for (String key : keys) {
+      BackupObject.ShardHead head = decodeObject(BackupObject.ShardHead.class, key);
+      if (checkedKeys.add(key) && head.stream().gaps().isEmpty()) {
+        checkTime(
+            key,
+            head.timeMillis(),
+            head.log().snapshotIndex(),
+            commitIndexes.getOrDefault(directory, new TreeMap<>()));
+      }
+      if (key.equals(keys.getFirst())) {
+        checkObjects(directory, key, head);
+      }
+    }
+  }
+
+  private void checkObjects(ShardDirectory directory, String key, BackupObject.ShardHead head) {
     String prefix = BackupKeys.getParentPrefix(key);
     for (int index = 0; index < head.log().partCount(); index++) {
       requireObject(key, prefix + BackupKeys.formatEntriesName(index));
     }
-    requireObject(key, prefix + BackupKeys.SNAPSHOT_NAME);
-    ShardSnapshot snapshot =
-        ShardSnapshot.decode(
-            new Snapshot(
-                head.log().snapshotIndex(),
-                decodeObject(BackupObject.Part.class, prefix + BackupKeys.SNAPSHOT_NAME).bytes()));
+    byte[] state = requireObject(key, prefix + BackupKeys.SNAPSHOT_NAME);
+    ShardSnapshot snapshot;
+    try {
+      snapshot =
+          ShardSnapshot.decode(
+              new Snapshot(head.log().snapshotIndex(), BackupObject.decodePart(key, state)));
+    } catch (IOException failure) {
+      throw new Violation(getName(), failure.toString());
+    }
     checkRanges(
         key,
         directory,
@@ -205,17 +401,22 @@ final class BackupChecker extends Checker {
 
   /** Returns the latest intact head of a shard, or backup of the controller. */
   private @Nullable String findLatestKey(String prefix) {
+    return streamKeys(prefix)
+        .filter(
+            key ->
+                (!key.startsWith(BackupKeys.SHARDS_PREFIX) || BackupKeys.isHeadKey(key))
+                    && isIntact(key))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns the keys under {@code prefix}, the latest first. */
+  private Stream<String> streamKeys(String prefix) {
     return getStore()
         .getObjects()
         .subMap(prefix, true, prefix + "~", false)
         .descendingKeySet()
-        .stream()
-        .filter(
-            key ->
-                (prefix.equals(BackupKeys.CONTROLLER_PREFIX) || BackupKeys.isHeadKey(key))
-                    && isIntact(key))
-        .findFirst()
-        .orElse(null);
+        .stream();
   }
 
   private boolean isIntact(String key) {

@@ -20,8 +20,7 @@ public abstract class Checker {
 
   /** Returns one checker for each promise, and those that go with them. */
   public static List<Checker> createAll(
-      History history, SimulatedCluster cluster, Coverage coverage) {
-    NodeQueries queries = new NodeQueries();
+      History history, SimulatedCluster cluster, NodeQueries queries, Coverage coverage) {
     return List.of(
         new ProtocolChecker(),
         new ConvergenceChecker(history, cluster),
@@ -49,6 +48,7 @@ public abstract class Checker {
         new HistoryReadChecker(history, cluster, queries, coverage),
         new SessionListingChecker(cluster, queries, coverage),
         new UpgradeChecker(cluster),
+        new NodePrivilegeChecker(cluster),
         new IdentityChecker(cluster),
         new PlacementChecker(cluster));
   }

@@ -35,7 +35,8 @@ final class EventStreamReader {
   private final Map<ShardId, Long> nextOffsets = new HashMap<>();
 
   /**
-   * The commit offsets at the last {@link #findUnreadShard}. Some probes never stop causing events.
+   * The commit offsets when {@link #findUnreadShard} last reached its target. Some probes never
+   * stop causing events, at times faster than they are read.
    */
   private @Nullable Map<ShardId, Long> requiredOffsets;
 
@@ -79,7 +80,9 @@ final class EventStreamReader {
         problem = "shard " + shardId + " is read up to offset=" + nextOffsets.get(shardId);
       }
     }
-    requiredOffsets = commitOffsets;
+    if (requiredOffsets == null || problem == null) {
+      requiredOffsets = commitOffsets;
+    }
     return problem;
   }
 

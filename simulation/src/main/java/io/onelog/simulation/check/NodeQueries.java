@@ -11,13 +11,13 @@ import java.util.IdentityHashMap;
 import java.util.function.Consumer;
 
 /** Sends checkers' queries of cluster version 3, as a node's HTTP API would to its own node. */
-final class NodeQueries {
+public final class NodeQueries {
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(10);
 
   private final IdentityHashMap<Node, QueryClient> clients = new IdentityHashMap<>();
 
   /** Does nothing unless {@code node} runs that version. A crash discards the callback. */
-  void sendQuery(SimulatedNode node, Query query, Consumer<QueryResult> callback) {
+  public void sendQuery(SimulatedNode node, Query query, Consumer<QueryResult> callback) {
     Node running = node.getNode();
     if (running != null
         && node.isRunning()

@@ -3,6 +3,7 @@ package io.onelog.simulation.cluster;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.net.PeerIdentity;
 import io.onelog.metadata.ClusterMembership;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.GroupInfo;
@@ -14,6 +15,7 @@ import io.onelog.replication.Replica;
 import io.onelog.replication.ReplicaManager;
 import io.onelog.server.Node;
 import io.onelog.server.config.NodeConfig;
+import io.onelog.server.config.NodeConfigReader;
 import io.onelog.simulation.history.Coverage;
 import io.onelog.simulation.history.History;
 import io.onelog.simulation.history.Records;
@@ -32,6 +34,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +53,7 @@ public final class SimulatedCluster {
   private int nextNodeId;
   private boolean recordsCommits = true;
   private boolean hasAuthenticatingListeners;
+  private boolean hasCertificates;
 
   /** Creates the nodes, stopped. */
   public SimulatedCluster(
@@ -77,7 +81,48 @@ public final class SimulatedCluster {
             objectStore,
             coverage,
             this::completeStart));
+    if (hasCertificates) {
+      issueCertificate(nodes.getLast());
+    }
     return nodes.getLast();
+  }
+
+  /** Identifies the nodes on all later connections between them, as TLS does. */
+  public void issueCertificates() {
+    hasCertificates = true;
+    nodes.forEach(this::issueCertificate);
+  }
+
+  /** A gateway with an odd id has a node's certificate, so only its registration limits it. */
+  private void issueCertificate(SimulatedNode node) {
+    PeerIdentity.Kind kind =
+        node.isGatewayOnly() && node.getId() % 2 == 0
+            ? PeerIdentity.Kind.GATEWAY
+            : PeerIdentity.Kind.NODE;
+    simulator
+        .getNetwork()
+        .setCertificate(
+            node.getHost().getAddress(NodeConfigReader.DEFAULT_CLUSTER_PORT),
+            new PeerIdentity(kind, Integer.toString(node.getId()), 0));
+  }
+
+  /** Returns the counters of all processes so far whose names start with {@code prefix}. */
+  public List<String> listCounterNames(String prefix) {
+    Coverage current = new Coverage();
+    nodes.forEach(node -> current.addCounters(node.getProcess().getEnvironment().metrics()));
+    return Stream.of(coverage, current)
+        .flatMap(counters -> counters.getCounts().keySet().stream())
+        .filter(name -> name.startsWith(prefix))
+        .toList();
+  }
+
+  /** Returns the node that executes an operator's request to {@code node}, after a redirect. */
+  public SimulatedNode followRedirect(SimulatedNode node) {
+    return hasCertificates && node.isGatewayOnly()
+        ? getNodes(NodeRole.STORAGE).stream()
+            .min(Comparator.comparing(other -> !other.isRunning()))
+            .orElseThrow()
+        : node;
   }
 
   /**

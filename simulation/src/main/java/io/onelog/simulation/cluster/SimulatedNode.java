@@ -88,6 +88,10 @@ public final class SimulatedNode {
     return config.hasRole(role);
   }
 
+  public boolean isGatewayOnly() {
+    return config.toDescriptor().isGatewayOnly();
+  }
+
   public List<NodeRole> getRoles() {
     return config.roles();
   }

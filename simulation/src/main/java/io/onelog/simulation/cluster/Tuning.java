@@ -163,6 +163,12 @@ final class Tuning {
       tuning.put(RANGE_KEY_COUNT, Draws.drawElement(random, List.of("4", "16", "64")));
       tuning.put("tiering.keys.block_bytes", Draws.drawElement(random, List.of("256", "2KiB")));
     }
+    // Simulated devices publish too often and are too few to meet the default limits.
+    if (Draws.drawChance(random, 60)) {
+      tuning.put("relay.min_publish_gap", "0ms");
+      tuning.put("relay.min_batches_per_round", Draws.drawElement(random, List.of("0", "0", "1")));
+      tuning.put("relay.silence_timeout", Draws.drawElement(random, List.of("100ms", "10ms")));
+    }
     return tuning;
   }
 }

@@ -126,8 +126,9 @@ final class DataLossFaults {
     }
     SimulatedDisk disk = target.getHost().getDisk();
     Map<String, String> oldestPathsByShard = new TreeMap<>();
+    String suffix = random.nextBoolean() ? ".segment" : ".index";
     disk.listFiles().stream()
-        .filter(path -> path.endsWith(".segment"))
+        .filter(path -> path.endsWith(suffix))
         .sorted()
         .forEach(
             path -> oldestPathsByShard.putIfAbsent(path.substring(0, path.lastIndexOf('-')), path));

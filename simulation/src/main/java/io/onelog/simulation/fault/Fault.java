@@ -30,7 +30,7 @@ public enum Fault {
   SYNC_ERROR,
   FULL_DISK,
   BIT_FLIP,
-  /** A segment file gets the contents of another shard's. */
+  /** A segment file or its index gets the contents of another shard's. */
   MISDIRECTED_WRITE,
   ERASED_DISK,
   OLDER_DISK,

@@ -1,7 +1,5 @@
 package io.onelog.simulation.fault;
 
-import static java.util.Objects.requireNonNull;
-
 import io.onelog.metadata.Command;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.StreamConfig;
@@ -236,7 +234,7 @@ public final class FaultInjector {
         return clocks.changeClock(
             host, cluster.getNodes().stream().map(SimulatedNode::getHost).toList());
       }
-      case STREAM_CHURN -> node.getProcess().execute(() -> createOrDeleteStream(node));
+      case STREAM_CHURN -> createOrDeleteStream(cluster.followRedirect(node));
       case NODE_ADDITION,
           NODE_DRAIN,
           NODE_RETIREMENT,
@@ -359,10 +357,7 @@ public final class FaultInjector {
               ? new Command.CreateStream(
                   SCRATCH_STREAM, 2, StreamConfig.createDefault(SCRATCH_STREAM), false)
               : new Command.DeleteStream(stream.id());
-      requireNonNull(node.getNode())
-          .getMetadataService()
-          .getClient()
-          .submit(command, result -> LOG.info("{}: {}", command, result));
+      node.submitCommand(command, result -> LOG.info("{}: {}", command, result));
     }
   }
 

@@ -233,7 +233,7 @@ public final class Operator {
   }
 
   private void submitCommand(Command command) {
-    SimulatedNode sender = Draws.drawElement(random, cluster.getNodes());
+    SimulatedNode sender = cluster.followRedirect(Draws.drawElement(random, cluster.getNodes()));
     Node running = sender.getNode();
     if (running != null && sender.isRunning()) {
       sender

@@ -83,10 +83,12 @@ public final class StoreFaults {
             Draws.drawValue(random, 0, 16 << 10, -1));
     SimulatedNode node = Draws.drawElement(random, cluster.getNodes());
     if (stream.id() != StreamInfo.SESSION_STREAM_ID) {
-      node.submitCommand(
-          new Command.UpdateStreamConfig(
-              stream.id(), stream.config(), stream.config().withTiering(tiering)),
-          _ -> {});
+      cluster
+          .followRedirect(node)
+          .submitCommand(
+              new Command.UpdateStreamConfig(
+                  stream.id(), stream.config(), stream.config().withTiering(tiering)),
+              _ -> {});
     }
   }
 }

@@ -71,6 +71,24 @@ final class ReadPlanner {
     return copyBuffer.flip();
   }
 
+  /**
+   * Returns a copy of the cached entries that follow the spans of {@code plan} within {@code
+   * maxBytes}. Without them a reader would stop at the start of the cache, which has moved on by
+   * its next read, and so never reach the tail. See journal/2863-readers-stuck-behind-the-cache.md.
+   */
+  ByteBuffer copyCachedSuccessors(ReadSpans plan, int maxBytes) {
+    int lastSpan = plan.spans.getSpanCount() - 1;
+    long nextIndex = plan.spans.getLastIndex(lastSpan) + 1;
+    long remainingBytes = maxBytes - (plan.spans.getEnd(lastSpan) - plan.spans.getStart(0));
+    if (nextIndex > plan.segment.getLastIndex()
+        || !plan.segment.getFile().readCached(nextIndex, cache, entry)
+        || entry.getLength() > remainingBytes) {
+      return ByteBuffer.allocate(0);
+    }
+    ByteBuffer entries = copyCached(new CopyCached(plan.segment, nextIndex), (int) remainingBytes);
+    return ByteBuffer.allocate(entries.remaining()).put(entries).flip();
+  }
+
   /** Returns null if nothing in {@code segment} matches. */
   private @Nullable Plan searchSegment(Segment segment, EntryQuery query, int maxBytes) {
     SegmentFile file = segment.getFile();

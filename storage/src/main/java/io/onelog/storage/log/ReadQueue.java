@@ -3,6 +3,7 @@ package io.onelog.storage.log;
 import io.micrometer.core.instrument.Counter;
 import io.onelog.core.Environment;
 import io.onelog.core.disk.IoExecutor;
+import io.onelog.storage.Entry;
 import io.onelog.storage.IoClass;
 import io.onelog.storage.StorageConfig;
 import io.onelog.storage.log.ReadPlanner.CopyCached;
@@ -17,6 +18,7 @@ import io.onelog.storage.segment.SegmentFiles;
 import io.onelog.storage.segment.SegmentReader;
 import io.onelog.storage.segment.SpanIndex;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -131,6 +133,7 @@ final class ReadQueue {
     files.markIndexUsed(file);
     long lastIndex = plan.segment().getLastIndex();
     int revision = request.getLog().getRevision();
+    ByteBuffer successors = planner.copyCachedSuccessors(plan, request.getMaxBytes());
     Consumer<SegmentReader.Result> onResult =
         result -> {
           Duration pause =
@@ -138,7 +141,8 @@ final class ReadQueue {
                   ? pool.recordRead(found.entries().remaining())
                   : Duration.ZERO;
           boolean isAnswered =
-              request.getLog().getRevision() == revision && deliverResult(request, plan, result);
+              request.getLog().getRevision() == revision
+                  && deliverResult(request, plan, result, successors);
           Runnable nextStep =
               isAnswered ? () -> pool.releaseReader(reader) : () -> serve(request, reader);
           if (pause.isZero()) {
@@ -184,11 +188,12 @@ final class ReadQueue {
   }
 
   /** Returns false if the search must go on. */
-  private boolean deliverResult(ReadRequest request, ReadSpans plan, SegmentReader.Result result) {
+  private boolean deliverResult(
+      ReadRequest request, ReadSpans plan, SegmentReader.Result result, ByteBuffer successors) {
     switch (result) {
       case SegmentReader.Found found -> {
         verifyRepair(plan.segment().getFile(), true);
-        request.getCallback().onEntries(found.entries());
+        request.getCallback().onEntries(joinEntries(found.entries(), successors));
       }
       case SegmentReader.NoMatch(long lastIndex) -> request.markSearched(lastIndex);
       case SegmentReader.Damaged(long first, long last, String reason) ->
@@ -199,6 +204,23 @@ final class ReadQueue {
               reason);
     }
     return !(result instanceof SegmentReader.NoMatch);
+  }
+
+  /** Omits {@code successors} unless they directly follow {@code entries}. */
+  private static ByteBuffer joinEntries(ByteBuffer entries, ByteBuffer successors) {
+    if (!successors.hasRemaining()) {
+      return entries;
+    }
+    Entry last = new Entry().wrap(entries, entries.position());
+    while (last.getPosition() + last.getLength() < entries.limit()) {
+      last.wrap(entries, last.getPosition() + last.getLength());
+    }
+    return last.getIndex() + 1 == new Entry().wrap(successors, 0).getIndex()
+        ? ByteBuffer.allocate(entries.remaining() + successors.remaining())
+            .put(entries)
+            .put(successors)
+            .flip()
+        : entries;
   }
 
   /** If a read error has left entries out of the index, the next read repeats its scan. */

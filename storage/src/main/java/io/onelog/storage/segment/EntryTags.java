@@ -23,6 +23,9 @@ final class EntryTags {
   /** CBC-MAC is secure only for inputs of one length. */
   private static final int INPUT_BYTES = 2 * CIPHER_BLOCK_BYTES;
 
+  /** No entry has this position. */
+  private static final long INDEX_POSITION = -1;
+
   private final SegmentKey key;
   private final Cipher cipher;
   private final ByteBuffer input = ByteBuffer.allocate(INPUT_BYTES);
@@ -50,16 +53,25 @@ final class EntryTags {
    * position} in {@code file}.
    */
   void toggleTag(SegmentFile file, long position, ByteBuffer buffer, int at) {
-    if (!isTagged(file)) {
-      return;
+    if (isTagged(file)) {
+      long tag = computeTag(file, position, buffer.getInt(at));
+      buffer.putLong(at + TAG_AT, buffer.getLong(at + TAG_AT) ^ tag);
     }
+  }
+
+  /** Returns what binds the records of a {@link SpanIndex} to {@code file}, or 0 without tags. */
+  int computeIndexSalt(SegmentFile file) {
+    return isTagged(file) ? (int) computeTag(file, INDEX_POSITION, 0) : 0;
+  }
+
+  private long computeTag(SegmentFile file, long position, int length) {
     input.clear().putLong(file.getShardId().toLong()).putLong(file.getId());
-    input.putLong(position).putLong(buffer.getInt(at));
+    input.putLong(position).putLong(length);
     try {
       cipher.doFinal(input.array(), 0, INPUT_BYTES, output.array());
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("cannot compute the entry tag at position=" + position, e);
     }
-    buffer.putLong(at + TAG_AT, buffer.getLong(at + TAG_AT) ^ output.getLong(CIPHER_BLOCK_BYTES));
+    return output.getLong(CIPHER_BLOCK_BYTES);
   }
 }

@@ -107,7 +107,9 @@ public final class SegmentReader {
    * that they lack. Damaged entries among those get a span without bytes.
    */
   public SpanIndex loadIndex(SegmentFile segmentFile, int intervalBytes) throws IOException {
-    SpanIndex records = SpanIndex.decode(readIndexFile(segmentFile.getIndexPath()));
+    SpanIndex records =
+        SpanIndex.decode(
+            readIndexFile(segmentFile.getIndexPath()), tags.computeIndexSalt(segmentFile));
     try (DiskFile file = fileSystem.openForReading(segmentFile.getPath(), true)) {
       int scanBytes = align(bufferBytes, blockSize);
       ensureCapacity(scanBytes);

@@ -99,7 +99,9 @@ public final class SegmentWriter {
   private void writeIndex(SegmentRun run) throws IOException {
     if (run.spans().getSpanCount() > 0) {
       try (DiskFile file = fileSystem.open(run.file().getIndexPath(), false)) {
-        file.write(run.spans().encode(), (long) run.firstSpan() * SpanIndex.RECORD_BYTES);
+        file.write(
+            run.spans().encode(tags.computeIndexSalt(run.file())),
+            (long) run.firstSpan() * SpanIndex.RECORD_BYTES);
       }
     }
   }

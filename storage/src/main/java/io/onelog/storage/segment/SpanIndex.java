@@ -18,8 +18,11 @@ import org.jspecify.annotations.Nullable;
  * 32  int64  end offset
  * 40  int64  greatest timestamp
  * 48  int32  format version
- * 52  int32  CRC32C of the fields above
+ * 52  int32  CRC32C of the fields above, XORed with {@link EntryTags#computeIndexSalt}
  * </pre>
+ *
+ * <p>The salt makes the records of another file count as damaged. So do those that a build without
+ * it has written for a tagged file, whose index is then rebuilt at each load.
  */
 public final class SpanIndex {
   static final int RECORD_BYTES = 56;
@@ -41,11 +44,11 @@ public final class SpanIndex {
   private @Nullable String scanFailure;
 
   /** Returns the spans of the intact records of an index file, which may not be consecutive. */
-  static SpanIndex decode(ByteBuffer records) {
+  static SpanIndex decode(ByteBuffer records, int salt) {
     SpanIndex index = new SpanIndex();
     for (int at = 0; at + RECORD_BYTES <= records.limit(); at += RECORD_BYTES) {
       if (records.getInt(at + VERSION_AT) != FORMAT_VERSION
-          || records.getInt(at + CHECKSUM_AT) != computeChecksum(records, at)) {
+          || records.getInt(at + CHECKSUM_AT) != computeChecksum(records, at, salt)) {
         continue;
       }
       int base = index.addSpan();
@@ -198,13 +201,13 @@ public final class SpanIndex {
     lastSpanOpen = false;
   }
 
-  ByteBuffer encode() {
+  ByteBuffer encode(int salt) {
     ByteBuffer records = ByteBuffer.allocate(spanCount * RECORD_BYTES);
     for (int span = 0; span < spanCount; span++) {
       for (int field = 0; field < FIELD_COUNT; field++) {
         records.putLong(getField(span, field));
       }
-      records.putInt(FORMAT_VERSION).putInt(computeChecksum(records, span * RECORD_BYTES));
+      records.putInt(FORMAT_VERSION).putInt(computeChecksum(records, span * RECORD_BYTES, salt));
     }
     return records.flip();
   }
@@ -221,9 +224,9 @@ public final class SpanIndex {
     return base;
   }
 
-  private static int computeChecksum(ByteBuffer records, int at) {
+  private static int computeChecksum(ByteBuffer records, int at, int salt) {
     CRC32C checksum = new CRC32C();
     checksum.update(records.slice(at, CHECKSUM_AT));
-    return (int) checksum.getValue();
+    return (int) checksum.getValue() ^ salt;
   }
 }

@@ -27,10 +27,11 @@ import java.util.concurrent.TimeUnit;
 import org.agrona.collections.LongArrayList;
 
 /**
- * Measures the store on a real disk; docs/internals/storage.md has the command. Every millisecond
- * it appends entries of 1-4 KiB to shards of uneven popularity and starts a group commit. Latency
- * runs from the scheduled time. Scanners read the log from its start, and bulk writers fill logs of
- * their own. A run continues the logs that an earlier run left in the directory.
+ * Measures the store on a real disk; journal/2783-measurements-of-features.md has the command.
+ * Every millisecond it appends entries of 1-4 KiB to shards of uneven popularity and starts a group
+ * commit. Latency runs from the scheduled time. Scanners read the log from its start, and bulk
+ * writers fill logs of their own. A run continues the logs that an earlier run left in the
+ * directory.
  */
 public final class LogStoreBenchmark {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);

@@ -14,6 +14,8 @@ import io.onelog.storage.TestEntry;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -63,6 +65,34 @@ class OpenSegmentIndexTest {
       log.findByTimestamp(index, 0, IoClass.HISTORICAL, callback);
     }
     fixture.runUntil(() -> pendingReadCount.get() == 0);
+  }
+
+  @Test
+  void shouldLetFasterReaderCrossStartOfCache() {
+    while (log.getLastIndex() < 10 * BATCH_SIZE) {
+      appendBatch(false);
+    }
+    AtomicLong nextIndex = new AtomicLong(1);
+
+    for (int count = 0; count < 30; count++) {
+      appendBatch(false);
+      long index = nextIndex.get();
+      log.readByIndex(
+          index,
+          2 * BATCH_SIZE * PAYLOAD_BYTES,
+          IoClass.REDELIVERY,
+          adaptRead(
+              result -> {
+                int entryBytes = createEntries(1, 1).getFirst().encode().getLength();
+                int entryCount = ((Entries) result).bytes().remaining() / entryBytes;
+                assertThat(result)
+                    .isEqualTo(new Entries(TestEntry.encodeAll(createEntries(index, entryCount))));
+                nextIndex.addAndGet(entryCount);
+              }));
+      fixture.runUntil(() -> nextIndex.get() > index);
+    }
+
+    assertThat(nextIndex).hasValue(log.getLastIndex() + 1);
   }
 
   private void appendBatch(boolean isBulk) {

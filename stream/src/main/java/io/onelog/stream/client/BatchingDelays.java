@@ -42,7 +42,7 @@ final class BatchingDelays {
     return intervalNanos < MIN_SEND_INTERVAL_NANOS ? 0 : Math.min(intervalNanos, maxNanos);
   }
 
-  private long getMeanGapNanos() {
+  long getMeanGapNanos() {
     return (long) Float.intBitsToFloat(meanGapBits);
   }
 }

@@ -122,7 +122,9 @@ final class BufferedPublishClient implements PublishClient {
       oversizedRecords.increment();
       return false;
     }
-    delays.recordGap(publication.getGapNanos());
+    if (publication.getGapNanos() != Publication.NO_GAP) {
+      delays.recordGap(publication.getGapNanos());
+    }
     channel.finishPublish(listener, token);
     return true;
   }
@@ -161,6 +163,11 @@ final class BufferedPublishClient implements PublishClient {
   private boolean mayShareKeys(ShardId shard, int otherIndex) {
     StreamInfo stream = view.getMetadata().getStoredStream(shard.streamId());
     return stream != null && stream.getRouting().mayShareKeys(shard.index(), otherIndex);
+  }
+
+  @Override
+  public boolean isCatchAll(ShardId shard) {
+    return shard.streamId() == view.getMetadata().getCatchAllStreamId();
   }
 
   @Override

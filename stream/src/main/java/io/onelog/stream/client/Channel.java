@@ -49,7 +49,7 @@ final class Channel extends OperationQueue {
   private @Nullable RefusedConnections refusedConnections;
 
   /** Null while the shard has no leader. */
-  private WriteFrameBatcher.@Nullable Frame leaderFrame;
+  private @Nullable ChannelPath path;
 
   private @Nullable DeferredResult deferredResult;
 
@@ -66,11 +66,16 @@ final class Channel extends OperationQueue {
   private long timedEndSequence;
 
   private long timedSinceNanos;
+  private long roundTripNanos;
   private long sentEndSequence;
   private int leaderId;
   private int windowBytes;
   private long backoffNanos;
   private @Nullable Cancellable backoffTimer;
+
+  /** Whether the last measured round trip showed no queue. */
+  private boolean isUncongested;
+
   private boolean isQueuedForSend;
   private boolean isClosed;
 
@@ -145,7 +150,7 @@ final class Channel extends OperationQueue {
       completeOperations(deferredResult.endSequence(), deferredResult.rejections());
       resumeWaiters();
     }
-    if (leaderFrame == null || !maySend()) {
+    if (path == null || !maySend() || !path.trySelectFrame(getSentBytes() > 0, nowNanos)) {
       return;
     }
     if (getSendSequence() < publishEndSequence && dispatcher.getLoop().getClock().isAmbiguous()) {
@@ -158,7 +163,7 @@ final class Channel extends OperationQueue {
     int limitBytes = (int) Math.min(windowBytes, computeShareBytes());
     while (hasUnsentOperation() && getSentBytes() <= limitBytes) {
       int runBytes = measureUnsentRun(Math.min(limitBytes, getConfig().frameBytes()));
-      WireWriter output = leaderFrame.startItem();
+      WireWriter output = path.startBatch(runBytes);
       ChannelHeader.writeChannel(output, streamId, shardIndex, writer.getId(), writer.getEpoch());
       clock.writeClock(
           output,
@@ -210,10 +215,14 @@ final class Channel extends OperationQueue {
    */
   private long computeShareBytes() {
     long shareBytes = dispatcher.inFlightLimit.getBytes();
-    return writer.getBufferedBytes() <= shareBytes
-        ? shareBytes
-        : Math.max(
-            shareBytes * getSizeBytes() / writer.getBufferedBytes(), shareBytes / streamShardCount);
+    if (writer.getBufferedBytes() <= shareBytes) {
+      return shareBytes;
+    }
+    // Another leader's delay has lowered the share, and says nothing about an uncongested channel.
+    long equallyDividedBytes = isUncongested ? dispatcher.inFlightLimit.getMaxBytes() : shareBytes;
+    return Math.max(
+        shareBytes * getSizeBytes() / writer.getBufferedBytes(),
+        equallyDividedBytes / streamShardCount);
   }
 
   private void applyMetadata(ClusterMetadata metadata) {
@@ -228,15 +237,20 @@ final class Channel extends OperationQueue {
       close();
       failAll();
     } else if (info == null || !info.hasLeader()) {
-      leaderFrame = null;
-    } else if (leaderFrame == null || info.leaderEpoch() != leaderEpoch) {
-      leaderFrame = dispatcher.getFrame(info.leaderId(), shard);
+      path = null;
+    } else if (path == null || info.leaderEpoch() != leaderEpoch) {
+      path = dispatcher.createPath(info.leaderId(), shard);
       leaderId = info.leaderId();
       leaderEpoch = info.leaderEpoch();
-      rewind(ResendReason.LEADER_CHANGE);
-      windowBytes = getConfig().maxShardBufferBytes();
-      resetBackoff();
+      restart(ResendReason.LEADER_CHANGE);
     }
+  }
+
+  /** Resends everything without a backoff, because the new destination has refused nothing. */
+  private void restart(ResendReason reason) {
+    rewind(reason);
+    windowBytes = getConfig().maxShardBufferBytes();
+    resetBackoff();
   }
 
   void onMetadataChanged(ClusterMetadata metadata) {
@@ -270,8 +284,10 @@ final class Channel extends OperationQueue {
     resetBackoff();
     if (timedEndSequence != 0 && timedEndSequence <= endSequence) {
       timedEndSequence = 0;
-      dispatcher.inFlightLimit.recordRoundTrip(leaderId, nowNanos - timedSinceNanos);
+      roundTripNanos = nowNanos - timedSinceNanos;
+      isUncongested = dispatcher.inFlightLimit.recordRoundTrip(leaderId, roundTripNanos);
     }
+    dispatcher.inFlightLimit.updateMeanRoundTrip(roundTripNanos);
     int previousSentBytes = getSentBytes();
     completeOperations(endSequence, result.getRejections());
     dispatcher.inFlightLimit.recordCommit(leaderId, previousSentBytes - getSentBytes(), nowNanos);
@@ -376,8 +392,25 @@ final class Channel extends OperationQueue {
   }
 
   void onDisconnected(Endpoint peer) {
-    if (leaderFrame != null && peer.equals(leaderFrame.getPeer())) {
+    if (path != null && peer.equals(path.getFrame().getPeer())) {
       retryAfterBackoff(ResendReason.DISCONNECT);
+    }
+  }
+
+  /** {@code relay} has lost its connection to the node {@code failedLeaderId}. */
+  void onRelayDisconnected(Endpoint relay, int failedLeaderId) {
+    if (leaderId == failedLeaderId) {
+      onDisconnected(relay);
+    }
+  }
+
+  void onRelayFailed(WriteFrameBatcher.Frame relayFrame) {
+    if (path != null
+        && path.getFrame().equals(relayFrame)
+        && getSentBytes() > 0
+        && deferredResult == null) {
+      restart(ResendReason.RELAY_FAILURE);
+      requestSend();
     }
   }
 
@@ -420,6 +453,11 @@ final class Channel extends OperationQueue {
   private void retryAfterBackoff(ResendReason reason) {
     if (getSentBytes() == 0 || deferredResult != null) {
       return;
+    }
+    if (path != null) {
+      // By then a cut link is known to be silent.
+      long durationNanos = 2 * getConfig().resendTimeout().toNanos();
+      path.recordFailure(reason, dispatcher.getLoop().getCycleNanos() + durationNanos);
     }
     rewind(reason);
     windowBytes = 0;

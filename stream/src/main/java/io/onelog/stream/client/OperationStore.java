@@ -39,6 +39,7 @@ final class OperationStore {
 
   private WireWriter bytes = new WireWriter(0);
   private int liveBytes;
+  private long totalBytes;
   private int operationStart;
 
   private int[] fields = new int[MIN_SLOT_COUNT * FIELD_COUNT];
@@ -56,6 +57,11 @@ final class OperationStore {
 
   int getSizeBytes() {
     return liveBytes;
+  }
+
+  /** Returns the size of all operations so far. */
+  long getTotalBytes() {
+    return totalBytes;
   }
 
   /** Returns the output for the next operation, which {@link #finishOperation} adds. */
@@ -77,6 +83,7 @@ final class OperationStore {
     }
     int length = bytes.getSize() - operationStart;
     liveBytes += length;
+    totalBytes += length;
     fields[slot * FIELD_COUNT + START] = operationStart;
     fields[slot * FIELD_COUNT + LENGTH] = length;
     fields[slot * FIELD_COUNT + TOKEN] = token;

@@ -97,6 +97,8 @@ public interface PublishClient {
   /** Returns the lowest stream id that is newer than the metadata of {@link #resolve}. */
   int getNextStreamId();
 
+  boolean isCatchAll(ShardId shard);
+
   /**
    * Asks whether {@code publication} is a resend of the message that holds {@code packetId} in
    * {@code shard}, and fences older connections there. The outcome is {@link

@@ -6,6 +6,8 @@ enum ResendReason {
   REFUSAL,
   DISCONNECT,
   TIMEOUT,
+  /** The relay is silent or disconnected, and the channel takes another path at once. */
+  RELAY_FAILURE,
   /** One publish has followed its key to another channel. */
   KEY_MOVED
 }

@@ -16,6 +16,9 @@ import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.NodeRole;
 import io.onelog.stream.protocol.ChannelHeader;
+import io.onelog.stream.protocol.RelayConfig;
+import io.onelog.stream.protocol.RelayProbe;
+import io.onelog.stream.protocol.RelayResponse;
 import io.onelog.stream.protocol.ShardBatchResult;
 import io.onelog.stream.protocol.WriteFrameBatcher;
 import io.onelog.stream.protocol.WriteRequest;
@@ -23,6 +26,7 @@ import io.onelog.stream.protocol.WriteResponse;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import io.onelog.transport.PeerListener;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -61,12 +65,46 @@ public final class WriteDispatcher {
   private final Counter deletedStreamOperations;
 
   private final List<PublishListener> prefetchedListeners = new ArrayList<>();
+  private @Nullable RelayClient relay;
   private boolean isProgressCheckScheduled;
   private long accessVersion;
   private Runnable beforeSendHook = () -> {};
 
   @SuppressWarnings("UnusedVariable") // Keeps the loads of prefetchListeners.
   private int prefetchSum;
+
+  /**
+   * Creates the dispatcher of a gateway, which may write through a relay. It has no fence clients.
+   */
+  public WriteDispatcher(
+      Environment environment,
+      PublishConfig config,
+      RelayConfig relayConfig,
+      Messenger messenger,
+      MetadataView view) {
+    this(environment, config, messenger, view);
+    RelayClient client =
+        new RelayClient(
+            environment,
+            relayConfig,
+            messenger,
+            view,
+            delays,
+            inFlightLimit,
+            config.frameBytes(),
+            frame -> copyChannels().forEach(channel -> channel.onRelayFailed(frame)));
+    relay = client;
+    messenger.register(RelayProbe.class, client::onProbeReturned);
+    messenger.register(
+        RelayResponse.class,
+        (sender, response) -> {
+          client.onResponse(sender);
+          onResults(response.results());
+          for (int leaderId : response.failedLeaderIds()) {
+            copyChannels().forEach(channel -> channel.onRelayDisconnected(sender, leaderId));
+          }
+        });
+  }
 
   /** An endpoint may have only one dispatcher per boot, because its sequences start at 0. */
   public WriteDispatcher(
@@ -100,11 +138,22 @@ public final class WriteDispatcher {
         .registerSum("onelog.stream.client.buffered.bytes", publishWriter::getBufferedBytes);
     adaptToClusterSize(view.getMetadata());
     view.addListener(this::onMetadataChanged);
-    messenger.register(WriteResponse.class, (_, response) -> onResponse(response));
+    messenger.register(WriteResponse.class, (_, response) -> onResults(response.results()));
     messenger.addListener(
         new PeerListener() {
           @Override
+          public void onConnected(Endpoint peer) {
+            if (relay != null) {
+              relay.invalidateChoice();
+            }
+          }
+
+          @Override
           public void onDisconnected(Endpoint peer) {
+            if (relay != null && peer.isRelay()) {
+              relay.excludeRelay(peer);
+              return;
+            }
             inFlightLimit.forgetRoundTrip(peer.nodeId());
             copyChannels().forEach(channel -> channel.onDisconnected(peer));
           }
@@ -154,8 +203,8 @@ public final class WriteDispatcher {
     return loop;
   }
 
-  WriteFrameBatcher.Frame getFrame(int leaderId, ShardId shard) {
-    return frames.getFrame(messenger.getShardEndpoint(leaderId, shard));
+  ChannelPath createPath(int leaderId, ShardId shard) {
+    return new ChannelPath(frames.getFrame(messenger.getShardEndpoint(leaderId, shard)), relay);
   }
 
   PublishConfig getConfig() {
@@ -185,8 +234,19 @@ public final class WriteDispatcher {
       sendQueue.remove().send(metadata, nowNanos);
     }
     frames.sendAll();
+    if (relay != null) {
+      relay.sendFrames(nowNanos);
+      inFlightLimit.setBatchingDelay(relay.getMaxDelayNanos());
+      inFlightLimit.setSparse(relay.isSparse());
+      inFlightLimit.recordSubmissions(publishWriter.getSubmittedBytes(), nowNanos);
+    }
+    long maxIntervalNanos = config.maxBatchInterval().toNanos();
+    // A storm makes the polls frequent, but a relay forwards only once per round.
     sendTimer.setMinInterval(
-        Duration.ofNanos(delays.getSendIntervalNanos(config.maxBatchInterval().toNanos())));
+        Duration.ofNanos(
+            relay != null && relay.isSparse()
+                ? Math.min(maxIntervalNanos, delays.getFlushDelayNanos())
+                : delays.getSendIntervalNanos(maxIntervalNanos)));
     scheduleProgressCheck();
   }
 
@@ -223,6 +283,9 @@ public final class WriteDispatcher {
 
   private void onMetadataChanged(ClusterMetadata metadata) {
     adaptToClusterSize(metadata);
+    if (relay != null) {
+      relay.invalidateChoice();
+    }
     if (accessVersion != metadata.getAccessControl().version()) {
       accessVersion = metadata.getAccessControl().version();
       publishWriter.copyChannels().forEach(Channel::onAccessChanged);
@@ -251,8 +314,8 @@ public final class WriteDispatcher {
     prefetchedListeners.clear();
   }
 
-  private void onResponse(WriteResponse response) {
-    WireReader input = new WireReader(response.results());
+  private void onResults(ByteBuffer results) {
+    WireReader input = new WireReader(results);
     prefetchListeners(input);
     long nowNanos = loop.getCycleNanos();
     while (input.hasRemaining()) {

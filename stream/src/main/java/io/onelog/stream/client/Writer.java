@@ -85,6 +85,10 @@ final class Writer {
     return store.getSizeBytes();
   }
 
+  long getSubmittedBytes() {
+    return store.getTotalBytes();
+  }
+
   void shrinkIfEmpty() {
     store.shrinkIfEmpty();
   }

@@ -23,6 +23,10 @@ public final class KeyRouter {
     return routing;
   }
 
+  public TopicTemplate getTemplate() {
+    return template;
+  }
+
   public int hashKey(Slice key) {
     return Partitioner.hashKey(key, partitionsByEdgeNode);
   }

@@ -1,6 +1,7 @@
 package io.onelog.stream.mapping;
 
 import io.onelog.metadata.ExpiryStart;
+import io.onelog.metadata.ShardRouting;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.stream.record.InvalidBatchException;
@@ -26,6 +27,8 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
   private final boolean partitionsByEdgeNode;
   private final int shardCount;
   private final int shardIndex;
+  private final ShardRouting routing;
+  private final boolean isParent;
   private final long defaultExpirySeconds;
   private final boolean expiresFromTimestamp;
   private boolean isCompacted;
@@ -36,6 +39,7 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
   private long arrivalMillis;
   private int expiredRecordCount;
   private long fingerprint;
+  private long movedRecordId;
 
   public ProducedRecordCheck(TopicResolver resolver, StreamInfo stream, int shardIndex) {
     this.resolver = resolver;
@@ -46,6 +50,8 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
     this.partitionsByEdgeNode = stream.config().partitionsByEdgeNode();
     this.shardCount = stream.getShardCount();
     this.shardIndex = shardIndex;
+    this.routing = stream.getRouting();
+    this.isParent = routing.isParent(shardIndex);
     this.defaultExpirySeconds = stream.config().messageExpirySeconds();
     this.expiresFromTimestamp =
         stream.config().messageExpiryStart() == ExpiryStart.TIMESTAMP
@@ -59,6 +65,7 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
     hasWindowedRetain = false;
     arrivalMillis = nowMillis;
     expiredRecordCount = 0;
+    movedRecordId = 0;
     resetFingerprint();
   }
 
@@ -120,6 +127,28 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
     if (levelWildcardCount > 0) {
       checkWildcardLevels(record);
     }
+    findMovedKey(record);
+  }
+
+  private void findMovedKey(RecordReader record) {
+    if (!isParent || movedRecordId != 0 || record.getKey().isNull()) {
+      return;
+    }
+    int keyHash = Partitioner.hashKey(record.getKey(), partitionsByEdgeNode);
+    int ownerIndex = keyHash % shardCount;
+    if (ownerIndex != shardIndex
+        && routing.isAncestor(shardIndex, ownerIndex)
+        && !WindowedKeys.isWindowedKey(record.getKey(), shardIndex, shardCount)) {
+      movedRecordId = (record.getTimestamp() << Integer.SIZE) + keyHash + 1;
+    }
+  }
+
+  /**
+   * Identifies the first record of the current batch whose key a split has taken from the shard. It
+   * is 0 if there is none.
+   */
+  public long getMovedRecordId() {
+    return movedRecordId;
   }
 
   /** The tombstone of a compacted stream is about a key, and needs no topic. */

@@ -17,6 +17,9 @@ public final class Publication {
   /** The client key of a message that is not ordered across connections. */
   public static final long NO_CLIENT = 0;
 
+  /** The gap of a connection's first publish. A storm's resends would look like fast clients. */
+  public static final long NO_GAP = -1;
+
   private final Slice topic = new Slice();
   private final Slice payload = new Slice();
   private final Slice key = new Slice();

@@ -24,6 +24,9 @@ public final class TopicFilter {
 
   /** Returns whether the valid {@code filter} matches {@code topic}. It allocates nothing. */
   public static boolean matches(String filter, String topic) {
+    if (filter.equals(topic)) {
+      return true;
+    }
     if (topic.startsWith("$") && !filter.startsWith("$")) {
       return false;
     }

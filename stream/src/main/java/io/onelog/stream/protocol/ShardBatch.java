@@ -20,6 +20,8 @@ public final class ShardBatch extends ChannelHeader {
   /** A leader questions a writer's clock that seems to be further behind its own. */
   @ProtocolConstant public static final long MAX_CLOCK_LAG_MILLIS = 2000;
 
+  public static final int NO_LEADER = -1;
+
   private static final WireReader NO_INPUT = new WireReader(new byte[0]);
 
   private final WriteOperation operation = new WriteOperation();
@@ -109,6 +111,27 @@ public final class ShardBatch extends ChannelHeader {
     int length = input.readLength();
     endPosition = input.getBuffer().position() + length;
     return true;
+  }
+
+  /**
+   * As {@link #readNext} in a {@link RelayRequest}. Returns the leader's id or {@link #NO_LEADER}.
+   */
+  public int readNextAddressed() {
+    if (!input.getBuffer().position(endPosition).hasRemaining()) {
+      return NO_LEADER;
+    }
+    int leaderId = (int) input.readUnsignedVarint();
+    endPosition = input.getBuffer().position();
+    return readNext() ? leaderId : NO_LEADER;
+  }
+
+  /** Returns the position of the shard batch in the wrapped buffer. */
+  public int getStartPosition() {
+    return startPosition;
+  }
+
+  public int getSizeBytes() {
+    return endPosition - startPosition;
   }
 
   public boolean hasOperation() {

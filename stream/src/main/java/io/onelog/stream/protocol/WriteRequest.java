@@ -1,7 +1,7 @@
 package io.onelog.stream.protocol;
 
 import io.onelog.core.codec.TypeId;
-import io.onelog.transport.Message;
+import io.onelog.transport.GatewayMessage;
 import java.nio.ByteBuffer;
 
 /**
@@ -11,4 +11,4 @@ import java.nio.ByteBuffer;
  * @param maxDelayNanos how long the leader may wait to merge the operations with later ones
  */
 @TypeId(300)
-public record WriteRequest(ByteBuffer shardBatches, long maxDelayNanos) implements Message {}
+public record WriteRequest(ByteBuffer shardBatches, long maxDelayNanos) implements GatewayMessage {}

@@ -1,5 +1,8 @@
 package io.onelog.stream.record;
 
+import io.onelog.core.codec.ClusterVersion;
+import io.onelog.core.codec.Since;
+
 /** The outcome of producing one batch, named and numbered as in the Kafka protocol. */
 public enum ProduceError {
   /** The batch, or the earlier copy that it duplicates, is committed. */
@@ -33,7 +36,10 @@ public enum ProduceError {
   UNSUPPORTED_COMPRESSION_TYPE(76),
   INVALID_RECORD(87),
   /** No ongoing transaction includes the shard. */
-  TRANSACTION_ABORTABLE(120);
+  TRANSACTION_ABORTABLE(120),
+  /** Makes the client refresh its metadata and retry. Nothing was appended. */
+  @Since(ClusterVersion.V4)
+  LEADER_NOT_AVAILABLE(5);
 
   private final short code;
 

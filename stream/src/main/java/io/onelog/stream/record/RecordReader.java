@@ -1,7 +1,6 @@
 package io.onelog.stream.record;
 
 import io.onelog.core.codec.DecodeException;
-import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
 import java.io.IOException;
 import java.io.InputStream;
@@ -24,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RecordReader {
   private static final int MAX_INT_VARINT_BYTES = 5;
+  private static final int MAX_LONG_VARINT_BYTES = 10;
   private static final int DECOMPRESSION_CHUNK_BYTES = 8 << 10;
 
   /** A reader that pages through a batch, or serves several nodes, opens it again and again. */
@@ -54,10 +54,14 @@ public final class RecordReader {
 
   private long firstOffset;
 
-  /** The current batch's records. Its limit is the end of the current record. */
+  /** The current batch's records. They are read by index, which is faster than by position. */
   private ByteBuffer records = batches;
 
-  private WireReader input = new WireReader(records);
+  private int position;
+
+  /** The end of the current record, or of the batch's records while a record's length is read. */
+  private int limit;
+
   private int remainingRecordCount;
   private long offset;
   private long timestamp;
@@ -117,7 +121,6 @@ public final class RecordReader {
     if (remainingRecordCount > 0 && nextOffset >= batch.getEndOffset()) {
       remainingRecordCount = 0;
     } else if (remainingRecordCount > 0) {
-      records.position(records.limit());
       skipRecords(batch.getEndOffset() - nextOffset);
     }
   }
@@ -133,7 +136,6 @@ public final class RecordReader {
       cachedInput = null;
       decompressed = new WireWriter(0);
       records = decompressed.getView();
-      input = new WireReader(records);
       List.of(key, value, body, headerName, headerValue).forEach(Slice::setNull);
     }
   }
@@ -161,7 +163,7 @@ public final class RecordReader {
 
   /** Returns the encoded key, value and headers. */
   public Slice getBody() {
-    return body.wrap(records, bodyStart, records.limit() - bodyStart);
+    return body.wrap(records, bodyStart, limit - bodyStart);
   }
 
   public int getHeaderCount() {
@@ -170,15 +172,15 @@ public final class RecordReader {
 
   /** Moves back to before the current record's first header. */
   public void rewindHeaders() {
-    records.position(headersStart);
+    position = headersStart;
     remainingHeaderCount = headerCount;
   }
 
   /** Advances to the current record's next header and returns whether there is one. */
   public boolean nextHeader() {
     if (remainingHeaderCount == 0) {
-      if (records.hasRemaining()) {
-        throw new DecodeException("record has trailingBytes=" + records.remaining());
+      if (position < limit) {
+        throw new DecodeException("record has trailingBytes=" + (limit - position));
       }
       return false;
     }
@@ -211,7 +213,7 @@ public final class RecordReader {
       return;
     }
     records = getUncompressedRecords(batch);
-    input = new WireReader(records.limit(0));
+    limit = 0;
     remainingRecordCount = batch.getRecordCount();
     if (firstOffset > batch.getBaseOffset()) {
       skipRecords(batch.getEndOffset() - firstOffset);
@@ -220,11 +222,12 @@ public final class RecordReader {
 
   /** Passes over all but the last {@code keptCount} records of the batch, without parsing them. */
   private void skipRecords(long keptCount) {
-    records.limit(records.capacity());
+    position = limit;
+    limit = records.limit();
     for (; remainingRecordCount > keptCount; remainingRecordCount--) {
-      input.skip(readInt());
+      skipBytes(readInt());
     }
-    records.limit(records.position());
+    limit = position;
   }
 
   /** Returns a view that is valid until this reader opens another batch. */
@@ -279,24 +282,25 @@ public final class RecordReader {
   }
 
   private void readRecord() {
-    records.position(records.limit()).limit(records.capacity());
-    int length = readInt();
-    int start = input.skip(length);
-    if (--remainingRecordCount == 0 && records.hasRemaining()) {
-      throw new DecodeException("batch has trailingBytes=" + records.remaining());
+    position = limit;
+    limit = records.limit();
+    int start = skipBytes(readInt());
+    if (--remainingRecordCount == 0 && position < limit) {
+      throw new DecodeException("batch has trailingBytes=" + (limit - position));
     }
-    records.position(start).limit(start + length);
-    input.skip(1);
-    timestamp = batch.getBaseTimestamp() + input.readVarint();
+    limit = position;
+    position = start;
+    skipBytes(1);
+    timestamp = batch.getBaseTimestamp() + readVarint(MAX_LONG_VARINT_BYTES);
     offset = batch.getBaseOffset() + readInt();
-    bodyStart = records.position();
+    bodyStart = position;
     readField(key);
     readField(value);
     headerCount = readInt();
     if (headerCount < 0) {
       throw new DecodeException("headerCount=" + headerCount + " is negative");
     }
-    headersStart = records.position();
+    headersStart = position;
     remainingHeaderCount = headerCount;
   }
 
@@ -305,17 +309,59 @@ public final class RecordReader {
     if (length == -1) {
       field.setNull();
     } else {
-      field.wrap(records, input.skip(length), length);
+      field.wrap(records, skipBytes(length), length);
     }
+  }
+
+  /** Advances past {@code length} bytes and returns the index of the first. */
+  private int skipBytes(int length) {
+    if (length < 0 || length > limit - position) {
+      throw createLengthException(length);
+    }
+    position += length;
+    return position - length;
+  }
+
+  private DecodeException createLengthException(int length) {
+    return new DecodeException(
+        "length=" + length + " is outside remainingBytes=" + (limit - position));
   }
 
   /** Refuses padded varints, because a Java consumer could not read past them. */
   private int readInt() {
-    int start = records.position();
-    int result = input.readIntVarint();
-    if (records.position() - start > MAX_INT_VARINT_BYTES) {
-      throw new DecodeException("32-bit varint has length=" + (records.position() - start));
+    if (position < limit) {
+      int first = records.get(position);
+      if (first >= 0) {
+        position++;
+        return (first >>> 1) ^ -(first & 1);
+      }
     }
-    return result;
+    return readLongerInt();
+  }
+
+  private int readLongerInt() {
+    long value = readVarint(MAX_INT_VARINT_BYTES);
+    if (value != (int) value) {
+      throw new DecodeException("varint value=" + value + " does not fit 32 bits");
+    }
+    return (int) value;
+  }
+
+  private long readVarint(int maxLength) {
+    int end = position + Math.min(maxLength, limit - position);
+    long zigZag = 0;
+    for (int index = position, shift = 0; index < end; shift += 7) {
+      byte next = records.get(index++);
+      zigZag |= (next & 0x7FL) << shift;
+      if (next >= 0) {
+        position = index;
+        return (zigZag >>> 1) ^ -(zigZag & 1);
+      }
+    }
+    throw createVarintException(maxLength);
+  }
+
+  private static DecodeException createVarintException(int maxLength) {
+    return new DecodeException("varint is truncated or exceeds maxLength=" + maxLength);
   }
 }

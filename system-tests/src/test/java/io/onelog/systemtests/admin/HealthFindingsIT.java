@@ -62,13 +62,13 @@ class HealthFindingsIT {
   @Test
   void shouldHaveSystemTestForEveryDocumentedCode() throws IOException {
     Path module = Path.of(System.getProperty("basedir"));
-    String manual = Files.readString(module.resolveSibling("docs/cli.md"));
+    String manual = Files.readString(module.resolveSibling("docs/operations/runbooks.md"));
     List<String> codes =
         manual
-            .substring(manual.indexOf("## Health"), manual.indexOf("## Streams"))
+            .substring(manual.indexOf("## Unavailable"), manual.indexOf("## Alerts"))
             .lines()
             .filter(line -> line.startsWith("|"))
-            .flatMap(row -> Pattern.compile("`(\\w+_\\w+)`").matcher(row.split("\\|")[2]).results())
+            .flatMap(row -> Pattern.compile("`(\\w+_\\w+)`").matcher(row.split("\\|")[1]).results())
             .map(match -> match.group(1))
             .toList();
     StringBuilder sources = new StringBuilder();

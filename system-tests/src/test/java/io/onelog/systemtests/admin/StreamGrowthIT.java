@@ -24,6 +24,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InvalidPartitionsException;
 import org.apache.kafka.common.errors.PolicyViolationException;
@@ -138,6 +139,43 @@ class StreamGrowthIT {
 
       assertRefusal("commands", 12, PolicyViolationException.class, "older command");
     }
+  }
+
+  @Test
+  void shouldRefuseStaleProducerOnceSubscriberHasAppeared() throws Exception {
+    String key = findMovedKey();
+    try (Admin admin = kafka.createAdmin();
+        KafkaProducer<String, String> producer = kafka.createProducer("none");
+        Device device = MqttLibrary.PAHO_5.createDevice()) {
+      admin.createTopics(List.of(new NewTopic("valves", 1, (short) 3))).all().get();
+      device.connect(CLUSTER.getNode(0));
+      device.publish("$streams/valves/other", 1, "state");
+      producer.send(new ProducerRecord<>("valves", key, "before")).get();
+      admin.createPartitions(Map.of("valves", NewPartitions.increaseTo(2))).all().get();
+      producer.send(new ProducerRecord<>("valves", 0, key, "unsubscribed")).get();
+      device.subscribe("$streams/valves/" + key, 1);
+
+      assertThatThrownBy(() -> producer.send(new ProducerRecord<>("valves", 0, key, "stale")).get())
+          .cause()
+          .isInstanceOf(InvalidRecordException.class)
+          .hasMessageContaining("split has moved a key");
+
+      await()
+          .atMost(LocalCluster.TIMEOUT)
+          .until(() -> producer.partitionsFor("valves").size() == 2);
+      assertThat(producer.send(new ProducerRecord<>("valves", key, "after")).get().partition())
+          .isOne();
+      assertThat(device.takePayloads(1)).containsExactly("after");
+    }
+  }
+
+  /** Returns a key that the split of a single shard into two moves. */
+  private static String findMovedKey() {
+    return IntStream.range(0, 100)
+        .mapToObj(index -> "key" + index)
+        .filter(key -> Utils.toPositive(Utils.murmur2(Utils.utf8(key))) % 2 == 1)
+        .findFirst()
+        .orElseThrow();
   }
 
   /** Each key's records are in up to three shards, which the CLI must read in order. */

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Properties;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -69,6 +70,9 @@ public final class StreamsBenchmark implements Callable<Integer> {
   @Option(names = "--kill-node", description = "Kills this node after the measured time.")
   private Integer killedNodeId;
 
+  @Option(names = "--kill-coordinator", description = "Kills a transaction coordinator instead.")
+  private boolean killsCoordinator;
+
   private final long[] sentCounts = new long[KEY_COUNT];
   private final AtomicLong sentCount = new AtomicLong();
   private final AtomicLong committedCount = new AtomicLong();
@@ -101,6 +105,9 @@ public final class StreamsBenchmark implements Callable<Integer> {
     Thread reader = Thread.ofPlatform().start(this::readTotals);
     Thread.sleep(Duration.ofSeconds(warmupSeconds));
     measureSteadyState();
+    if (killsCoordinator) {
+      killedNodeId = findCoordinatorId();
+    }
     if (killedNodeId != null) {
       commits.takeSummary();
       brokers.get(killedNodeId).destroyForcibly();
@@ -121,6 +128,13 @@ public final class StreamsBenchmark implements Callable<Integer> {
         "Counted %,d of %,d records; the totals are %s%n",
         committedCount.get(), sentCount.get(), isExact ? "exact" : "NOT exact");
     return isExact ? 0 : 1;
+  }
+
+  private int findCoordinatorId() throws ExecutionException, InterruptedException {
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", servers))) {
+      String id = admin.listTransactions().all().get().iterator().next().transactionalId();
+      return admin.describeTransactions(List.of(id)).description(id).get().coordinatorId();
+    }
   }
 
   private void readClusterFile() throws IOException {

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /** A running command-line client. */
 public final class Program implements AutoCloseable {
@@ -84,6 +85,12 @@ public final class Program implements AutoCloseable {
     Process kill =
         new ProcessBuilder("sh", "-c", "kill -s %s %d".formatted(signal, process.pid())).start();
     assertThat(kill.waitFor()).as("exit code of kill -s %s for `%s`", signal, commandLine).isZero();
+  }
+
+  /** Sends SIGTERM, and waits for the exit. */
+  public void terminate() {
+    process.destroy();
+    process.onExit().orTimeout(LocalCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS).join();
   }
 
   /** Replaces {@code file} with the standard error so far. */

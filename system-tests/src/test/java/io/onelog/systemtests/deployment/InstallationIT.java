@@ -23,8 +23,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /**
- * Follows docs/installation.md and docs/operations.md with the release archive and its example
- * files: a secured cluster behind HAProxy grows to five nodes, replaces a dead one and restarts.
+ * Follows docs/operations/installation.md and docs/operations/maintenance.md with the release
+ * archive and its example files: a secured cluster behind HAProxy grows to five nodes, replaces a
+ * dead one and restarts.
  */
 class InstallationIT {
   private static final int LAST_NODE_ID = 5;

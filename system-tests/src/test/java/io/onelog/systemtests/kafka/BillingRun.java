@@ -185,10 +185,18 @@ final class BillingRun implements AutoCloseable {
    * kills the successor.
    */
   void failApplication(Program application, Callable<Program> successorStarter) throws Exception {
+    failApplication(application, successorStarter, () -> true);
+  }
+
+  /** As the other overload, but kills the successor only once {@code hasRejoined} holds. */
+  void failApplication(
+      Program application, Callable<Program> successorStarter, Callable<Boolean> hasRejoined)
+      throws Exception {
     application.sendSignal("STOP");
     try (Program successor = successorStarter.call()) {
       awaitProgress(successor);
       application.sendSignal("CONT");
+      await("the resumed application to rejoin").atMost(LocalCluster.TIMEOUT).until(hasRejoined);
       awaitProgress(successor);
     }
     awaitProgress(application);

@@ -1,5 +1,6 @@
 package io.onelog.systemtests.kafka;
 
+import io.onelog.systemtests.client.KafkaClients;
 import io.onelog.systemtests.client.Program;
 import io.onelog.systemtests.cluster.LocalCluster;
 import java.io.IOException;
@@ -7,6 +8,10 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ClassicGroupDescription;
+import org.apache.kafka.common.ClassicGroupState;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,8 +39,23 @@ class ExactlyOnceConnectIT {
               .formatted(CLUSTER.getBootstrapServers()));
       run.awaitProgress(worker);
       run.failCoordinators(worker);
-      run.failApplication(worker, () -> startWorker(directory, findFreePort()));
+      run.failApplication(
+          worker,
+          () -> startWorker(directory, findFreePort()),
+          ExactlyOnceConnectIT::haveBothWorkersJoined);
       run.finish(worker);
+    }
+  }
+
+  /**
+   * Connect restarts a fenced task only when it is assigned anew. A worker that rejoins after its
+   * successor's death keeps its assignment, and with it the failed task.
+   */
+  private static boolean haveBothWorkersJoined() throws Exception {
+    try (Admin admin = new KafkaClients(CLUSTER).createAdmin()) {
+      ClassicGroupDescription group =
+          admin.describeClassicGroups(List.of("connect")).all().get().get("connect");
+      return group.state() == ClassicGroupState.STABLE && group.members().size() == 2;
     }
   }
 

@@ -178,8 +178,8 @@ class KafkaSecurityIT {
           ClusterAuthorizationException.class);
       assertThatThrownBy(admin.describeAcls(AclBindingFilter.ANY).values()::get)
           .hasMessageContaining("onelog rule");
-      assertThatThrownBy(admin.describeUserScramCredentials().all()::get)
-          .hasMessageContaining("onelog user");
+      assertRefusal(
+          admin.describeUserScramCredentials().all(), ClusterAuthorizationException.class);
     }
   }
 
@@ -190,6 +190,21 @@ class KafkaSecurityIT {
         createProducer(createSaslSettings(SCRAM, "auditor", getPassword("auditor")))) {
       assertThatThrownBy(() -> producer.send(new ProducerRecord<>("readings", "x")).get())
           .hasRootCauseInstanceOf(ClusterAuthorizationException.class);
+    }
+  }
+
+  @Test
+  void shouldListTransactionsForInitialViewerRole() throws Exception {
+    access.createUser("observer", "viewer");
+    access.createUser("processor", "admin");
+    try (Admin processor =
+            Admin.create(createSaslSettings(SCRAM, "processor", getPassword("processor")));
+        Admin observer =
+            Admin.create(createSaslSettings(SCRAM, "observer", getPassword("observer")))) {
+      processor.fenceProducers(List.of("observed")).all().get();
+
+      assertThat(observer.listTransactions().all().get())
+          .anyMatch(listing -> listing.transactionalId().equals("observed"));
     }
   }
 

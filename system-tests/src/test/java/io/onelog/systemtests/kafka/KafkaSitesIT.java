@@ -37,7 +37,7 @@ class KafkaSitesIT {
   /** Longer than a node keeps an idle connection from another site. */
   private static final Duration SETTLE_TIME = Duration.ofSeconds(3);
 
-  /** The timeouts of docs/kafka.md. */
+  /** The timeouts of docs/reference/kafka.md. */
   private static final Map<String, Object> JAVA_TIMEOUTS =
       Map.of(
           "request.timeout.ms",

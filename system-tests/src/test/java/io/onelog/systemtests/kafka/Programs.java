@@ -39,13 +39,21 @@ final class Programs {
    * Runs a distributed worker with Connect's own Kafka jars, and the other libraries of the tests.
    */
   static String formatConnectWorker(Path settings) {
+    return formatConnectProgram("org.apache.kafka.connect.cli.ConnectDistributed " + settings);
+  }
+
+  static String formatMirrorMaker(Path settings) {
+    return formatConnectProgram("org.apache.kafka.connect.mirror.MirrorMaker " + settings);
+  }
+
+  private static String formatConnectProgram(String mainAndArguments) {
     String classPath =
         Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator, -1))
             .filter(jar -> !jar.contains("/org/apache/kafka/"))
             .collect(Collectors.joining(File.pathSeparator));
     return formatJava(
         MODULE_DIRECTORY.resolve("target/kafka-connect") + "/*" + File.pathSeparator + classPath,
-        "org.apache.kafka.connect.cli.ConnectDistributed " + settings);
+        mainAndArguments);
   }
 
   /** Debian's packages are installed for its own interpreter, which is the default here. */

@@ -12,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +54,8 @@ class RollingUpgradeIT {
       load.ensureRunning(0, 1, 2);
       assertThatThrownBy(() -> commitTransaction(cluster))
           .hasStackTraceContaining("transactions need cluster version 3");
+      assertThatThrownBy(() -> createTopicWithLargeBatches(cluster))
+          .hasMessageContaining("needs cluster version 4");
       assertThat(cluster.runSuccessfully("upgrade finalize"))
           .contains("The cluster version is " + NEW_VERSION);
 
@@ -76,6 +80,14 @@ class RollingUpgradeIT {
       producer.beginTransaction();
       var _ = producer.send(new ProducerRecord<>("mqtt", "bills/1", "1"));
       producer.commitTransaction();
+    }
+  }
+
+  private static void createTopicWithLargeBatches(OperatedCluster cluster) throws Exception {
+    NewTopic topic =
+        new NewTopic("large", 1, (short) 3).configs(Map.of("max.message.bytes", "10485760"));
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", cluster.getKafkaAddress(0)))) {
+      admin.createTopics(List.of(topic)).all().get();
     }
   }
 

@@ -15,7 +15,10 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** Follows the rehearsal in docs/recovery.md, with security, on other ports and with another CA. */
+/**
+ * Follows the rehearsal in docs/operations/recovery.md, with security, on other ports and with
+ * another CA.
+ */
 class RehearsalIT {
   private static final Path ROOT =
       Path.of(System.getProperty("onelog.clusters.directory"), "RehearsalIT");

@@ -3,7 +3,10 @@ package io.onelog.systemtests.tiering;
 import static io.onelog.systemtests.cluster.HealthAssertions.awaitNoProblems;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.onelog.systemtests.client.Device;
 import io.onelog.systemtests.client.KafkaClients;
 import io.onelog.systemtests.client.MqttLibrary;
@@ -12,6 +15,10 @@ import io.onelog.systemtests.cluster.ClusterNode;
 import io.onelog.systemtests.cluster.LocalCluster;
 import io.onelog.systemtests.cluster.MinioServer;
 import io.onelog.systemtests.cluster.TieringTuning;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -21,7 +28,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.junit.jupiter.api.Test;
 
-/** Follows docs/recovery.md with stock clients and a real S3 server. */
+/** Follows docs/operations/recovery.md with stock clients and a real S3 server. */
 class RestoreIT {
   private static final Path ROOT =
       Path.of(System.getProperty("onelog.clusters.directory"), "RestoreIT");
@@ -92,6 +99,7 @@ class RestoreIT {
                   .offset())
           .isEqualTo(500);
     }
+    waitForCounts(cluster, RECORD_COUNT, RECORD_COUNT - 500);
     assertThat(runCommand(cluster, "user list")).contains("operator");
     assertThatThrownBy(
             () -> MqttLibrary.HIVEMQ_5.createDevice("stolen").connect(cluster.getNode(1)))
@@ -110,7 +118,32 @@ class RestoreIT {
       assertThat(KafkaClients.pollValues(consumer, "key", 200).getFirst())
           .startsWith(RECORD_COUNT + " ");
     }
+    waitForCounts(cluster, RECORD_COUNT + 200, RECORD_COUNT + 200 - 500);
     awaitNoProblems(cluster);
+  }
+
+  /** The offsets that the two restores have skipped are not records. */
+  private static void waitForCounts(LocalCluster cluster, long recordCount, long lag) {
+    await()
+        .atMost(LocalCluster.TIMEOUT)
+        .untilAsserted(
+            () -> {
+              assertThat(fetchResource(cluster, "streams/history").path("record_count").asLong())
+                  .isEqualTo(recordCount);
+              assertThat(fetchResource(cluster, "groups/billing").path("lag").asLong())
+                  .isEqualTo(lag);
+            });
+  }
+
+  private static JsonNode fetchResource(LocalCluster cluster, String path) throws Exception {
+    URI uri = URI.create("http://" + cluster.getNode(0).getHttpAddress() + "/v1/" + path);
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      return new ObjectMapper()
+          .readTree(
+              client
+                  .send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString())
+                  .body());
+    }
   }
 
   private static void deleteAndRestoreStream(

@@ -2,6 +2,8 @@ package io.onelog.tiering.access;
 
 import io.micrometer.core.instrument.Counter;
 import io.onelog.core.Environment;
+import io.onelog.core.codec.ClusterVersion;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.disk.IoExecutor;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.core.object.ObjectStore;
@@ -26,6 +28,7 @@ public final class StoreClient {
   private final ObjectStore store;
   private final StoreMonitor monitor;
   private final IoExecutor worker;
+  private final VersionGate versionGate;
   private final Counter writtenBytes;
   private final Counter backupBytes;
   private final Counter deletedObjects;
@@ -37,6 +40,7 @@ public final class StoreClient {
     this.store = store;
     this.monitor = monitor;
     this.worker = worker;
+    versionGate = environment.getVersionGate();
     writtenBytes = environment.metrics().counter("onelog.tiering.written.bytes");
     backupBytes = environment.metrics().counter("onelog.tiering.backup.bytes");
     deletedObjects = environment.metrics().counter("onelog.tiering.deleted.objects");
@@ -44,6 +48,10 @@ public final class StoreClient {
 
   public StoreMonitor getMonitor() {
     return monitor;
+  }
+
+  public ClusterVersion getActiveVersion() {
+    return versionGate.getActiveVersion();
   }
 
   /** Runs {@code task} away from the loop. */

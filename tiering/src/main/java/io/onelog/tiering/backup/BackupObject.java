@@ -1,10 +1,13 @@
 package io.onelog.tiering.backup;
 
+import com.github.luben.zstd.Zstd;
 import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.DecodeException;
+import io.onelog.core.codec.FormatHeader;
 import io.onelog.core.codec.RecordCodec;
 import io.onelog.core.codec.Since;
 import io.onelog.core.codec.TypeId;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.core.time.ClusterClock;
@@ -27,6 +30,12 @@ public sealed interface BackupObject {
    * clock slightly.
    */
   long CLOCK_ERROR_MILLIS = 100;
+
+  /** From cluster version 4 on it precedes the type id, whose first byte is never such a header. */
+  @Since(ClusterVersion.V4)
+  FormatHeader HEADER = new FormatHeader(Integer.MAX_VALUE, Integer.MAX_VALUE);
+
+  int COMPRESSION_LEVEL = 1;
 
   /** A shard's snapshot, or consecutive entries. */
   @TypeId(1853)
@@ -62,6 +71,24 @@ public sealed interface BackupObject {
     }
   }
 
+  /** A {@link Part} of {@code sizeBytes} in one zstd frame. */
+  @Since(ClusterVersion.V4)
+  @TypeId(2352)
+  record CompressedPart(int sizeBytes, byte[] frame) implements BackupObject {}
+
+  /**
+   * Completes a shard's part of a cut.
+   *
+   * @param base the backup that it extends, with the stream as of the cut
+   * @param partCount the objects that hold the entries after that backup, up to {@code lastIndex}
+   * @param isLocal whether the stream keeps its records out of the store, so that its state is that
+   *     of {@code base}
+   */
+  @Since(ClusterVersion.V4)
+  @TypeId(2353)
+  record CutHead(ShardHead base, int partCount, long lastIndex, long endOffset, boolean isLocal)
+      implements BackupObject {}
+
   /** The controller's state at {@code timeMillis}. */
   @TypeId(1855)
   record ControllerSnapshot(int ownerGeneration, long timeMillis, byte[] snapshot)
@@ -86,6 +113,32 @@ public sealed interface BackupObject {
     return ChecksumFrame.wrap(output.toByteArray()).array();
   }
 
+  /** Encodes this object in {@code version}, which must be at least version 3. */
+  @Since(ClusterVersion.V4)
+  default byte[] encode(ClusterVersion version) {
+    if (!version.isAtLeast(ClusterVersion.V4)) {
+      return encode();
+    }
+    WireWriter output = HEADER.write(new WireWriter(), version);
+    CODEC.write(output, this);
+    return ChecksumFrame.wrap(output.toByteArray()).array();
+  }
+
+  static BackupObject createPart(byte[] bytes, ClusterVersion version) {
+    return version.isAtLeast(ClusterVersion.V4)
+        ? new CompressedPart(bytes.length, Zstd.compress(bytes, COMPRESSION_LEVEL))
+        : new Part(bytes);
+  }
+
+  /** As {@link #decode}, and returns the argument of {@link #createPart}. */
+  static byte[] decodePart(String name, byte @Nullable [] bytes) throws IOException {
+    return switch (decode(BackupObject.class, name, bytes)) {
+      case Part part -> part.bytes();
+      case CompressedPart part -> Zstd.decompress(part.frame(), part.sizeBytes());
+      default -> throw new IOException(name + " is no part of a backup");
+    };
+  }
+
   static boolean isIntact(byte[] bytes) {
     return ChecksumFrame.unwrap(bytes) != null;
   }
@@ -98,10 +151,17 @@ public sealed interface BackupObject {
       throw new IOException(name + " is missing, or fails its checksum");
     }
     try {
-      return type.cast(CODEC.read(new WireReader(payload).setClusterVersion(ClusterVersion.V3)));
+      WireReader input = new WireReader(payload).setClusterVersion(ClusterVersion.V3);
+      return type.cast(
+          CODEC.read(hasHeader(payload) ? HEADER.read(input, new VersionGate()) : input));
     } catch (DecodeException | ClassCastException e) {
       throw new IOException(
           name + " is no " + type.getSimpleName() + " that this build can read", e);
     }
+  }
+
+  /** The headers of cluster versions up to 31 are 0x80 to 0x9f. */
+  private static boolean hasHeader(byte[] payload) {
+    return payload.length > 0 && (payload[0] & 0xe0) == 0x80;
   }
 }

@@ -89,12 +89,13 @@ public final class ControllerBackupWriter {
     }
     int generation = client.getMonitor().getOwnerGeneration();
     String key =
-        BackupKeys.formatControllerKey(
-            generation,
-            state.getMetadata().getIdentifierSkips().size(),
-            state.getVersion(),
-            timeMillis,
-            metadata.getNodeId());
+        BackupKeys.CONTROLLER_PREFIX
+            + BackupKeys.formatSnapshotName(
+                generation,
+                state.getMetadata().getIdentifierSkips().size(),
+                state.getVersion(),
+                timeMillis,
+                metadata.getNodeId());
     Supplier<byte[]> encoder = state.captureSnapshot();
     Runnable deleteEarlierBackups =
         () ->

@@ -6,13 +6,13 @@ import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.remote.ReplicaImage;
 import io.onelog.replication.remote.UploadableLog;
-import io.onelog.storage.Entry;
 import io.onelog.tiering.access.StoreClient;
 import io.onelog.tiering.layout.BackupKeys;
 import io.onelog.tiering.layout.ShardDirectory;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -20,18 +20,38 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the backups of one leadership, one at a time. A backup deletes the earlier ones only once
- * its own head is verified, so the store always has a complete one.
+ * its own head is verified, so the store always has a complete one. Only a later cut deletes a
+ * backup that a cut extends.
  */
 public final class ShardBackupWriter {
+  /**
+   * A verified backup.
+   *
+   * @param remoteStartOffset it needs no range that ends at or below this offset
+   */
+  public record Backup(
+      String prefix,
+      BackupObject.LogExtent extent,
+      long remoteStartOffset,
+      long timeMillis,
+      long writtenAtNanos) {
+    public long getNextIndex() {
+      return extent.snapshotIndex() + 1;
+    }
+  }
+
   private final EventLoop loop;
   private final StoreClient client;
   private final UploadableLog log;
   private final ShardDirectory directory;
   private final LongSupplier sequences;
 
-  private BackupObject.@Nullable LogExtent lastExtent;
-  private String lastPrefix = "";
-  private long remoteStartOffset;
+  private @Nullable Backup latestBackup;
+
+  /** A cut extends it, and may have no object in the store yet. */
+  private @Nullable Backup reservedBackup;
+
+  private long remoteStartOffset = -1;
 
   /** The commit index that the next backup must reach, or 0 until {@link #prepareBackup}. */
   private long requiredIndex;
@@ -55,9 +75,41 @@ public final class ShardBackupWriter {
     this.sequences = sequences;
   }
 
-  /** Returns the offset at or below which the latest backup needs no range, as far as is known. */
+  /**
+   * Returns the offset at or below which the latest backup and cut need no range, or -1 while they
+   * may be those of another history.
+   */
   public long getRemoteStartOffset() {
     return remoteStartOffset;
+  }
+
+  public @Nullable Backup getLatestBackup() {
+    return latestBackup;
+  }
+
+  public void setReservedBackup(@Nullable Backup backup) {
+    reservedBackup = backup;
+  }
+
+  public long takeSequence() {
+    return sequences.getAsLong();
+  }
+
+  /** Returns a writer of the objects under {@code prefix}. */
+  public EntryCopier createCopier(
+      String prefix, Runnable onUnreadable, Consumer<IOException> onFailure) {
+    return new EntryCopier(client, log, prefix, onUnreadable, onFailure);
+  }
+
+  /** The store has all of the cut {@code cutName}, which extends {@code backup}. */
+  public void deleteBackupsBeforeCut(Backup backup, String cutName) {
+    remoteStartOffset = Math.max(remoteStartOffset, backup.remoteStartOffset());
+    String firstKey = BackupKeys.formatCutPrefix(backup.prefix(), cutName, 0);
+    client.deleteSelectedObjects(
+        BackupKeys.formatShardPrefix(directory),
+        key -> key.compareTo(firstKey) < 0,
+        () -> {},
+        _ -> {});
   }
 
   /** Asks for a current snapshot, and returns whether {@link #writeBackup} may follow. */
@@ -77,15 +129,17 @@ public final class ShardBackupWriter {
   /** {@code onEnded} gets false if the disk could not supply the log, or the leadership ended. */
   public void writeBackup(Consumer<Boolean> onEnded, Consumer<IOException> onFailure) {
     Attempt attempt = new Attempt(requireNonNull(stream), requiredAtMillis, onEnded, onFailure);
-    boolean isUnchanged = lastExtent != null && lastExtent.snapshotIndex() >= requiredIndex;
+    Backup unchanged =
+        latestBackup != null && latestBackup.getNextIndex() > requiredIndex ? latestBackup : null;
     requiredIndex = 0;
     // A deposed leader would give the current time to a log that lacks later commits.
     log.confirmLeadership(
         isConfirmed -> {
           if (!isConfirmed) {
             loop.execute(() -> onEnded.accept(false));
-          } else if (isUnchanged) {
-            attempt.writeHead(lastPrefix, requireNonNull(lastExtent), remoteStartOffset);
+          } else if (unchanged != null) {
+            attempt.writeHead(
+                unchanged.prefix(), unchanged.extent(), unchanged.remoteStartOffset());
           } else {
             log.readImage(attempt::writeSnapshot);
           }
@@ -104,8 +158,7 @@ public final class ShardBackupWriter {
             log.getEpoch(),
             sequences.getAsLong());
 
-    private long startOffset;
-    private int partCount;
+    private final EntryCopier copier;
 
     Attempt(
         StreamInfo stream,
@@ -116,6 +169,7 @@ public final class ShardBackupWriter {
       this.timeMillis = timeMillis;
       this.onEnded = onEnded;
       this.onFailure = onFailure;
+      copier = createCopier(prefix, () -> onEnded.accept(false), onFailure);
     }
 
     void writeSnapshot(@Nullable ReplicaImage image) {
@@ -123,86 +177,71 @@ public final class ShardBackupWriter {
         onEnded.accept(false);
         return;
       }
-      startOffset = image.endOffset();
-      writeObject(
+      copier.writePart(
           prefix + BackupKeys.SNAPSHOT_NAME,
-          new BackupObject.Part(image.snapshot().state()),
-          () -> copyEntries(image, image.firstIndex()));
+          image.snapshot().state(),
+          () ->
+              copier.copyEntries(
+                  image.firstIndex(),
+                  image.snapshot().index(),
+                  () -> writeHead(prefix, createExtent(image), image.remoteIndex().startOffset())));
     }
 
-    private void copyEntries(ReplicaImage image, long index) {
-      if (!log.isLeader()) {
-        onEnded.accept(false);
-      } else if (index <= image.snapshot().index()) {
-        log.readEntries(index, entries -> writeEntries(image, entries));
-      } else {
-        writeHead(
-            prefix,
-            new BackupObject.LogExtent(
-                image.firstIndex(),
-                startOffset,
-                image.findFirstReadableOffset(startOffset),
-                image.snapshot().index(),
-                image.endOffset(),
-                image.epochHistory(),
-                partCount),
-            image.remoteIndex().startOffset());
-      }
-    }
-
-    private void writeEntries(ReplicaImage image, @Nullable ByteBuffer entries) {
-      if (entries == null) {
-        onEnded.accept(false);
-        return;
-      }
-      Entry entry = new Entry().wrap(entries, entries.position());
-      if (partCount == 0) {
-        startOffset = entry.getBaseOffset();
-      }
-      int length = entry.getLength();
-      while (length < entries.remaining() && entry.getIndex() < image.snapshot().index()) {
-        length += entry.wrap(entries, entries.position() + length).getLength();
-      }
-      byte[] bytes = new byte[length];
-      entries.get(entries.position(), bytes);
-      long nextIndex = entry.getIndex() + 1;
-      writeObject(
-          prefix + BackupKeys.formatEntriesName(partCount++),
-          new BackupObject.Part(bytes),
-          () -> copyEntries(image, nextIndex));
+    private BackupObject.LogExtent createExtent(ReplicaImage image) {
+      long startOffset = copier.getPartCount() == 0 ? image.endOffset() : copier.getStartOffset();
+      return new BackupObject.LogExtent(
+          image.firstIndex(),
+          startOffset,
+          image.findFirstReadableOffset(startOffset),
+          image.snapshot().index(),
+          image.endOffset(),
+          image.epochHistory(),
+          copier.getPartCount());
     }
 
     void writeHead(String backupPrefix, BackupObject.LogExtent extent, long newRemoteStartOffset) {
       String key = backupPrefix + BackupKeys.formatHeadName(timeMillis);
-      writeObject(
+      copier.writeObject(
           key,
           new BackupObject.ShardHead(
               timeMillis, stream.withShards(List.of()), stream.getShardCount(), extent),
           () -> {
-            lastExtent = extent;
-            lastPrefix = backupPrefix;
-            remoteStartOffset = newRemoteStartOffset;
-            deleteEarlierBackups(key);
+            Backup written =
+                new Backup(
+                    backupPrefix,
+                    extent,
+                    newRemoteStartOffset,
+                    timeMillis,
+                    loop.getMonotonicNanos());
+            latestBackup = written;
+            String reservedPrefix = reservedBackup == null ? backupPrefix : reservedBackup.prefix();
+            client.listAllKeys(
+                BackupKeys.formatShardPrefix(directory),
+                keys -> deleteEarlierBackups(written, key, reservedPrefix, keys),
+                onFailure);
           });
     }
 
-    private void deleteEarlierBackups(String headKey) {
+    private void deleteEarlierBackups(
+        Backup written, String headKey, String reservedPrefix, List<String> keys) {
+      NavigableSet<String> keptPrefixes = new TreeSet<>(List.of(reservedPrefix));
+      keys.stream()
+          .filter(BackupKeys::isCutKey)
+          .map(BackupKeys::getParentPrefix)
+          .forEach(keptPrefixes::add);
+      if (keptPrefixes.lower(written.prefix()) == null) {
+        remoteStartOffset = Math.max(remoteStartOffset, written.remoteStartOffset());
+      }
       Predicate<String> isObsolete =
           key ->
-              key.compareTo(lastPrefix) < 0
-                  || (key.startsWith(lastPrefix + BackupKeys.HEAD_NAME)
-                      && key.compareTo(headKey) < 0);
+              BackupKeys.isHeadKey(key)
+                  ? key.compareTo(headKey) < 0
+                  : key.compareTo(written.prefix()) < 0
+                      && !keptPrefixes.contains(BackupKeys.getParentPrefix(key));
       client.deleteSelectedObjects(
           BackupKeys.formatShardPrefix(directory),
           isObsolete,
           () -> onEnded.accept(true),
-          onFailure);
-    }
-
-    private void writeObject(String key, BackupObject object, Runnable onVerified) {
-      client.compute(
-          object::encode,
-          bytes -> client.putVerifiedObject(key, List.of(bytes), onVerified, onFailure),
           onFailure);
     }
   }

@@ -123,14 +123,36 @@ public final class DeletedStreamCollector {
                   < 0) {
             Runnable deleteMarkers =
                 () -> client.deleteObjects(markerKeys, onDone, this::onFailure);
-            deleteDirectory(
-                BackupKeys.SHARDS_PREFIX + directoryName,
-                () ->
-                    deleteDirectory(ShardDirectory.STREAMS_PREFIX + directoryName, deleteMarkers));
+            Runnable deleteRanges =
+                () -> deleteDirectory(ShardDirectory.STREAMS_PREFIX + directoryName, deleteMarkers);
+            String backupsPrefix = BackupKeys.SHARDS_PREFIX + directoryName;
+            runUnlessInCut(
+                backupsPrefix, () -> deleteDirectory(backupsPrefix, deleteRanges), onDone);
           } else {
             onDone.run();
           }
         },
+        this::onFailure);
+  }
+
+  /**
+   * A cut that precedes the deletion needs the stream until a later cut replaces it. That includes
+   * one whose own object is still being written.
+   */
+  private void runUnlessInCut(String backupsPrefix, Runnable action, Runnable onSkipped) {
+    client.listAllKeys(
+        BackupKeys.CUTS_PREFIX,
+        cutKeys ->
+            client.listAllKeys(
+                backupsPrefix,
+                keys -> {
+                  String oldestName =
+                      cutKeys.isEmpty() ? "" : BackupKeys.getCutName(cutKeys.getFirst());
+                  boolean isInCut =
+                      keys.stream().anyMatch(key -> BackupKeys.isCutHeadKeySince(key, oldestName));
+                  (isInCut ? onSkipped : action).run();
+                },
+                this::onFailure),
         this::onFailure);
   }
 

@@ -140,7 +140,9 @@ public final class ShardCollector {
                       name.endOffset() > index.startOffset()
                           && log.hasEntry(name.lastIndex(), name.lastEpoch())
                           && !walk.listedKeys.contains(directory.getPrefix() + name.format()));
-          client.deleteObjects(walk.hasSkippedManifest ? List.of() : orphanKeys, onDone, onFailure);
+          // A cut from before a loss or a restore may list them.
+          boolean keepsOrphans = walk.hasSkippedManifest || backupStartOffset.getAsLong() < 0;
+          client.deleteObjects(keepsOrphans ? List.of() : orphanKeys, onDone, onFailure);
         },
         onFailure);
   }

@@ -34,8 +34,8 @@ final class KeyExtractor {
   private static final int READ_BYTES = 1 << 20;
   private static final int MAX_IN_PLACE_RECORD_COUNT = 4096;
   private static final int RECORDS_PER_WORK_UNIT = 8;
-  private static final int CACHE_LINE_BYTES = 64;
-  private static final int MAX_PREFETCHED_RECORD_BYTES = 1024;
+  private static final int PREFETCH_BEFORE_BYTES = 16;
+  private static final int PREFETCH_AFTER_BYTES = 48;
 
   private final EventLoop loop;
   private final KeyIndexFiles files;
@@ -44,7 +44,7 @@ final class KeyExtractor {
   private final RecordReader threadReader;
   private final RecordBatch batch = new RecordBatch();
 
-  @SuppressWarnings("UnusedVariable") // Keeps the loads of prefetchEntry.
+  @SuppressWarnings("UnusedVariable") // Keeps the loads of prefetchKeys.
   private int prefetchSum;
 
   KeyExtractor(
@@ -68,7 +68,7 @@ final class KeyExtractor {
           if (!isCheap(entry)) {
             return false;
           }
-          prefetchEntry(entry);
+          prefetchKeys(entry);
           addEntry(blocks, entry, loopReader);
           budget.charge(1 + entry.getRecordCount() / RECORDS_PER_WORK_UNIT);
           return !budget.isExhausted();
@@ -123,19 +123,21 @@ final class KeyExtractor {
     blocks.getLast().addEntry(entry, reader);
   }
 
-  /** These loads overlap, whereas the position of each record depends on the one before. */
-  private void prefetchEntry(Entry entry) {
-    if (entry.getLength() <= (long) MAX_PREFETCHED_RECORD_BYTES * entry.getRecordCount()) {
-      ByteBuffer buffer = entry.getBuffer();
-      int endPosition = entry.getPosition() + entry.getLength();
-      int sum = 0;
-      for (int position = entry.getPosition();
-          position < endPosition;
-          position += CACHE_LINE_BYTES) {
-        sum += buffer.get(position);
-      }
-      prefetchSum = sum;
+  /**
+   * Loads the keys from where they are if all records have the same size. These loads overlap,
+   * whereas the position of each record depends on the one before.
+   */
+  private void prefetchKeys(Entry entry) {
+    ByteBuffer batches = entry.sliceRecords();
+    int recordCount = entry.getRecordCount();
+    long recordBytes = (long) batches.limit() - RecordBatch.HEADER_BYTES;
+    int sum = 0;
+    for (int index = 0; index < recordCount && recordBytes > 0; index++) {
+      int start = RecordBatch.HEADER_BYTES + (int) (recordBytes * index / recordCount);
+      sum += batches.get(start - PREFETCH_BEFORE_BYTES);
+      sum += batches.get(Math.min(start + PREFETCH_AFTER_BYTES, batches.limit() - 1));
     }
+    prefetchSum = sum;
   }
 
   private boolean isCheap(Entry entry) {

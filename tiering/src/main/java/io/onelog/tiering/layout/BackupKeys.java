@@ -15,16 +15,23 @@ import org.jspecify.annotations.Nullable;
  * backups/ID-UUID/SHARD-GENERATION/OWNER-EPOCH-SEQUENCE/snapshot   a snapshot of the shard
  * backups/ID-UUID/SHARD-GENERATION/OWNER-EPOCH-SEQUENCE/entries-N  entries that no range holds
  * backups/ID-UUID/SHARD-GENERATION/OWNER-EPOCH-SEQUENCE/head-TIME  written last
+ * backups/ID-UUID/SHARD-GENERATION/OWNER-EPOCH-SEQUENCE/cut-NAME-SEQUENCE-entries-N
+ *                                                                  entries from the snapshot to a cut
+ * backups/ID-UUID/SHARD-GENERATION/OWNER-EPOCH-SEQUENCE/cut-NAME-SEQUENCE-head
+ * cuts/NAME                                                        the controller's part, written last
  * </pre>
  *
- * <p>OWNER is the generation of the cluster's key under {@link StoreKeys#OWNERS_PREFIX}.
+ * <p>NAME has the form of a key under {@code controller/}. OWNER is the generation of the cluster's
+ * key under {@link StoreKeys#OWNERS_PREFIX}.
  */
 public final class BackupKeys {
   public static final String CONTROLLER_PREFIX = "controller/";
+  public static final String CUTS_PREFIX = "cuts/";
   public static final String SHARDS_PREFIX = "backups/";
   public static final String SNAPSHOT_NAME = "snapshot";
   public static final String HEAD_NAME = "head";
 
+  private static final String CUT_NAME_PREFIX = "cut-";
   private static final Pattern SHARD_KEY =
       Pattern.compile(
           SHARDS_PREFIX
@@ -33,12 +40,11 @@ public final class BackupKeys {
   private BackupKeys() {}
 
   /** An accepted loss reuses versions, and raises {@code skipCount}. */
-  public static String formatControllerKey(
+  public static String formatSnapshotName(
       int ownerGeneration, int skipCount, long version, long timeMillis, int nodeId) {
     return String.format(
         Locale.ROOT,
-        "%s%010d-%010d-%019d-%019d-%d",
-        CONTROLLER_PREFIX,
+        "%010d-%010d-%019d-%019d-%d",
         ownerGeneration,
         skipCount,
         version,
@@ -62,6 +68,44 @@ public final class BackupKeys {
         sequence);
   }
 
+  /**
+   * Returns the prefix of one write of a cut's objects, which extend the backup {@code
+   * backupPrefix}.
+   */
+  public static String formatCutPrefix(String backupPrefix, String cutName, long sequence) {
+    return String.format(
+        Locale.ROOT, "%s%s%s-%019d-", backupPrefix, CUT_NAME_PREFIX, cutName, sequence);
+  }
+
+  /** {@code cutKey} begins with {@link #CUTS_PREFIX}. */
+  public static String getCutName(String cutKey) {
+    return cutKey.substring(CUTS_PREFIX.length());
+  }
+
+  /** Returns whether {@code key}, of a shard, belongs to any cut. */
+  public static boolean isCutKey(String key) {
+    return key.contains("/" + CUT_NAME_PREFIX);
+  }
+
+  public static boolean isCutHeadKey(String key, String cutName) {
+    return key.contains("/" + CUT_NAME_PREFIX + cutName + "-") && key.endsWith(HEAD_NAME);
+  }
+
+  /**
+   * Returns whether {@code key}, of a shard, is a head of the cut {@code cutName} or a later one.
+   */
+  public static boolean isCutHeadKeySince(String key, String cutName) {
+    int index = key.indexOf("/" + CUT_NAME_PREFIX);
+    return index >= 0
+        && key.endsWith(HEAD_NAME)
+        && key.substring(index + 1 + CUT_NAME_PREFIX.length()).compareTo(cutName) > 0;
+  }
+
+  /** Returns the result of {@link #formatCutPrefix} for the head {@code headKey} of a cut. */
+  public static String getCutPrefix(String headKey) {
+    return headKey.substring(0, headKey.length() - HEAD_NAME.length());
+  }
+
   public static String formatEntriesName(int partIndex) {
     return "entries-" + partIndex;
   }
@@ -71,7 +115,9 @@ public final class BackupKeys {
   }
 
   public static boolean isBackupKey(String key) {
-    return key.startsWith(SHARDS_PREFIX) || key.startsWith(CONTROLLER_PREFIX);
+    return key.startsWith(SHARDS_PREFIX)
+        || key.startsWith(CONTROLLER_PREFIX)
+        || key.startsWith(CUTS_PREFIX);
   }
 
   public static boolean isHeadKey(String key) {

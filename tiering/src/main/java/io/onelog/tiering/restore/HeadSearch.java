@@ -2,8 +2,10 @@ package io.onelog.tiering.restore;
 
 import io.onelog.tiering.access.StoreClient;
 import io.onelog.tiering.backup.BackupObject;
+import io.onelog.tiering.layout.BackupKeys;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
@@ -15,8 +17,39 @@ import org.jspecify.annotations.Nullable;
  * verification, but may stay the latest key. Its writer has then kept the backup before it.
  */
 final class HeadSearch {
-  /** A head and its key. */
-  record Result(String key, BackupObject.ShardHead head) {}
+  /**
+   * A head and its key. {@code cut} is null unless the key is that of a cut, which extends {@code
+   * head}.
+   */
+  record Result(String key, BackupObject.ShardHead head, BackupObject.@Nullable CutHead cut) {
+    static Result decode(String key, byte[] bytes) throws IOException {
+      if (!BackupKeys.isCutKey(key)) {
+        return new Result(key, BackupObject.decode(BackupObject.ShardHead.class, key, bytes), null);
+      }
+      BackupObject.CutHead cut = BackupObject.decode(BackupObject.CutHead.class, key, bytes);
+      return new Result(key, cut.base(), cut);
+    }
+
+    long getLastIndex() {
+      return cut == null ? head.log().snapshotIndex() : cut.lastIndex();
+    }
+
+    long getEndOffset() {
+      return cut == null ? head.log().endOffset() : cut.endOffset();
+    }
+
+    /** Returns the keys of the entries, in their order. */
+    List<String> listPartKeys() {
+      List<String> keys = new ArrayList<>();
+      for (int index = 0; index < head.log().partCount(); index++) {
+        keys.add(BackupKeys.getParentPrefix(key) + BackupKeys.formatEntriesName(index));
+      }
+      for (int index = 0; cut != null && index < cut.partCount(); index++) {
+        keys.add(BackupKeys.getCutPrefix(key) + BackupKeys.formatEntriesName(index));
+      }
+      return keys;
+    }
+  }
 
   private final StoreClient client;
   private final Deque<String> remainingKeys;
@@ -49,11 +82,7 @@ final class HeadSearch {
         bytes -> bytes,
         bytes -> {
           if (BackupObject.isIntact(bytes)) {
-            client.compute(
-                () ->
-                    new Result(key, BackupObject.decode(BackupObject.ShardHead.class, key, bytes)),
-                onSuccess,
-                onFailure);
+            client.compute(() -> Result.decode(key, bytes), onSuccess, onFailure);
           } else {
             confirmDamage(key, bytes);
           }

@@ -20,15 +20,18 @@ import io.onelog.tiering.layout.StoreKeys;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Turns the latest backups of one loop's restored shards into logs. The snapshot is written first,
- * so a log is complete once it reaches its snapshot. Any other is loaded again from its beginning.
+ * Turns the backups of one loop's restored shards into logs. The snapshot is written first, so a
+ * log is complete once it reaches its cut, or without one its snapshot. Any other is loaded again
+ * from its beginning.
  */
 public final class LogLoader implements BackupLoader {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogLoader.class);
@@ -63,7 +66,7 @@ public final class LogLoader implements BackupLoader {
     private final ShardLog log;
     private final BooleanSupplier isNeeded;
     private final Consumer<Boolean> onEnded;
-    private String prefix = "";
+    private String cutName = "";
 
     Load(ShardLog log, BooleanSupplier isNeeded, Consumer<Boolean> onEnded) {
       this.log = log;
@@ -80,28 +83,52 @@ public final class LogLoader implements BackupLoader {
     }
 
     void start(ShardDirectory directory) {
-      if (log.getSnapshotIndex() > 0 && log.getLastIndex() >= log.getSnapshotIndex()) {
+      ClusterMetadata metadata = view.getMetadata();
+      RestorePoint point = metadata.findRestorePoint(log.getShardId().streamId());
+      cutName = point == null ? "" : point.cutName();
+      if (cutName.isEmpty() && hasReachedIndex(log.getSnapshotIndex())) {
         finishOnceDurable();
       } else {
-        client.listAllKeys(
-            BackupKeys.formatShardPrefix(directory), this::readLatestHead, this::fail);
+        client.listAllKeys(BackupKeys.formatShardPrefix(directory), this::readHead, this::fail);
       }
     }
 
-    private void readLatestHead(List<String> keys) {
+    private boolean hasReachedIndex(long index) {
+      return log.getSnapshotIndex() > 0 && log.getLastIndex() >= index;
+    }
+
+    private void readHead(List<String> keys) {
+      List<String> headKeys =
+          keys.stream()
+              .filter(
+                  key ->
+                      cutName.isEmpty()
+                          ? BackupKeys.isHeadKey(key)
+                          : BackupKeys.isCutHeadKey(key, cutName))
+              .toList();
       new HeadSearch(
-              client,
-              keys.stream().filter(BackupKeys::isHeadKey).toList(),
-              result -> {
-                if (result == null) {
-                  confirmAbsence();
-                } else {
-                  prefix = BackupKeys.getParentPrefix(result.key());
-                  loadSnapshot(result.head().log());
-                }
-              },
-              this::fail)
+              client, headKeys, result -> continueWith(() -> onHeadRead(keys, result)), this::fail)
           .start();
+    }
+
+    private void onHeadRead(List<String> keys, HeadSearch.@Nullable Result result) {
+      RestorePoint point = view.getMetadata().getRestorePoint();
+      if (result != null
+          && hasReachedIndex(cutName.isEmpty() ? log.getSnapshotIndex() : result.getLastIndex())) {
+        finishOnceDurable();
+      } else if (result != null) {
+        loadSnapshot(result);
+      } else if (cutName.isEmpty()) {
+        confirmAbsence();
+      } else if (point != null && point.fenceGeneration() == 0) {
+        // The source of a rehearsal keeps running, and replaces its cuts.
+        LOGGER.warn(
+            "cutName={} is gone, so shardId={} loads its latest backup", cutName, log.getShardId());
+        cutName = "";
+        readHead(keys);
+      } else {
+        fail(new IOException("the store lacks the head of cutName=" + cutName));
+      }
     }
 
     /** Another store, or the empty mount point of a directory, would lack every backup. */
@@ -133,13 +160,13 @@ public final class LogLoader implements BackupLoader {
           this::fail);
     }
 
-    private void loadSnapshot(BackupObject.LogExtent extent) {
-      readObject(
-          BackupObject.Part.class,
-          prefix + BackupKeys.SNAPSHOT_NAME,
+    private void loadSnapshot(HeadSearch.Result source) {
+      BackupObject.LogExtent extent = source.head().log();
+      readPart(
+          BackupKeys.getParentPrefix(source.key()) + BackupKeys.SNAPSHOT_NAME,
           part ->
               log.writeSnapshot(
-                  new Snapshot(extent.snapshotIndex(), part.bytes()),
+                  new Snapshot(extent.snapshotIndex(), part),
                   isWritten ->
                       continueWith(
                           () -> {
@@ -147,22 +174,22 @@ public final class LogLoader implements BackupLoader {
                               log.reset(
                                   extent.firstIndex(), extent.startOffset(), extent.epochHistory());
                               syncLogs.run();
-                              loadEntries(extent, 0);
+                              loadEntries(source, source.listPartKeys().iterator());
                             } else {
                               failWrite();
                             }
                           })));
     }
 
-    private void loadEntries(BackupObject.LogExtent extent, int partIndex) {
-      if (partIndex == extent.partCount()) {
+    private void loadEntries(HeadSearch.Result source, Iterator<String> partKeys) {
+      if (!partKeys.hasNext()) {
         checkInvariant(
-            log.getLastIndex() == extent.snapshotIndex()
-                && log.getEndOffset() == extent.endOffset(),
+            log.getLastIndex() == source.getLastIndex()
+                && log.getEndOffset() == source.getEndOffset(),
             "lastIndex=%d and endOffset=%d do not match %s",
             log.getLastIndex(),
             log.getEndOffset(),
-            extent);
+            source);
         finishOnceDurable();
         return;
       }
@@ -170,7 +197,7 @@ public final class LogLoader implements BackupLoader {
           new WriteCallback() {
             @Override
             public void onAppended(ByteBuffer entries) {
-              loop.execute(() -> continueWith(() -> loadEntries(extent, partIndex + 1)));
+              loop.execute(() -> continueWith(() -> loadEntries(source, partKeys)));
             }
 
             @Override
@@ -178,10 +205,7 @@ public final class LogLoader implements BackupLoader {
               failWrite();
             }
           };
-      readObject(
-          BackupObject.Part.class,
-          prefix + BackupKeys.formatEntriesName(partIndex),
-          part -> log.appendBulk(ByteBuffer.wrap(part.bytes()), callback));
+      readPart(partKeys.next(), part -> log.appendBulk(ByteBuffer.wrap(part), callback));
     }
 
     private void finishOnceDurable() {
@@ -195,11 +219,10 @@ public final class LogLoader implements BackupLoader {
       onEnded.accept(true);
     }
 
-    private <T extends BackupObject> void readObject(
-        Class<T> type, String key, Consumer<T> callback) {
+    private void readPart(String key, Consumer<byte[]> callback) {
       client.readObject(
           key,
-          bytes -> BackupObject.decode(type, key, bytes),
+          bytes -> BackupObject.decodePart(key, bytes),
           object -> continueWith(() -> callback.accept(object)),
           this::fail);
     }

@@ -23,11 +23,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
-/**
- * Reads the controller's latest backup and the heads of all shards, and plans a restore. It blocks.
- */
+/** Reads a backup of the controller and the heads of all shards, and plans a restore. It blocks. */
 public final class RestorePlanner {
   /** A running cluster deletes a backup when it has written the next, and a read may be corrupt. */
   private static final int MAX_ATTEMPT_COUNT = 8;
@@ -38,9 +37,32 @@ public final class RestorePlanner {
    * What the cluster will be restored to.
    *
    * @param shardsWithoutBackup the shards that start empty, as {@code STREAM/INDEX}
+   * @param latestTimeMillis the time that {@link Selection#LATEST} would restore
    */
   public record Report(
-      BackupObject.RestorePlan plan, int shardCount, List<String> shardsWithoutBackup) {}
+      BackupObject.RestorePlan plan,
+      int shardCount,
+      List<String> shardsWithoutBackup,
+      long latestTimeMillis) {}
+
+  /** Which backups are restored. */
+  public enum Selection {
+    /** The state of one instant. It does not advance while any shard is unavailable. */
+    CUT,
+    /**
+     * The latest backup of each shard and of the controller. One may depend on what another lacks.
+     */
+    LATEST
+  }
+
+  /** {@code latestTimeMillis} is that of the controller's latest backup, in a cut or not. */
+  private record ControllerPart(
+      BackupObject.ControllerSnapshot snapshot, String cutName, long latestTimeMillis) {}
+
+  @FunctionalInterface
+  private interface Decoder<T> {
+    T decode(String key, byte[] bytes) throws IOException;
+  }
 
   @FunctionalInterface
   private interface Download<T> {
@@ -55,70 +77,120 @@ public final class RestorePlanner {
 
   /**
    * Unless {@code isRehearsal}, it first fences the owner of the store, provided there is a backup.
+   * A store without a cut gives the latest backups.
    */
-  public Report planRestore(boolean isRehearsal, long nowMillis) throws IOException {
-    BackupObject.ControllerSnapshot controller = retry(this::readControllerSnapshot);
+  public Report planRestore(boolean isRehearsal, Selection selection, long nowMillis)
+      throws IOException {
+    retry(() -> readControllerPart(selection));
     int generation = retry(isRehearsal ? this::readLastGeneration : this::fenceOwner);
-    if (!isRehearsal) {
-      controller = retry(this::readControllerSnapshot);
-    }
+    return retry(
+        () -> createReport(readControllerPart(selection), generation, isRehearsal, nowMillis));
+  }
+
+  private Report createReport(
+      ControllerPart part, int generation, boolean isRehearsal, long nowMillis) throws IOException {
+    BackupObject.ControllerSnapshot controller = part.snapshot();
+    boolean isCut = !part.cutName().isEmpty();
     ControllerStateMachine state = new ControllerStateMachine();
     state.restoreSnapshot(controller.snapshot());
     ClusterMetadata metadata = state.getMetadata();
     Map<ShardId, Long> logStartOffsets = new TreeMap<>();
     List<String> shardsWithoutBackup = new ArrayList<>();
     long timeMillis = controller.timeMillis();
+    long latestTimeMillis = part.latestTimeMillis();
     long greatestOffset = ControllerBackup.findGreatestOffset(controller.snapshot());
     int lastEpoch = 0;
     List<StreamInfo> streams = new ArrayList<>();
     for (StreamInfo stream :
-        metadata.getStreams().stream().filter(StreamInfo::isBackedUp).toList()) {
+        metadata.getStreams().stream()
+            .filter(isCut ? StreamInfo::isInCuts : StreamInfo::isBackedUp)
+            .toList()) {
       Map<Integer, BackupObject.ShardHead> heads = new TreeMap<>();
       for (int index = 0; index < stream.getShardCount(); index++) {
         ShardId shardId = new ShardId(stream.id(), index);
-        BackupObject.ShardHead head =
-            retry(() -> readLatestHead(requireNonNull(ShardDirectory.find(metadata, shardId))))
-                .orElse(null);
-        if (head == null) {
+        ShardDirectory directory = requireNonNull(ShardDirectory.find(metadata, shardId));
+        HeadSearch.Result latest =
+            retry(() -> readLatestHead(directory, BackupKeys::isHeadKey)).orElse(null);
+        HeadSearch.Result restored = isCut ? readCutHead(directory, part.cutName()) : latest;
+        if (restored == null) {
           shardsWithoutBackup.add(stream.name() + "/" + index);
-        } else {
-          heads.put(index, head);
-          timeMillis = Math.min(timeMillis, head.timeMillis());
-          greatestOffset = Math.max(greatestOffset, head.log().endOffset());
-          lastEpoch = Math.max(lastEpoch, head.log().getLastEpoch());
-          // An offset below the base stands for it, or for a group that waits for a parent shard.
-          long startOffset = head.log().firstReadableOffset();
-          logStartOffsets.put(
-              shardId, startOffset > metadata.getBaseOffset(shardId) ? startOffset : 0);
+          continue;
         }
+        heads.put(index, restored.head());
+        if (restored.cut() == null || restored.cut().isLocal()) {
+          timeMillis = Math.min(timeMillis, restored.head().timeMillis());
+        }
+        // The source has used the offsets and epochs of both.
+        for (HeadSearch.Result head :
+            latest == null ? List.of(restored) : List.of(restored, latest)) {
+          greatestOffset = Math.max(greatestOffset, head.getEndOffset());
+          lastEpoch = Math.max(lastEpoch, head.head().log().getLastEpoch());
+        }
+        latestTimeMillis =
+            Math.min(latestTimeMillis, (latest == null ? restored : latest).head().timeMillis());
+        // An offset below the base stands for it, or for a group that waits for a parent shard.
+        long startOffset = restored.head().log().firstReadableOffset();
+        logStartOffsets.put(
+            shardId, startOffset > metadata.getBaseOffset(shardId) ? startOffset : 0);
       }
       streams.add(UnsavedHandoffs.markAsPending(stream, heads::get));
     }
+
     RestorePoint point =
         new RestorePoint(
             metadata.getClusterId(),
             timeMillis,
             isRehearsal ? 0 : generation,
-            OffsetGap.computeUnusedOffset(greatestOffset, nowMillis - timeMillis));
+            OffsetGap.computeUnusedOffset(greatestOffset, nowMillis - timeMillis),
+            part.cutName());
     // Each later owner may have backed up shards, with its own epochs, but not its controller.
     int skipCount = Math.max(1, generation - controller.ownerGeneration());
     return new Report(
         new BackupObject.RestorePlan(
             ControllerBackup.prepareSnapshot(
-                controller.snapshot(), streams, logStartOffsets, lastEpoch),
+                controller.snapshot(), streams, logStartOffsets, lastEpoch, isCut),
             skipCount,
             point),
         logStartOffsets.size() + shardsWithoutBackup.size(),
-        shardsWithoutBackup);
+        shardsWithoutBackup,
+        latestTimeMillis);
   }
 
-  private BackupObject.ControllerSnapshot readControllerSnapshot() throws IOException {
-    return readLatestObject(
-            BackupObject.ControllerSnapshot.class, listKeys(BackupKeys.CONTROLLER_PREFIX))
+  private ControllerPart readControllerPart(Selection selection) throws IOException {
+    Decoder<ControllerPart> decoder =
+        (key, bytes) -> {
+          BackupObject.ControllerSnapshot snapshot =
+              BackupObject.decode(BackupObject.ControllerSnapshot.class, key, bytes);
+          return new ControllerPart(
+              snapshot,
+              key.startsWith(BackupKeys.CUTS_PREFIX) ? BackupKeys.getCutName(key) : "",
+              snapshot.timeMillis());
+        };
+    Optional<ControllerPart> latest =
+        retry(() -> readLatestObject(listKeys(BackupKeys.CONTROLLER_PREFIX), decoder));
+    Optional<ControllerPart> cut =
+        selection == Selection.CUT
+            ? retry(() -> readLatestObject(listKeys(BackupKeys.CUTS_PREFIX), decoder))
+            : Optional.empty();
+    return cut.map(
+            part ->
+                new ControllerPart(
+                    part.snapshot(), part.cutName(), latest.orElse(part).latestTimeMillis()))
+        .or(() -> latest)
         .orElseThrow(
             () ->
                 new IOException(
                     "the object store has no backup under " + BackupKeys.CONTROLLER_PREFIX));
+  }
+
+  private HeadSearch.Result readCutHead(ShardDirectory directory, String cutName)
+      throws IOException {
+    return retry(() -> readLatestHead(directory, key -> BackupKeys.isCutHeadKey(key, cutName)))
+        .orElseThrow(
+            () ->
+                new IOException(
+                    "%s lacks its part of cutName=%s; --latest restores the latest backups instead"
+                        .formatted(BackupKeys.formatShardPrefix(directory), cutName)));
   }
 
   private int readLastGeneration() throws IOException {
@@ -150,22 +222,20 @@ public final class RestorePlanner {
     return owner.equals(StoreKeys.FENCE_OWNER);
   }
 
-  private Optional<BackupObject.ShardHead> readLatestHead(ShardDirectory directory)
-      throws IOException {
+  private Optional<HeadSearch.Result> readLatestHead(
+      ShardDirectory directory, Predicate<String> isHeadKey) throws IOException {
     return readLatestObject(
-        BackupObject.ShardHead.class,
-        listKeys(BackupKeys.formatShardPrefix(directory)).stream()
-            .filter(BackupKeys::isHeadKey)
-            .toList());
+        listKeys(BackupKeys.formatShardPrefix(directory)).stream().filter(isHeadKey).toList(),
+        HeadSearch.Result::decode);
   }
 
   /** Passes over objects that are stored corrupt, as {@link HeadSearch} does. */
-  private <T extends BackupObject> Optional<T> readLatestObject(Class<T> type, List<String> keys)
+  private <T> Optional<T> readLatestObject(List<String> keys, Decoder<T> decoder)
       throws IOException {
     for (String key : keys.reversed()) {
       byte[] bytes = readObject(key);
       if (BackupObject.isIntact(bytes) || !Arrays.equals(bytes, readObject(key))) {
-        return Optional.of(BackupObject.decode(type, key, bytes));
+        return Optional.of(decoder.decode(key, bytes));
       }
     }
     return Optional.empty();

@@ -5,7 +5,7 @@ import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.OffsetGap;
-import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.StreamKind;
 import io.onelog.tiering.access.StoreClient;
 import io.onelog.tiering.backup.BackupObject;
 import io.onelog.tiering.layout.BackupKeys;
@@ -136,7 +136,7 @@ public final class StreamRestorer {
         ShardDirectory directory =
             BackupKeys.isHeadKey(key) ? BackupKeys.parseDirectory(key) : null;
         if (directory != null
-            && directory.shardId().streamId() != StreamInfo.SESSION_STREAM_ID
+            && !StreamKind.fromStreamId(directory.shardId().streamId()).isInternal()
             && metadata.getMetadata().getStreamByUuid(directory.streamUuid()) == null) {
           headKeys.computeIfAbsent(directory, _ -> new ArrayList<>()).add(key);
         }

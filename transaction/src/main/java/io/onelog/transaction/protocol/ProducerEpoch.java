@@ -26,6 +26,11 @@ public record ProducerEpoch(long producerId, int epoch) {
     return new ProducerEpoch(producerId, Math.min(epoch + 1, FINAL_EPOCH));
   }
 
+  /** Returns the epoch of a marker that fences every incarnation with this producer id. */
+  public ProducerEpoch toFinalEpoch() {
+    return new ProducerEpoch(producerId, FINAL_EPOCH);
+  }
+
   /** Returns the next incarnation that a client may get. */
   public ProducerEpoch createSuccessor(long spareProducerId) {
     return isExhausted() ? new ProducerEpoch(spareProducerId, 0) : raiseEpoch();

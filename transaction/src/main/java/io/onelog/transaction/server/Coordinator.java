@@ -1,5 +1,6 @@
 package io.onelog.transaction.server;
 
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.loop.Cancellable;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
@@ -55,6 +56,19 @@ final class Coordinator {
 
   void start() {
     completer.recoverTransactions();
+    for (TransactionalId id : table.listActiveIds()) {
+      TransactionalId fenced = fenceIfRolledBack(id);
+      if (!fenced.equals(id)) {
+        storeId(id, fenced);
+      }
+    }
+  }
+
+  private TransactionalId fenceIfRolledBack(TransactionalId id) {
+    // A leader of an earlier version records no initialization.
+    return context.environment().getVersionGate().isActive(ClusterVersion.V4)
+        ? completer.createTransitions().fenceIfRolledBack(id)
+        : id;
   }
 
   void close() {
@@ -182,7 +196,7 @@ final class Coordinator {
               replica.isWritable() ? Status.UNKNOWN_PRODUCER : Status.UNAVAILABLE));
       return;
     }
-    Outcome outcome = transition.apply(completer.createTransitions(), id);
+    Outcome outcome = transition.apply(completer.createTransitions(), fenceIfRolledBack(id));
     TransactionalId changed = outcome.id();
     if (!changed.equals(id)) {
       if (changed.transaction().groupIds().size() > MAX_GROUP_COUNT
@@ -263,6 +277,16 @@ final class Coordinator {
     return true;
   }
 
+  /**
+   * Clocks that disagree widen the bounds of time without limit, and readers wait meanwhile. An
+   * early abort loses nothing, so that uncertainty counts for at most one more timeout.
+   */
+  private boolean hasTimedOut(TransactionalId id) {
+    long estimateMs = context.getLoop().getClock().getElapsedMillis();
+    long nowMs = Math.max(getEarliestElapsedMs(), estimateMs - id.timeoutMs());
+    return nowMs - id.transaction().startedAtMs() > id.timeoutMs();
+  }
+
   private void checkTimeouts() {
     log.requestPendingFlush();
     completer.expireOperations(context.getLoop().getMonotonicNanos());
@@ -270,8 +294,7 @@ final class Coordinator {
       return;
     }
     for (TransactionalId id : table.listActiveIds()) {
-      if (id.getState() == TransactionState.ONGOING
-          && getEarliestElapsedMs() - id.transaction().startedAtMs() > id.timeoutMs()) {
+      if (id.getState() == TransactionState.ONGOING && hasTimedOut(id)) {
         LOGGER.info(
             "Aborting the transaction of transactionalId={} after timeoutMs={}",
             id.name(),

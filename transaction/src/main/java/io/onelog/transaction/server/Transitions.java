@@ -3,6 +3,7 @@ package io.onelog.transaction.server;
 import static io.onelog.core.Invariants.checkInvariant;
 
 import io.onelog.core.ShardId;
+import io.onelog.metadata.ShardInfo;
 import io.onelog.transaction.protocol.CoordinatorOperation.AbortTransaction;
 import io.onelog.transaction.protocol.CoordinatorOperation.EndTransaction;
 import io.onelog.transaction.protocol.CoordinatorOperation.InitProducer;
@@ -35,7 +36,44 @@ record Transitions(int leaderEpoch, long nowMs) {
         ProducerEpoch.NONE,
         init.timeoutMs(),
         nowMs,
-        Transaction.NONE);
+        initializeTransaction(Transaction.NONE));
+  }
+
+  /**
+   * Fences the producer of an id that has not been initialized since the shard's last accepted loss
+   * or restore. The lost entries may have raised its epoch or begun its transaction, so the next
+   * incarnation needs another producer id. A decision that was not lost stands.
+   */
+  TransactionalId fenceIfRolledBack(TransactionalId id) {
+    if (id.transaction().number() >= getMinNumber() || id.producer().isFinal()) {
+      return id;
+    }
+    ProducerEpoch fenced = id.producer().toFinalEpoch();
+    return id.getState() == TransactionState.ONGOING
+        ? decideTransaction(id, false, fenced, ProducerEpoch.NONE, fenced)
+        : new TransactionalId(
+            id.name(),
+            fenced,
+            id.previous(),
+            id.marker(),
+            id.timeoutMs(),
+            id.updatedAtMs(),
+            id.transaction());
+  }
+
+  /** Returns the least transaction number since the last loss. */
+  private long getMinNumber() {
+    return (long) (leaderEpoch - leaderEpoch % ShardInfo.LOSS_EPOCH_STEP) << Integer.SIZE;
+  }
+
+  /** Its number records that the id has been initialized since the last loss. */
+  private Transaction initializeTransaction(Transaction last) {
+    return new Transaction(
+        TransactionState.EMPTY,
+        Math.max(last.number(), getMinNumber()),
+        last.startedAtMs(),
+        List.of(),
+        List.of());
   }
 
   Outcome initProducer(TransactionalId id, InitProducer init) {
@@ -68,7 +106,7 @@ record Transitions(int leaderEpoch, long nowMs) {
             id.marker(),
             init.timeoutMs(),
             nowMs,
-            id.transaction().withState(TransactionState.EMPTY)));
+            initializeTransaction(id.transaction())));
   }
 
   /** Without {@code mayAdd}, it only verifies that the transaction includes the participants. */
@@ -135,7 +173,9 @@ record Transitions(int leaderEpoch, long nowMs) {
     if (id.getState().isCommit()) {
       return new Outcome(end.isCommit() ? Status.OK : Status.INVALID_STATE, id);
     }
-    if (end.isCommit() || !end.raisesEpoch()) {
+    // Only a sender with an exhausted epoch brings a spare id. Any other was fenced by a loss.
+    boolean lacksSuccessor = id.producer().isFinal() && end.spareProducerId() < 0;
+    if (end.isCommit() || !end.raisesEpoch() || lacksSuccessor) {
       return new Outcome(Status.FENCED, id);
     }
     ProducerEpoch producer =

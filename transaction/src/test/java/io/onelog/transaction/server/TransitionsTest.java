@@ -3,6 +3,7 @@ package io.onelog.transaction.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
+import io.onelog.metadata.ShardInfo;
 import io.onelog.transaction.protocol.CoordinatorOperation.AbortTransaction;
 import io.onelog.transaction.protocol.CoordinatorOperation.EndTransaction;
 import io.onelog.transaction.protocol.CoordinatorOperation.InitProducer;
@@ -131,5 +132,51 @@ class TransitionsTest {
         .isEqualTo(Status.INVALID_STATE);
     assertThat(rules.abortTransaction(ongoing, new AbortTransaction(NAME, number)).id().getState())
         .isEqualTo(TransactionState.PREPARE_ABORT);
+  }
+
+  @Test
+  void shouldContinueUnderNewProducerIdAfterAcceptedLoss() {
+    Transitions afterLoss = new Transitions(3 + ShardInfo.LOSS_EPOCH_STEP, 2_000);
+    ProducerEpoch survivor = new ProducerEpoch(1, 5);
+    TransactionalId idle = createIdle(survivor);
+    assertThat(rules.fenceIfRolledBack(idle)).isEqualTo(idle);
+
+    TransactionalId fenced = afterLoss.fenceIfRolledBack(idle);
+    TransactionalId initialized =
+        afterLoss.initProducer(fenced, createInit(ProducerEpoch.NONE)).id();
+
+    assertThat(afterLoss.endTransaction(fenced, createEnd(survivor, true)).status())
+        .isEqualTo(Status.FENCED);
+    assertThat(initialized.producer()).isEqualTo(ROTATED);
+    for (TransactionalId id :
+        List.of(initialized, afterLoss.createId(createInit(ProducerEpoch.NONE)))) {
+      assertThat(new Transitions(4 + ShardInfo.LOSS_EPOCH_STEP, 3_000).fenceIfRolledBack(id))
+          .isEqualTo(id);
+    }
+  }
+
+  @Test
+  void shouldFenceRepeatedAbortWithoutSpareIdAfterAcceptedLoss() {
+    Transitions afterLoss = new Transitions(3 + ShardInfo.LOSS_EPOCH_STEP, 2_000);
+    ProducerEpoch producer = new ProducerEpoch(1, 5);
+    EndTransaction abort = new EndTransaction(NAME, producer, false, true, -1, 0);
+    TransactionalId aborted =
+        rules.endTransaction(beginTransaction(createIdle(producer)), abort).id();
+
+    assertThat(afterLoss.endTransaction(afterLoss.fenceIfRolledBack(aborted), abort).status())
+        .isEqualTo(Status.FENCED);
+  }
+
+  @Test
+  void shouldAbortOngoingAndKeepDecidedTransactionAfterAcceptedLoss() {
+    Transitions afterLoss = new Transitions(3 + ShardInfo.LOSS_EPOCH_STEP, 2_000);
+    TransactionalId ongoing = beginTransaction(createIdle(new ProducerEpoch(1, 5)));
+    TransactionalId decided =
+        rules.endTransaction(ongoing, createEnd(ongoing.producer(), true)).id();
+
+    assertThat(afterLoss.fenceIfRolledBack(ongoing).getState())
+        .isEqualTo(TransactionState.PREPARE_ABORT);
+    assertThat(afterLoss.fenceIfRolledBack(decided).transaction()).isEqualTo(decided.transaction());
+    assertThat(afterLoss.fenceIfRolledBack(decided).marker()).isEqualTo(decided.marker());
   }
 }

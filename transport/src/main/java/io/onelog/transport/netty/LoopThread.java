@@ -86,10 +86,14 @@ final class LoopThread extends FastThreadLocalThread {
   private void waitForWork() {
     waiter.prepareWait(loops.size());
     long wakeUpNanos = arrivingLoops.isEmpty() && !group.isClosed() ? Long.MAX_VALUE : 0;
+    boolean isPolling = false;
+    for (int index = 0; index < loops.size(); index++) {
+      isPolling |= loops.get(index).isPollingOnTimer();
+    }
     for (int index = 0; index < loops.size(); index++) {
       NativeEventLoop loop = loops.get(index);
       waiter.setDescriptor(index, loop.getWatchedDescriptor());
-      wakeUpNanos = Math.min(wakeUpNanos, loop.getWakeUpNanos());
+      wakeUpNanos = Math.min(wakeUpNanos, loop.getWakeUpNanos(isPolling));
     }
     waiter.waitForEvents(Math.max(0, wakeUpNanos - NativeEventLoop.readMonotonicNanos()));
   }

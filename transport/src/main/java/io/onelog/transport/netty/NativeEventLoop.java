@@ -151,11 +151,11 @@ public final class NativeEventLoop implements EventLoop {
   }
 
   /** Returns the time until which this loop has nothing to do, unless a socket becomes ready. */
-  long getWakeUpNanos() {
+  long getWakeUpNanos(boolean isThreadPolling) {
     if (!tasks.isEmpty() || hasBacklog()) {
       return 0;
     }
-    return Math.min(timers.getWakeUpNanos(), getNextPollNanos());
+    return Math.min(timers.getWakeUpNanos(isThreadPolling), getNextPollNanos());
   }
 
   /** Polls the sockets if that is due, and runs the due timers and the tasks. */
@@ -176,6 +176,10 @@ public final class NativeEventLoop implements EventLoop {
       tasks.addLocalTask(timerRunner);
     }
     finishCycle();
+  }
+
+  boolean isPollingOnTimer() {
+    return pacer.isPollingOnTimer();
   }
 
   boolean hasPendingEvents() {

@@ -67,10 +67,11 @@ final class PollPacer {
 
   private long computeIntervalNanos(long nanosPerEvent, int socketCount) {
     double socketGapNanos = (double) nanosPerEvent * socketCount;
-    long nanos =
-        maxIntervalNanos <= socketGapNanos / MIN_LONGEST_POLLS_PER_SOCKET_EVENT
-            ? maxIntervalNanos
-            : Math.min(maxIntervalNanos, MAX_DENSE_INTERVAL_NANOS);
+    long nanos = maxIntervalNanos;
+    while (nanos > MAX_DENSE_INTERVAL_NANOS
+        && nanos > socketGapNanos / MIN_LONGEST_POLLS_PER_SOCKET_EVENT) {
+      nanos = nanos / 2 >= 2 * MAX_DENSE_INTERVAL_NANOS ? nanos / 2 : MAX_DENSE_INTERVAL_NANOS;
+    }
     while (nanos > socketGapNanos / MIN_POLLS_PER_SOCKET_EVENT) {
       nanos /= 2;
     }

@@ -10,6 +10,10 @@ import org.jspecify.annotations.Nullable;
 final class TimerQueue {
   private static final long MIN_DELAY_WITH_SLACK_NANOS = Duration.ofMillis(50).toNanos();
   private static final long SLACK_NANOS = Duration.ofMillis(3).toNanos();
+
+  /** Exceeds the default interval of the slowest polls, so that long timers run with those. */
+  private static final long POLLING_SLACK_NANOS = Duration.ofMillis(17).toNanos();
+
   private static final long MAX_DELAY_NANOS = Long.MAX_VALUE / 2;
 
   private final class Timer implements Cancellable, Comparable<Timer> {
@@ -56,9 +60,14 @@ final class TimerQueue {
     return timer;
   }
 
-  /** Returns the latest time at which the loop must run again. */
-  long getWakeUpNanos() {
-    return Math.min(shortDeadlineNanos - SLACK_NANOS, longDeadlineNanos) + SLACK_NANOS;
+  /**
+   * Returns the latest time at which the loop must run again.
+   *
+   * @param isThreadPolling whether the loop's thread wakes periodically to poll sockets
+   */
+  long getWakeUpNanos(boolean isThreadPolling) {
+    long slackNanos = isThreadPolling ? POLLING_SLACK_NANOS : SLACK_NANOS;
+    return Math.min(shortDeadlineNanos - slackNanos, longDeadlineNanos) + slackNanos;
   }
 
   boolean hasDueTask(long nowNanos) {

@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Pattern;
 import org.bouncycastle.asn1.ASN1Encodable;
 import org.bouncycastle.asn1.ASN1ObjectIdentifier;
@@ -110,7 +111,7 @@ public record CertificateAuthority(CertifiedKey signer) {
     chain.add(
         signCertificate(
             signer,
-            kind == PeerIdentity.Kind.NODE ? "node " + name : name,
+            kind.isNode() ? kind.name().toLowerCase(Locale.ROOT) + " " + name : name,
             keys.getPublic(),
             validity,
             createLeafExtensions(kind, name, hosts)));
@@ -128,7 +129,7 @@ public record CertificateAuthority(CertifiedKey signer) {
             GeneralName.uniformResourceIdentifier, CertificateIdentities.formatUrn(kind, name)));
     hosts.forEach(host -> names.add(parseHost(host)));
     KeyPurposeId[] purposes =
-        kind == PeerIdentity.Kind.NODE
+        kind.isNode()
             ? new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth}
             : new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth};
     List<Extension> extensions = new ArrayList<>();

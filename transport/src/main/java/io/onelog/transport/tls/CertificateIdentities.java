@@ -47,7 +47,7 @@ public final class CertificateIdentities {
         return new PeerIdentity(kind, decodeName(urn.substring(prefix.length())), notBeforeMillis);
       }
     }
-    throw new CertificateException("expected one URN urn:onelog:device|user|node:NAME");
+    throw new CertificateException("expected one URN urn:onelog:device|user|node|gateway:NAME");
   }
 
   private static String getPrefix(PeerIdentity.Kind kind) {

@@ -83,7 +83,7 @@ public final class JdkTls {
     }
   }
 
-  private static KeyManager[] createKeyManagers(CertifiedKey identity)
+  static KeyManager[] createKeyManagers(CertifiedKey identity)
       throws GeneralSecurityException, IOException {
     char[] password = new char[0];
     KeyStore store = createEmptyStore();

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * BoringSSL's form of one version of a listener's files. It is freed when it has been replaced and
  * its last session has ended. Thread-safe.
  */
-final class NativeContext {
+final class NativeContext implements TlsContext {
   private static final int MAX_CHAIN_LENGTH = 8;
   private static final int MAX_CHAIN_BYTES = 16 << 10;
   private static final Object LIBRARY_LOCK = new Object();
@@ -103,7 +103,7 @@ final class NativeContext {
         new CertificateVerifier() {
           @Override
           public int verify(long ssl, byte[][] chain, String authenticationType) {
-            return TlsSession.verifyPeerOfCurrentStep(chain);
+            return NativeSession.verifyPeerOfCurrentStep(chain);
           }
         });
     SSLContext.setVerify(
@@ -170,16 +170,24 @@ final class NativeContext {
     }
   }
 
-  PeerVerifier getVerifier() {
+  @Override
+  public TlsSession createSession(boolean isServer) throws IOException {
+    return new NativeSession(this, isServer);
+  }
+
+  @Override
+  public PeerVerifier getVerifier() {
     return verifier;
   }
 
-  NativeContext retain() {
+  @Override
+  public NativeContext retain() {
     referenceCount.incrementAndGet();
     return this;
   }
 
-  void release() {
+  @Override
+  public void release() {
     if (referenceCount.decrementAndGet() > 0) {
       return;
     }

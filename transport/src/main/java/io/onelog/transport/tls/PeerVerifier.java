@@ -179,7 +179,7 @@ final class PeerVerifier {
   private PeerIdentity readIdentity(X509Certificate certificate) throws RefusedException {
     try {
       PeerIdentity identity = CertificateIdentities.readIdentity(certificate, defaultKind);
-      if (acceptsOnlyNodes && identity.kind() != PeerIdentity.Kind.NODE) {
+      if (acceptsOnlyNodes && !identity.kind().isNode()) {
         throw new CertificateException("the certificate has no URN urn:onelog:node:ID");
       }
       return identity;

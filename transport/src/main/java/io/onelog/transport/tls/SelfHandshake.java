@@ -8,10 +8,10 @@ final class SelfHandshake {
   private SelfHandshake() {}
 
   /** Returns why either side refused the other, or null if both completed the handshake. */
-  static @Nullable HandshakeFailure findFailure(NativeContext context) throws IOException {
-    TlsSession client = new TlsSession(context.retain(), false);
+  static @Nullable HandshakeFailure findFailure(TlsContext context) throws IOException {
+    TlsSession client = context.retain().createSession(false);
     try {
-      TlsSession server = new TlsSession(context.retain(), true);
+      TlsSession server = context.retain().createSession(true);
       try {
         TlsSession.Step step = client.advanceHandshake(new byte[0]);
         for (int index = 0; step.failure == null && step.output.length > 0; index++) {

@@ -111,6 +111,10 @@ final class TlsConnection implements Connection, ConnectionHandler {
   private void receiveRecords(ByteBuffer records) {
     ByteBuffer plaintext = network.buffers.inputPlaintext.clear();
     TlsSession.InputState state = requireNonNull(session).decryptRecords(records, plaintext);
+    while (state == TlsSession.InputState.OPEN
+        && session.encryptPendingOutput(network.buffers.outputRecords.clear())) {
+      socket.write(network.buffers.outputRecords.flip());
+    }
     plaintext.flip();
     if (!isReadEnabled) {
       receiveBuffer.append(plaintext, requireNonNull(handler));

@@ -9,11 +9,14 @@ import io.onelog.core.net.PeerIdentity;
 import io.onelog.core.time.ClusterClock;
 import java.io.IOException;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.ECPublicKey;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What the connections of one listener share across loops: the current certificates, and threads
@@ -21,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * nor a handshake between nodes. Thread-safe.
  */
 public final class TlsEndpoint {
+  private static final Logger LOGGER = LoggerFactory.getLogger(TlsEndpoint.class);
+  private static final int P521_FIELD_BITS = 521;
   private static final long IDLE_THREAD_TIMEOUT_SECONDS = 60;
 
   /** Runs the steps of older handshakes first, so that an overloaded node completes some. */
@@ -48,7 +53,7 @@ public final class TlsEndpoint {
   /** The queue holds at most one step per unauthenticated connection. */
   private final ThreadPoolExecutor executor;
 
-  private volatile @Nullable NativeContext context;
+  private volatile @Nullable TlsContext context;
 
   private TlsEndpoint(
       String listenerName,
@@ -110,27 +115,12 @@ public final class TlsEndpoint {
     PeerVerifier verifier =
         new PeerVerifier(material, settings.defaultKind(), clusterNodeId != null, clock);
     if (clusterNodeId == null) {
-      TicketKeys ticketKeys = new TicketKeys(listenerName, settings, material);
-      replaceContext(
-          new NativeContext(
-              material,
-              settings.clientCertificates(),
-              settings.cipherSuites(),
-              verifier,
-              ticketKeys,
-              clock));
+      replaceContext(createContext(material, verifier));
     } else {
       if (checksIdentity) {
         checkOwnCertificate(material, verifier, clusterNodeId);
       }
-      NativeContext candidate =
-          new NativeContext(
-              material,
-              TlsSettings.ClientCertificates.REQUIRED,
-              settings.cipherSuites(),
-              verifier,
-              null,
-              clock);
+      TlsContext candidate = createContext(material, verifier);
       try {
         if (checksIdentity) {
           checkOwnHandshake(candidate);
@@ -142,14 +132,46 @@ public final class TlsEndpoint {
     }
   }
 
+  private TlsContext createContext(TlsMaterial material, PeerVerifier verifier) throws IOException {
+    boolean isCluster = clusterNodeId != null;
+    TlsSettings.ClientCertificates clientCertificates =
+        isCluster ? TlsSettings.ClientCertificates.REQUIRED : settings.clientCertificates();
+    if (needsJdkProvider(material, clientCertificates)) {
+      LOGGER.info("The {} listener uses the JDK's TLS provider", listenerName);
+      return new JdkContext(material, clientCertificates, settings.cipherSuites(), verifier);
+    }
+    TicketKeys ticketKeys = isCluster ? null : new TicketKeys(listenerName, settings, material);
+    return new NativeContext(
+        material, clientCertificates, settings.cipherSuites(), verifier, ticketKeys, clock);
+  }
+
   /**
-   * Applies BoringSSL's limits on keys and chains. {@link CertificateReloader} checks the dates.
+   * A server lists its signature schemes before it sees the peer's key, so the files must tell. A
+   * node's own key does not count on the cluster port, where the other nodes would still refuse it.
    */
-  private void checkOwnHandshake(NativeContext candidate) throws IOException {
+  private boolean needsJdkProvider(
+      TlsMaterial material, TlsSettings.ClientCertificates clientCertificates) {
+    if (settings.provider() != TlsSettings.Provider.AUTO) {
+      return settings.provider() == TlsSettings.Provider.JDK;
+    }
+    return clientCertificates != TlsSettings.ClientCertificates.NONE
+        && (material.authorities().stream().anyMatch(TlsEndpoint::hasP521Key)
+            || (clusterNodeId == null && hasP521Key(material.identity().getCertificate())));
+  }
+
+  private static boolean hasP521Key(X509Certificate certificate) {
+    return certificate.getPublicKey() instanceof ECPublicKey key
+        && key.getParams().getCurve().getField().getFieldSize() == P521_FIELD_BITS;
+  }
+
+  /**
+   * Applies the library's limits on keys and chains. {@link CertificateReloader} checks the dates.
+   */
+  private void checkOwnHandshake(TlsContext candidate) throws IOException {
     HandshakeFailure failure = SelfHandshake.findFailure(candidate);
     if (failure != null && failure.reason() != HandshakeFailure.Reason.EXPIRED) {
       throw new IOException(
-          "other nodes would refuse %s: %s; use an RSA, P-256 or P-384 key and a chain below 16 KiB"
+          "other nodes would refuse %s: %s; use a chain below 16 KiB and an RSA, P-256 or P-384 key, or for P-521 set tls.cluster.provider = \"jdk\" on every node"
               .formatted(settings.certificateFile(), failure.detail()));
     }
   }
@@ -170,7 +192,7 @@ public final class TlsEndpoint {
     }
   }
 
-  synchronized void replaceContext(NativeContext replacement) {
+  synchronized void replaceContext(TlsContext replacement) {
     if (context != null) {
       context.release();
     }
@@ -178,7 +200,7 @@ public final class TlsEndpoint {
   }
 
   /** Returns the current context with a reference that the caller must release. */
-  synchronized NativeContext acquireContext() {
+  synchronized TlsContext acquireContext() {
     return requireNonNull(context).retain();
   }
 

@@ -128,7 +128,7 @@ final class TlsHandshake {
   private TlsSession.Step runStep(byte[] records) {
     try {
       if (session == null) {
-        session = new TlsSession(endpoint.acquireContext(), isServer);
+        session = endpoint.acquireContext().createSession(isServer);
       }
       return session.advanceHandshake(records);
     } catch (IOException | RuntimeException e) {

@@ -29,6 +29,15 @@ class PollPacerTest {
   }
 
   @Test
+  void shouldHalveALongIntervalThatIsSlightlyTooLong() {
+    PollPacer slow = new PollPacer(Duration.ofNanos(500_000), Duration.ofMillis(32));
+
+    slow.recordPoll(STEP_NANOS, 2400 * 240 / 1000, 18_000);
+
+    assertThat(slow.getNextPollNanos()).isEqualTo(STEP_NANOS + Duration.ofMillis(16).toNanos());
+  }
+
+  @Test
   void shouldNotDelayAFewClientsThatWaitForEachReply() {
     pacer.recordPoll(STEP_NANOS, 720, 4);
 

@@ -83,7 +83,7 @@ class KeyExchangeGroupsTest {
     TlsMaterial material = new TlsMaterial(identity, CA.signer().chain(), null);
     ClusterClock clock = ClusterClock.createForHost();
     PeerVerifier verifier = new PeerVerifier(material, Kind.DEVICE, false, clock);
-    return new TlsSession(
+    return new NativeSession(
         new NativeContext(
             material, ClientCertificates.NONE, CipherSuites.DEFAULT, verifier, null, clock),
         true);

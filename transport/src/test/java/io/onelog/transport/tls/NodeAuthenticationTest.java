@@ -187,6 +187,32 @@ class NodeAuthenticationTest {
   }
 
   @Test
+  void shouldConnectNodeWithP521KeyInBothDirectionsWithJdkProvider() throws Exception {
+    fixture.setProvider(TlsSettings.Provider.JDK);
+    TestNode first =
+        startNode(1, openEndpoint(1, ExternalPki.issueCertificate("secp521r1", Kind.NODE, "1")));
+    TestNode second = startNode(2, 2);
+
+    sendNote(first, 2, second.address(), "dialed");
+    sendNote(startNode(3, 3), 1, first.address(), "accepted");
+
+    waitUntil(() -> received.containsAll(List.of("1/0 dialed", "3/0 accepted")));
+  }
+
+  @Test
+  void shouldConnectNodesWithDifferentProviders() throws Exception {
+    TestNode first = startNode(1, 1);
+    TestNode third = startNode(3, 3);
+    fixture.setProvider(TlsSettings.Provider.JDK);
+    TestNode second = startNode(2, 2);
+
+    sendNote(first, 2, second.address(), "accepted");
+    sendNote(second, 3, third.address(), "dialed");
+
+    waitUntil(() -> received.containsAll(List.of("1/0 accepted", "2/0 dialed")));
+  }
+
+  @Test
   void shouldKeepCertificateIfPeersCannotVerifyKeyOfRenewal() throws Exception {
     TlsEndpoint endpoint =
         openEndpoint(1, ExternalPki.issueCertificate("secp384r1", Kind.NODE, "1"));

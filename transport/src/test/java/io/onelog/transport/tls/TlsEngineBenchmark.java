@@ -62,7 +62,8 @@ final class TlsEngineBenchmark {
             null,
             ClientCertificates.OPTIONAL,
             Kind.DEVICE,
-            CipherSuites.DEFAULT);
+            CipherSuites.DEFAULT,
+            TlsSettings.Provider.AUTO);
     jdkContext = JdkTls.createContext(node, JdkTls.createTrustManager(material.authorities()));
     nativeContext =
         new NativeContext(
@@ -184,7 +185,7 @@ final class TlsEngineBenchmark {
   }
 
   private Server createNativeServer() throws IOException {
-    TlsSession session = new TlsSession(nativeContext.retain(), true);
+    TlsSession session = new NativeSession(nativeContext.retain(), true);
     return new Server() {
       @Override
       public byte[] advanceHandshake(byte[] input) {

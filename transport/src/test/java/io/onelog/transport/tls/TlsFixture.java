@@ -53,6 +53,8 @@ final class TlsFixture implements AutoCloseable {
   final MeterRegistry metrics = new SimpleMeterRegistry();
   final Environment environment = new Environment(loop, metrics);
 
+  private TlsSettings.Provider provider = TlsSettings.Provider.AUTO;
+
   TlsFixture(Path directory) {
     this.directory = directory;
   }
@@ -70,6 +72,11 @@ final class TlsFixture implements AutoCloseable {
     return authority.issueCertificate(kind, name, List.of("127.0.0.1"), VALID);
   }
 
+  /** Applies to later {@link #writeSettings} calls. */
+  void setProvider(TlsSettings.Provider newProvider) {
+    provider = newProvider;
+  }
+
   /** Writes, or overwrites, the files of {@code name}. */
   TlsSettings writeSettings(String name, CertifiedKey identity, ClientCertificates mode)
       throws IOException {
@@ -80,7 +87,8 @@ final class TlsFixture implements AutoCloseable {
         writeFile(name + ".secret", "s".repeat(32)),
         mode,
         Kind.DEVICE,
-        CipherSuites.DEFAULT);
+        CipherSuites.DEFAULT,
+        provider);
   }
 
   private Path writeFile(String name, String text) throws IOException {

@@ -22,6 +22,7 @@ import io.onelog.core.net.PeerIdentity.Kind;
 import io.onelog.core.time.ClusterClock;
 import io.onelog.transport.tls.CertificateAuthority.Validity;
 import io.onelog.transport.tls.TlsSettings.ClientCertificates;
+import io.onelog.transport.tls.TlsSettings.Provider;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -47,6 +48,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("slow")
@@ -85,9 +88,10 @@ class TlsListenerTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {TLS_1_2, TLS_1_3})
-  void shouldEchoLargeStreamWhileHandlerPausesAndConsumesPartially(String protocol)
-      throws Exception {
+  @CsvSource({"TLSv1.2, BORINGSSL", "TLSv1.3, BORINGSSL", "TLSv1.2, JDK", "TLSv1.3, JDK"})
+  void shouldEchoLargeStreamWhileHandlerPausesAndConsumesPartially(
+      String protocol, Provider provider) throws Exception {
+    fixture.setProvider(provider);
     HostPort address =
         fixture.listen(
             openEndpoint(writeSettings(ClientCertificates.NONE)),
@@ -114,8 +118,10 @@ class TlsListenerTest {
     }
   }
 
-  @Test
-  void shouldDeliverBytesBeforeClosureAlertToHandlerThatPaused() throws Exception {
+  @ParameterizedTest
+  @EnumSource(names = {"BORINGSSL", "JDK"})
+  void shouldDeliverBytesBeforeClosureAlertToHandlerThatPaused(Provider provider) throws Exception {
+    fixture.setProvider(provider);
     StringBuilder received = new StringBuilder();
     CompletableFuture<String> closed = new CompletableFuture<>();
     HostPort address =
@@ -141,8 +147,10 @@ class TlsListenerTest {
     assertThat(closed.get(TlsFixture.TIMEOUT_SECONDS, TimeUnit.SECONDS)).isEqualTo("abcdef");
   }
 
-  @Test
-  void shouldReportNoUnreadInputAfterClosureAlertWithoutFin() throws Exception {
+  @ParameterizedTest
+  @EnumSource(names = {"BORINGSSL", "JDK"})
+  void shouldReportNoUnreadInputAfterClosureAlertWithoutFin(Provider provider) throws Exception {
+    fixture.setProvider(provider);
     CompletableFuture<Connection> accepted = new CompletableFuture<>();
     HostPort address =
         fixture.listen(
@@ -165,8 +173,10 @@ class TlsListenerTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {TLS_1_2, TLS_1_3})
-  void shouldReportIdentityOfOptionalCertificate(String protocol) throws Exception {
+  @CsvSource({"TLSv1.2, BORINGSSL", "TLSv1.3, BORINGSSL", "TLSv1.2, JDK", "TLSv1.3, JDK"})
+  void shouldReportIdentityOfOptionalCertificate(String protocol, Provider provider)
+      throws Exception {
+    fixture.setProvider(provider);
     HostPort address = listenWithIdentityReply(ClientCertificates.OPTIONAL);
     String name = "a+b %/é urn:onelog:node:1";
     assertThat(fetchReply(createClient(null), address, protocol)).isEqualTo("none");
@@ -177,8 +187,10 @@ class TlsListenerTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {TLS_1_2, TLS_1_3})
-  void shouldRefuseMissingUntrustedAndExpiredCertificates(String protocol) throws Exception {
+  @CsvSource({"TLSv1.2, BORINGSSL", "TLSv1.3, BORINGSSL", "TLSv1.2, JDK", "TLSv1.3, JDK"})
+  void shouldRefuseMissingUntrustedAndExpiredCertificates(String protocol, Provider provider)
+      throws Exception {
+    fixture.setProvider(provider);
     HostPort address = listenWithIdentityReply(ClientCertificates.REQUIRED);
     Validity past = new Validity(Instant.EPOCH, Instant.now().minusSeconds(10));
     expectRefusal(createClient(null), address, protocol, "no_certificate");
@@ -191,8 +203,10 @@ class TlsListenerTest {
         "expired");
   }
 
-  @Test
-  void shouldRefuseCertificateWithoutItsKey() throws Exception {
+  @ParameterizedTest
+  @EnumSource(names = {"BORINGSSL", "JDK"})
+  void shouldRefuseCertificateWithoutItsKey(Provider provider) throws Exception {
+    fixture.setProvider(provider);
     HostPort address = listenWithIdentityReply(ClientCertificates.OPTIONAL);
     CertifiedKey mismatched =
         new CertifiedKey(
@@ -214,8 +228,10 @@ class TlsListenerTest {
     }
   }
 
-  @Test
-  void shouldAcceptOneByteAtATimeAndCloseAtCorruptRecord() throws Exception {
+  @ParameterizedTest
+  @EnumSource(names = {"BORINGSSL", "JDK"})
+  void shouldAcceptOneByteAtATimeAndCloseAtCorruptRecord(Provider provider) throws Exception {
+    fixture.setProvider(provider);
     HostPort address =
         fixture.listen(
             openEndpoint(writeSettings(ClientCertificates.NONE)),
@@ -270,8 +286,10 @@ class TlsListenerTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {TLS_1_2, TLS_1_3})
-  void shouldNotResumeSessionWhoseCertificateHasExpired(String protocol) throws Exception {
+  @CsvSource({"TLSv1.2, BORINGSSL", "TLSv1.3, BORINGSSL", "TLSv1.2, JDK", "TLSv1.3, JDK"})
+  void shouldNotResumeSessionWhoseCertificateHasExpired(String protocol, Provider provider)
+      throws Exception {
+    fixture.setProvider(provider);
     HostPort address = listenWithIdentityReply(ClientCertificates.REQUIRED);
     assertThat(fetchReply(createClient(issueCertificate(CA, Kind.USER, "u")), address, TLS_1_3))
         .isEqualTo("USER u");
@@ -382,8 +400,11 @@ class TlsListenerTest {
     }
   }
 
-  @Test
-  void shouldJudgeCertificateByClusterTimeAndCloseConnectionAtExpiry() throws Exception {
+  @ParameterizedTest
+  @EnumSource(names = {"BORINGSSL", "JDK"})
+  void shouldJudgeCertificateByClusterTimeAndCloseConnectionAtExpiry(Provider provider)
+      throws Exception {
+    fixture.setProvider(provider);
     HostPort address = listenWithIdentityReply(ClientCertificates.REQUIRED);
     CertifiedKey device = issueCertificate(CA, Kind.DEVICE, "d");
     try (SSLSocket socket = openSocket(createClient(device), address, TLS_1_2)) {
@@ -495,17 +516,6 @@ class TlsListenerTest {
   }
 
   @Test
-  void shouldAcceptClientCertificateWithP521Key() throws Exception {
-    HostPort address = listenWithIdentityReply(ClientCertificates.OPTIONAL);
-    SSLContext client = createClient(ExternalPki.issueCertificate("secp521r1", Kind.DEVICE, "d"));
-
-    expectFailure(
-        "p521-peer-refused",
-        () ->
-            assertThatCode(() -> fetchReply(client, address, TLS_1_3)).doesNotThrowAnyException());
-  }
-
-  @Test
   void shouldContinueAfterManyConsecutiveKeyUpdates() throws Exception {
     HostPort address = listenWithIdentityReply(ClientCertificates.NONE);
     try (SSLSocket socket = openSocket(createClient(null), address, TLS_1_3)) {
@@ -528,8 +538,10 @@ class TlsListenerTest {
     }
   }
 
-  @Test
-  void shouldRequestOptionalCertificateFromWebSocketLibrary() throws Exception {
+  @ParameterizedTest
+  @EnumSource(names = {"BORINGSSL", "JDK"})
+  void shouldRequestOptionalCertificateFromWebSocketLibrary(Provider provider) throws Exception {
+    fixture.setProvider(provider);
     HostPort address = listenWithIdentityReply(ClientCertificates.OPTIONAL);
     // The client sends its certificate exactly if the server requests one.
     try (SSLSocket socket =

@@ -122,7 +122,7 @@ public final class SessionMigration {
           when getSession(trigger.sessionId()).getWill() == null -> {}
       case SessionOperation.DropCursors drop when state.hasBacklogCursors(drop.streamId()) -> {
         // Release 0.1.0 logged no DropBacklog before it.
-        for (Session session : List.copyOf(state.getSessionsWithUnreadMessages())) {
+        for (Session session : state.listSessionsWithUnreadMessages()) {
           state.apply(new SessionOperation.DropBacklog(session.getSessionId(), drop.streamId()));
         }
         state.apply(drop);

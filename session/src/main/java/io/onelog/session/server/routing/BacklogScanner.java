@@ -22,12 +22,23 @@ final class BacklogScanner {
   /** Each further class has searches of up to 16 times the length. */
   private static final int BITS_PER_LENGTH_CLASS = 4;
 
+  /** The concurrent scans of one source for searches of the length class 0. */
+  private static final int MAX_SHORT_SCAN_COUNT = 4;
+
+  /** A scan with this many searches takes all further ones, because sharing then saves most. */
+  private static final int MIN_SHARED_SEARCH_COUNT = 4;
+
   /**
    * Searches share a scan only with those of a similar cost. A session that is slightly behind
    * therefore never waits for a pass over a long log, nor one with local records for the object
    * store.
    */
-  private record ScanKey(ShardId source, boolean readsAllKeys, int lengthClass, boolean isRemote) {}
+  private record ScanKey(
+      ShardId source, boolean readsAllKeys, int lengthClass, boolean isRemote, int scanIndex) {
+    ScanKey withScanIndex(int index) {
+      return new ScanKey(source, readsAllKeys, lengthClass, isRemote, index);
+    }
+  }
 
   private final EventLoop loop;
   private final SubscriptionIndex index;
@@ -56,8 +67,32 @@ final class BacklogScanner {
             source,
             search.filters.keyHashes() == null,
             lengthClass,
-            reader.isRemote(source, search.fromOffset));
-    scans.computeIfAbsent(key, this::startScan).addSearch(search);
+            reader.isRemote(source, search.fromOffset),
+            0);
+    scans.computeIfAbsent(selectScan(key), this::startScan).addSearch(search);
+  }
+
+  /**
+   * With large messages, even a short pass takes many reads, and a session would get one inbox per
+   * pass. So a few short searches get a scan each, and those scans alternate read by read.
+   */
+  private ScanKey selectScan(ScanKey firstKey) {
+    if (firstKey.lengthClass() == 0
+        && !firstKey.isRemote()
+        && countSearches(firstKey) < MIN_SHARED_SEARCH_COUNT) {
+      for (int index = 0; index < MAX_SHORT_SCAN_COUNT; index++) {
+        ScanKey key = firstKey.withScanIndex(index);
+        if (countSearches(key) == 0) {
+          return key;
+        }
+      }
+    }
+    return firstKey;
+  }
+
+  private int countSearches(ScanKey key) {
+    SharedScan scan = scans.get(key);
+    return scan == null ? 0 : scan.countSearches();
   }
 
   /** Returns whether every page that was read has been passed to its searches. */

@@ -7,6 +7,7 @@ import io.onelog.core.loop.BudgetedJob;
 import io.onelog.core.loop.CoalescingTimer;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.CommandSubmitter;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamConfig;
@@ -65,6 +66,7 @@ public final class LogReader {
   private final List<ReadTask> failed = new ArrayList<>();
   private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
   private final ReadCache cache;
+  private final LostShards lostShards;
   private final TransactionWatcher transactions;
   private final BacklogScanner scanner;
   private final SupersededMessageFilter supersededFilter;
@@ -90,6 +92,7 @@ public final class LogReader {
       SessionConfig config,
       Messenger messenger,
       MetadataView metadataView,
+      CommandSubmitter controller,
       SubscriptionIndex index) {
     this.loop = environment.loop();
     this.config = config;
@@ -99,6 +102,7 @@ public final class LogReader {
     maxReadsInFlight = Math.ceilDiv(config.routing().maxReadsInFlight(), loopCount);
     largeReadPermit = environment.getShared(LargeReadPermit.class, LargeReadPermit::new);
     this.metadataView = metadataView;
+    lostShards = new LostShards(metadataView, controller);
     supersededFilter = new SupersededMessageFilter(this, metadataView);
     transactions = new TransactionWatcher(loop, messenger, metadataView);
     // A reply to an earlier boot of this node must not match a read of this one.
@@ -134,8 +138,10 @@ public final class LogReader {
     return supersededFilter;
   }
 
+  /** A shard whose addition the controller has lost counts as deleted. */
   public boolean isSourceDeleted(ShardId source) {
-    return metadataView.getMetadata().isStreamDeleted(source.streamId());
+    return metadataView.getMetadata().isStreamDeleted(source.streamId())
+        || lostShards.isLost(source);
   }
 
   /** Returns {@code message} with the expiry that applies to it now. */
@@ -328,7 +334,7 @@ public final class LogReader {
   private void sendRead(ReadTask task, ClusterMetadata metadata) {
     Selection selection = task.selection();
     reads.increment(task.attemptCount() == 0 ? 1 : 0);
-    if (metadata.isStreamDeleted(task.source().streamId())) {
+    if (isSourceDeleted(task.source())) {
       task.callback()
           .accept(
               new MessagePage(
@@ -336,6 +342,9 @@ public final class LogReader {
       return;
     }
     ShardInfo shard = metadata.getShard(task.source());
+    if (shard == null) {
+      lostShards.checkShard(task.source());
+    }
     int nodeId = shard == null ? ShardInfo.NO_NODE : chooseReplica(shard, task.attemptCount());
     if (!metadata.isAlive(nodeId)) {
       retryLater(task);

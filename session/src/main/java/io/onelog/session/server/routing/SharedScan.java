@@ -125,6 +125,10 @@ final class SharedScan {
     }
   }
 
+  int countSearches() {
+    return joined.size() + currentPass.size() + nextPass.size();
+  }
+
   State runStep() {
     if (page != null) {
       distributePage(page);

@@ -1,7 +1,5 @@
 package io.onelog.session.server.routing;
 
-import static java.util.Objects.requireNonNull;
-
 import io.onelog.metadata.ShardRouting;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.session.server.protocol.KeyHashes;
@@ -103,7 +101,7 @@ public final class StreamInterest {
   /** Returns the key of the record with {@code topic}, which belongs to this stream. */
   public Slice decodeKey(String topic) {
     TopicTemplate template = matcher.getTemplate();
-    return KeyEncoding.forTemplate(template).decode(requireNonNull(template.match(topic)).key());
+    return KeyEncoding.forTemplate(template).decode(template.getKeyText(topic));
   }
 
   /** Returns the filters of one session's {@code subscriptions} that overlap the stream. */

@@ -98,7 +98,7 @@ final class SubscriptionCounter {
     if (remainingSessions.hasNext()) {
       remainingSessions.next().getSubscriptions().forEach(this::countInNewInterests);
     } else if (remainingShards.hasNext()) {
-      remainingSessions = new ArrayList<>(remainingShards.next().getSessions()).iterator();
+      remainingSessions = remainingShards.next().getSessions().iterator();
     } else {
       uncountedInterests.forEach(interest -> interest.setCounting(false));
       uncountedInterests.clear();

@@ -56,6 +56,9 @@ public final class MemoryAdmission {
   /** Only cursors that exceed their reserve reach this. More of them would exhaust the heap. */
   private static final int ROUTING_PERCENT = ESSENTIAL_PERCENT + CURSOR_RESERVE_PERCENT;
 
+  /** Lets a full shard commit essential growth in batches. */
+  private static final int MIN_UNCOMMITTED_PERCENT = 2;
+
   private static final int MIN_OUTBOX_PERCENT = 5;
   private static final int MAX_OUTBOX_PERCENT = 40;
   private static final int MIN_PAUSING_CURSOR_COUNT = 4096;
@@ -79,6 +82,7 @@ public final class MemoryAdmission {
   private final SessionShardContext context;
   private final RangeAdmission ranges;
   private boolean isRoutingPaused;
+  private long admittedBytes;
 
   public MemoryAdmission(
       SessionShardContext context, SessionShardState state, StateBudget.Account account) {
@@ -274,6 +278,17 @@ public final class MemoryAdmission {
         && !account.hasRoom(willBytes, EXCESS_DUE_WILL_PERCENT);
   }
 
+  /** Returns the sum of all growth that this leader has admitted. */
+  long getAdmittedBytes() {
+    return admittedBytes;
+  }
+
+  /** Returns the growth that fits even if every other shard of the pool grows as much unseen. */
+  long getUncommittedLimitBytes() {
+    return Math.max(
+        account.getEqualFreeBytes(), account.getEqualPartBytes() * MIN_UNCOMMITTED_PERCENT / 100);
+  }
+
   private boolean hasRoomForRouting() {
     long cursorCount = state.getBacklogCursorCount();
     return cursorCount < MIN_PAUSING_CURSOR_COUNT
@@ -290,6 +305,7 @@ public final class MemoryAdmission {
       account.countRefusal();
       return false;
     }
+    admittedBytes += Math.max(0, growthBytes);
     return true;
   }
 }

@@ -253,7 +253,7 @@ public final class OperationLog {
   }
 
   private void logClock() {
-    long clockMs = clock.getMillis();
+    long clockMs = clock.getLoggableMillis();
     if (clockMs > state.getEndedConnections().getClockMillis()) {
       bufferOperation(new SessionOperation.AdvanceClock(clockMs));
     }

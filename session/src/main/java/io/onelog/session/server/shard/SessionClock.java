@@ -33,6 +33,8 @@ public final class SessionClock {
   /** How far this clock has run ahead of the uptime that a majority of clocks has confirmed. */
   private long leadMs;
 
+  private long loggingLimitMs = Long.MAX_VALUE;
+
   public SessionClock(
       ClusterClock hostClock, EndedConnections logged, Duration tickInterval, boolean isWritable) {
     this.hostClock = hostClock;
@@ -46,6 +48,15 @@ public final class SessionClock {
 
   public long getMillis() {
     return computeMillis(hostClock.getMonotonicMillis());
+  }
+
+  /** No value above {@code limitMs} is logged, so a new leader continues from at most that. */
+  public void setLoggingLimit(long limitMs) {
+    loggingLimitMs = limitMs;
+  }
+
+  long getLoggableMillis() {
+    return Math.min(getMillis(), loggingLimitMs);
   }
 
   /** Must be called at every tick. */
@@ -70,14 +81,15 @@ public final class SessionClock {
   boolean hasUnloggedTime() {
     return isRunning
         && logged.getMinRunningExpirySeconds() > 0
-        && getMillis() > logged.getClockMillis();
+        && getLoggableMillis() > logged.getClockMillis();
   }
 
   /** Returns whether that time needs an entry of its own. */
   boolean isLoggingDue() {
     long periodMs = logged.getMinRunningExpirySeconds() * LOGGING_MS_PER_EXPIRY_SECOND;
     return hasUnloggedTime()
-        && getMillis() - logged.getClockMillis() >= Math.max(periodMs, MIN_LOGGING_PERIOD_MS);
+        && getLoggableMillis() - logged.getClockMillis()
+            >= Math.max(periodMs, MIN_LOGGING_PERIOD_MS);
   }
 
   private long computeMillis(long monotonicMs) {

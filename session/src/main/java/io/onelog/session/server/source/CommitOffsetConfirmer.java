@@ -10,6 +10,7 @@ import io.onelog.metadata.ShardInfo;
 import io.onelog.replication.Replica;
 import io.onelog.replication.ReplicaManager;
 import io.onelog.session.server.protocol.ConfirmedOffsetQuery;
+import io.onelog.stream.server.shard.SubscriptionBarrier;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import java.util.HashMap;
@@ -81,21 +82,25 @@ public final class CommitOffsetConfirmer {
     Replica replica = replicas.getReplica(query.source());
     ShardInfo shard = metadataView.getMetadata().getShard(query.source());
     if (replica != null && replica.isAvailableForRemovals()) {
-      long offset = replica.getCommitOffset();
-      ConfirmedOffsetQuery.Handoff handoff = findHandoff(replica);
-      replica.confirmLeadership(
-          isConfirmed -> {
-            if (isConfirmed) {
-              messenger.send(
-                  sender,
-                  new ConfirmedOffsetQuery.Reply(
-                      query, offset, findFirstInheritingStreamId(replica), handoff));
-            }
-          });
+      SubscriptionBarrier.runWhenSafe(replica, () -> answerQuery(sender, query, replica));
     } else if (query.origin() == null && shard != null && shard.hasLeader()) {
       messenger.send(
           messenger.getShardEndpoint(shard.leaderId(), query.source()), query.withOrigin(sender));
     }
+  }
+
+  private void answerQuery(Endpoint sender, ConfirmedOffsetQuery query, Replica replica) {
+    long offset = replica.getCommitOffset();
+    ConfirmedOffsetQuery.Handoff handoff = findHandoff(replica);
+    replica.confirmLeadership(
+        isConfirmed -> {
+          if (isConfirmed) {
+            messenger.send(
+                sender,
+                new ConfirmedOffsetQuery.Reply(
+                    query, offset, findFirstInheritingStreamId(replica), handoff));
+          }
+        });
   }
 
   private ConfirmedOffsetQuery.@Nullable Handoff findHandoff(Replica leader) {

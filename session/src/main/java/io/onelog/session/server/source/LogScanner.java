@@ -240,7 +240,10 @@ final class LogScanner {
     long firstOffset =
         Math.clamp(findDeliveryStartOffset(replica), selection.fromOffset(), selection.endOffset());
     long startOffset = Math.clamp(records.getStartOffset(), firstOffset, selection.endOffset());
-    skippedRecords.increment((double) (startOffset - firstOffset));
+    if (startOffset > firstOffset) {
+      skippedRecords.increment(
+          (double) replica.getSkippedOffsets().countRecords(firstOffset, startOffset));
+    }
     long skipEndOffset =
         Math.clamp(
             Math.min(records.getEndOffset(), startOffset + MAX_SKIPPED_RECORDS),

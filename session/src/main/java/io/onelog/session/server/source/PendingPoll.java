@@ -9,6 +9,7 @@ import io.onelog.session.server.protocol.KeyHashes;
 import io.onelog.session.server.protocol.MessagePage;
 import io.onelog.session.server.protocol.Poll;
 import io.onelog.session.server.protocol.SourceMessage;
+import io.onelog.stream.server.shard.SubscriptionBarrier;
 import io.onelog.transport.Endpoint;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -254,12 +255,15 @@ final class PendingPoll {
 
   private void confirmCommitOffset(int slot) {
     Replica replica = findReplica(slot);
-    if (replica == null || !canConfirmLeadership(replica)) {
-      return;
+    if (replica != null && canConfirmLeadership(replica)) {
+      confirmingSlots.set(slot);
+      SubscriptionBarrier.runWhenSafe(replica, () -> confirmLeadership(slot, replica));
     }
+  }
+
+  private void confirmLeadership(int slot, Replica replica) {
     // The earliest offset that is correct lets a subscription see the publishes that race with it.
     long commitOffset = VisibleRecords.ofOriginals(replica).getEndOffset();
-    confirmingSlots.set(slot);
     replica.confirmLeadership(
         confirmed -> {
           if (!confirmingSlots.get(slot)) {

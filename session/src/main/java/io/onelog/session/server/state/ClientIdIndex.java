@@ -31,7 +31,7 @@ public final class ClientIdIndex {
 
   ClientIdIndex(Collection<Session> sessions, Predicate<String> hasSession) {
     this.hasSession = hasSession;
-    remainingSessions = new ArrayList<>(sessions).iterator();
+    remainingSessions = sessions.iterator();
     blocks.put("", new ArrayList<>());
   }
 

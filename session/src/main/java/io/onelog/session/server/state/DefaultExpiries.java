@@ -2,7 +2,6 @@ package io.onelog.session.server.state;
 
 import io.onelog.metadata.StreamConfig;
 import java.util.Collections;
-import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -33,7 +32,7 @@ public final class DefaultExpiries {
     if (formerSeconds == null || (!isRemoved && change.seconds() <= formerSeconds)) {
       return;
     }
-    for (Session session : List.copyOf(state.getSessionsWithUnreadMessages())) {
+    for (Session session : state.listSessionsWithUnreadMessages()) {
       long endSequence =
           Math.max(session.getStartedSequence(), session.getLatestConnectionEndSequence());
       FormerExpiry former = new FormerExpiry(change.streamId(), formerSeconds, endSequence);

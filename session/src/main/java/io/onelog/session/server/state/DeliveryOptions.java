@@ -14,8 +14,13 @@ public record DeliveryOptions(int qos, boolean retain, List<Integer> subscriptio
           .mapToObj(index -> new DeliveryOptions(index / 2, index % 2 == 1, List.of()))
           .toArray(DeliveryOptions[]::new);
 
+  /** Returns the shared options without subscription identifiers. */
+  static DeliveryOptions of(int qos, boolean retain) {
+    return COMMON[2 * qos + (retain ? 1 : 0)];
+  }
+
   /** Returns equal options, which all inbox entries share if they have no identifiers. */
   DeliveryOptions intern() {
-    return subscriptionIds.isEmpty() ? COMMON[2 * qos + (retain ? 1 : 0)] : this;
+    return subscriptionIds.isEmpty() ? of(qos, retain) : this;
   }
 }

@@ -1,6 +1,7 @@
 package io.onelog.session.server.state;
 
 import static io.onelog.core.codec.ClusterVersion.V3;
+import static io.onelog.core.codec.ClusterVersion.V4;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.Since;
@@ -55,4 +56,21 @@ public sealed interface EventChange {
   @Since(V3)
   @TypeId(8)
   record ForgetMatches(int streamId, long[] endOffsets) implements EventChange {}
+
+  /**
+   * Records that the records of {@code source} may belong to transactions from {@code offset} on.
+   */
+  @Since(V4)
+  @TypeId(9)
+  record MarkTransactional(ShardId source, long offset) implements EventChange {}
+
+  /** Adds the {@link EventQueue.Element} with the next sequence to the {@link HeldEvents}. */
+  @Since(V4)
+  @TypeId(10)
+  record Hold(byte[] element) implements EventChange {}
+
+  /** Removes one of the {@link HeldEvents}. */
+  @Since(V4)
+  @TypeId(11)
+  record Release(long sequence) implements EventChange {}
 }

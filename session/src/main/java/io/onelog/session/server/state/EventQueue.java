@@ -66,10 +66,14 @@ public final class EventQueue {
     long remainingBytes = maxBytes;
     for (long index = fromIndex; index < endIndex && remainingBytes > 0; index++) {
       byte[] bytes = elements.get(firstSlot + Math.toIntExact(index - startIndex));
-      decoded.add(CODEC.read(new WireReader(bytes).setClusterVersion(V3)));
+      decoded.add(decodeElement(bytes));
       remainingBytes -= bytes.length + ELEMENT_OVERHEAD_BYTES;
     }
     return decoded;
+  }
+
+  static Element decodeElement(byte[] bytes) {
+    return CODEC.read(new WireReader(bytes).setClusterVersion(V3));
   }
 
   @Since(V3)

@@ -1,6 +1,7 @@
 package io.onelog.session.server.state;
 
 import static io.onelog.core.codec.ClusterVersion.V3;
+import static io.onelog.core.codec.ClusterVersion.V4;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.codec.Since;
@@ -14,17 +15,25 @@ import org.jspecify.annotations.Nullable;
 public final class EventState {
   /** The state in a snapshot, with the queues by the ordinal of their ids. */
   public record Image(
-      long nextSequence, List<EventQueue.Image> queues, List<ReportedStream.Image> streams) {}
+      long nextSequence,
+      List<EventQueue.Image> queues,
+      List<ReportedStream.Image> streams,
+      @Since(V4) List<HeldEvents.Image> heldEvents) {}
 
   private final List<EventQueue> queues =
       Stream.generate(EventQueue::new).limit(EventQueue.Id.values().length).toList();
   private final Int2ObjectHashMap<ReportedStream> streamsById = new Int2ObjectHashMap<>();
+  private final HeldEvents held = new HeldEvents();
   private final WireWriter scratch = new WireWriter();
   private long nextSequence;
 
   @SuppressWarnings("EnumOrdinal") // The snapshot has the same order.
   public EventQueue getQueue(EventQueue.Id id) {
     return queues.get(id.ordinal());
+  }
+
+  public HeldEvents getHeldEvents() {
+    return held;
   }
 
   public long getNextSequence() {
@@ -56,6 +65,13 @@ public final class EventState {
         event instanceof OutboxEvent.Gap);
   }
 
+  /** As {@link #createAddition}, for the {@link HeldEvents}. */
+  @Since(V4)
+  public EventChange createHold(OutboxEvent event) {
+    EventChange.Add addition = (EventChange.Add) createAddition(EventQueue.Id.DELIVERIES, event);
+    return new EventChange.Hold(addition.element());
+  }
+
   @Since(V3)
   void apply(EventChange change) {
     switch (change) {
@@ -73,6 +89,11 @@ public final class EventState {
       case EventChange.StopOutcomes stop -> streamsById.remove(stop.streamId());
       case EventChange.ForgetMatches forget ->
           requireNonNull(findStream(forget.streamId())).forgetMatches(forget.endOffsets());
+      case EventChange.Hold hold -> held.addElement(nextSequence++, hold.element());
+      case EventChange.Release release -> held.removeElement(release.sequence());
+      case EventChange.MarkTransactional mark ->
+          requireNonNull(findStream(mark.source().streamId()))
+              .markTransactional(mark.source(), mark.offset());
       case EventChange.MarkMatched mark ->
           requireNonNull(findStream(mark.source().streamId()))
               .markMatched(mark.source(), mark.offset());
@@ -89,12 +110,14 @@ public final class EventState {
     return new Image(
         nextSequence,
         queues.stream().map(EventQueue::takeImage).toList(),
-        listStreamIds().stream().map(id -> requireNonNull(findStream(id)).takeImage()).toList());
+        listStreamIds().stream().map(id -> requireNonNull(findStream(id)).takeImage()).toList(),
+        held.takeImage());
   }
 
   void restoreImage(@Nullable Image image) {
     if (image != null) {
       nextSequence = image.nextSequence();
+      image.heldEvents().forEach(event -> held.addElement(event.sequence(), event.element()));
       for (int index = 0; index < queues.size(); index++) {
         queues.get(index).restoreImage(image.queues().get(index));
       }

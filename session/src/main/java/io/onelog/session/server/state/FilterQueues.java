@@ -50,8 +50,9 @@ public final class FilterQueues {
 
   /** Returns whether {@code session} has yet to reach the end of a queue. */
   public static boolean hasQueuedRecords(Session session) {
-    for (ActiveSubscription subscription : session.getSubscriptions()) {
-      if (subscription.findUnreadQueue() != null) {
+    List<ActiveSubscription> subscriptions = session.getSubscriptions();
+    for (int index = 0; index < subscriptions.size(); index++) {
+      if (subscriptions.get(index).findUnreadQueue() != null) {
         return true;
       }
     }

@@ -17,23 +17,28 @@ import org.jspecify.annotations.Nullable;
 /**
  * A session's unfinished deliveries, numbered by a sequence that never restarts. Entries may be
  * completed in any order; the head moves past those that are complete. An inbox with at most one
- * entry holds no array.
+ * ordinary entry holds only primitive values, so a command stores no reference in an old object,
+ * which the next young collection would have to scan. See journal/2800-collector-pauses.md.
  */
 public final class Inbox {
-  private static final @Nullable InboxEntry[] NO_ENTRIES = {};
+  private static final EntryRing NO_ENTRIES = new EntryRing(0);
   private static final long[] NO_SEQUENCES = {};
   private static final int MAX_SLOTS_PER_ENTRY = 8;
+
+  /** A ring of this length stays until it is empty. */
+  private static final int MAX_KEPT_RING_LENGTH = 128;
 
   /** A boxed subscription identifier takes 20 bytes, and an entry 64. */
   private static final int IDENTIFIERS_PER_REFERENCE = 3;
 
   private static final int SENT_SEQUENCES_PER_REFERENCE = 8;
 
-  /** A ring whose length is a power of two, indexed by sequence. Completed entries are null. */
-  private @Nullable InboxEntry[] entries = NO_ENTRIES;
+  /** The slots of completed entries are empty. */
+  private EntryRing entries = NO_ENTRIES;
 
-  /** The entry of a ring that has only one, which then needs no array. */
-  private @Nullable InboxEntry soleEntry;
+  // The entry of a ring that has only one, which then needs no array. Its bits are 0 otherwise.
+  private long soleBits;
+  private long soleOffset;
 
   /** The entries below the ring, which many later ones have overtaken. Null instead of empty. */
   private @Nullable Overtaken overtaken;
@@ -91,7 +96,7 @@ public final class Inbox {
     if (sequence >= getEndSequence()) {
       return null;
     }
-    return soleEntry != null ? soleEntry : entries[toSlot(sequence, entries.length)];
+    return soleBits != 0 ? EntryRing.unpackEntry(soleBits, soleOffset) : entries.getEntry(sequence);
   }
 
   /** Returns whether a gateway has reported that it wrote the QoS 2 entry at {@code sequence}. */
@@ -107,7 +112,10 @@ public final class Inbox {
   public long findNextSequence(long fromSequence) {
     Long older = overtaken == null ? null : overtaken.entries.ceilingKey(fromSequence);
     long sequence = older == null ? Math.max(fromSequence, ringStartSequence) : older;
-    while (sequence < getEndSequence() && getEntry(sequence) == null) {
+    while (soleBits == 0
+        && sequence < getEndSequence()
+        && older == null
+        && !entries.hasEntry(sequence)) {
       sequence++;
     }
     return sequence;
@@ -146,12 +154,13 @@ public final class Inbox {
   }
 
   void addEntry(InboxEntry entry) {
-    if (ringSpan == 0) {
-      soleEntry = entry;
+    if (ringSpan == 0 && EntryRing.isPackable(entry)) {
+      soleBits = EntryRing.packBits(entry);
+      soleOffset = entry.offset();
     } else {
       allocateRing();
       ensureFreeSlot();
-      entries[toSlot(getEndSequence(), entries.length)] = entry;
+      entries.setEntry(getEndSequence(), entry);
     }
     ringSpan++;
     entryCount++;
@@ -191,10 +200,10 @@ public final class Inbox {
     InboxEntry received = new InboxEntry(entry.source(), entry.offset(), entry.options(), true);
     if (overtaken != null && sequence < ringStartSequence) {
       overtaken.entries.put(sequence, received);
-    } else if (soleEntry != null) {
-      soleEntry = received;
+    } else if (soleBits != 0) {
+      soleBits |= EntryRing.RECEIVED_BIT;
     } else {
-      entries[toSlot(sequence, entries.length)] = received;
+      entries.setEntry(sequence, received);
     }
   }
 
@@ -224,20 +233,39 @@ public final class Inbox {
       overtaken = overtaken.entries.isEmpty() ? null : overtaken;
       return;
     }
-    if (soleEntry != null) {
-      soleEntry = null;
+    if (soleBits != 0) {
+      soleBits = 0;
       ringStartSequence++;
       ringSpan = 0;
       return;
     }
-    entries[toSlot(sequence, entries.length)] = null;
-    while (ringSpan > 0 && getEntry(ringStartSequence) == null) {
+    entries.setEntry(sequence, null);
+    while (ringSpan > 0 && !entries.hasEntry(ringStartSequence)) {
       ringStartSequence++;
       ringSpan--;
     }
     if (ringSpan == 0) {
       entries = NO_ENTRIES;
+    } else if (entries.getLength() > MAX_KEPT_RING_LENGTH) {
+      shrinkRingIfSparse();
     }
+  }
+
+  /** The memory budget counts entries, so a few unacknowledged ones must not keep a large ring. */
+  private void shrinkRingIfSparse() {
+    if (ringSpan <= entries.getLength() / MAX_SLOTS_PER_ENTRY) {
+      resizeRing(entries.getLength() / 4);
+    } else if (countRingEntries() < entries.getLength() / (4 * MAX_SLOTS_PER_ENTRY)) {
+      emptyRing();
+    }
+  }
+
+  private int countRingEntries() {
+    return entryCount - (overtaken == null ? 0 : overtaken.entries.size());
+  }
+
+  int getRingLength() {
+    return entries.getLength();
   }
 
   /** Completes the QoS 0 entries, which must not reach a second connection. */
@@ -272,10 +300,10 @@ public final class Inbox {
   }
 
   private void allocateRing() {
-    if (soleEntry != null) {
-      entries = new InboxEntry[2];
-      entries[toSlot(ringStartSequence, entries.length)] = soleEntry;
-      soleEntry = null;
+    if (soleBits != 0) {
+      entries = new EntryRing(2);
+      entries.setEntry(ringStartSequence, EntryRing.unpackEntry(soleBits, soleOffset));
+      soleBits = 0;
     }
   }
 
@@ -284,7 +312,7 @@ public final class Inbox {
       return;
     }
     allocateRing();
-    while (ringSpan > 0 && endSequence - ringStartSequence > entries.length) {
+    while (ringSpan > 0 && endSequence - ringStartSequence > entries.getLength()) {
       growOrEmptyRing();
     }
     if (ringSpan == 0) {
@@ -295,23 +323,26 @@ public final class Inbox {
   }
 
   private void ensureFreeSlot() {
-    while (ringSpan == entries.length) {
+    while (ringSpan == entries.getLength()) {
       growOrEmptyRing();
     }
   }
 
   /** Doubles the ring, or moves its entries to {@link #overtaken} if it is sparse. */
   private void growOrEmptyRing() {
-    int ringCount = entryCount - (overtaken == null ? 0 : overtaken.entries.size());
-    if (ringCount >= entries.length / MAX_SLOTS_PER_ENTRY) {
-      @Nullable InboxEntry[] larger = new InboxEntry[Math.max(2, entries.length * 2)];
-      for (long sequence = ringStartSequence; sequence < getEndSequence(); sequence++) {
-        larger[toSlot(sequence, larger.length)] = getEntry(sequence);
-      }
-      entries = larger;
+    if (countRingEntries() >= entries.getLength() / MAX_SLOTS_PER_ENTRY) {
+      resizeRing(Math.max(2, entries.getLength() * 2));
     } else {
       emptyRing();
     }
+  }
+
+  private void resizeRing(int length) {
+    EntryRing resized = new EntryRing(length);
+    for (long sequence = ringStartSequence; sequence < getEndSequence(); sequence++) {
+      resized.setEntry(sequence, getEntry(sequence));
+    }
+    entries = resized;
   }
 
   private void emptyRing() {
@@ -324,12 +355,8 @@ public final class Inbox {
       }
     }
     overtaken = target.entries.isEmpty() ? null : target;
-    soleEntry = null;
+    soleBits = 0;
     entries = NO_ENTRIES;
-  }
-
-  private static int toSlot(long sequence, int length) {
-    return (int) sequence & (length - 1);
   }
 
   /** An inbox in a snapshot: the unfinished {@code entries} and their ascending sequences. */

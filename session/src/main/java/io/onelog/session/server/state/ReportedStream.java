@@ -1,9 +1,14 @@
 package io.onelog.session.server.state;
 
+import static io.onelog.core.codec.ClusterVersion.V4;
+
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.Since;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.agrona.collections.LongArrayList;
 
 /**
@@ -12,9 +17,16 @@ import org.agrona.collections.LongArrayList;
  */
 public final class ReportedStream {
   /** A stream in a snapshot. */
-  public record Image(EventChange.StartOutcomes start, List<long[]> matchedRanges) {}
+  public record Image(
+      EventChange.StartOutcomes start,
+      List<long[]> matchedRanges,
+      @Since(V4) Map<Integer, Long> transactionalOffsets) {}
 
   private final EventChange.StartOutcomes start;
+
+  /** By shard index, the first record that was seen in an open transaction. */
+  private final Map<Integer, Long> transactionalOffsets;
+
   private int rangeCount;
 
   /**
@@ -27,13 +39,13 @@ public final class ReportedStream {
     this(
         new Image(
             start,
-            Arrays.stream(start.startOffsets())
-                .mapToObj(offset -> new long[] {0, offset})
-                .toList()));
+            Arrays.stream(start.startOffsets()).mapToObj(offset -> new long[] {0, offset}).toList(),
+            Map.of()));
   }
 
   ReportedStream(Image image) {
     start = image.start();
+    transactionalOffsets = new TreeMap<>(image.transactionalOffsets());
     for (long[] bounds : image.matchedRanges()) {
       rangeCount += bounds.length / 2 - 1;
       matchedRanges.add(
@@ -79,6 +91,16 @@ public final class ReportedStream {
     return matchedRanges.stream()
         .mapToLong(bounds -> bounds.getLong(bounds.size() / 4 * 2 + 1))
         .toArray();
+  }
+
+  /** Returns whether the record may belong to a transaction that was open when it was routed. */
+  public boolean mayBeTransactional(ShardId source, long offset) {
+    return !transactionalOffsets.isEmpty()
+        && offset >= transactionalOffsets.getOrDefault(source.index(), Long.MAX_VALUE);
+  }
+
+  void markTransactional(ShardId source, long offset) {
+    transactionalOffsets.put(source.index(), offset);
   }
 
   void markMatched(ShardId source, long offset) {
@@ -132,6 +154,9 @@ public final class ReportedStream {
   }
 
   Image takeImage() {
-    return new Image(start, matchedRanges.stream().map(LongArrayList::toLongArray).toList());
+    return new Image(
+        start,
+        matchedRanges.stream().map(LongArrayList::toLongArray).toList(),
+        new TreeMap<>(transactionalOffsets));
   }
 }

@@ -27,6 +27,9 @@ public final class Session {
   /** The shard's latest snapshot that has encoded this session or predates it. Not replicated. */
   int snapshotNumber;
 
+  /** The session's position in the {@link SessionTable}, until it ends. Not replicated. */
+  int slot = SlotArray.NO_SLOT;
+
   // The session's position in the SessionStateIndex. Not replicated.
   SessionStateIndex.@Nullable Bucket bucket;
   int bucketIndex;

@@ -2,6 +2,7 @@ package io.onelog.session.server.state;
 
 import io.onelog.core.codec.RecordCodec;
 import io.onelog.core.codec.WireWriter;
+import java.util.Iterator;
 
 /**
  * Encodes the sessions of a shard as they were at its creation, while the shard goes on changing. A
@@ -10,13 +11,12 @@ import io.onelog.core.codec.WireWriter;
 final class SessionEncoder {
   static final RecordCodec<Session.Image> CODEC = RecordCodec.of(Session.Image.class);
 
-  private final Session[] sessions;
+  private final Iterator<Session> sessions;
   private final int snapshotNumber;
   private final WireWriter writer;
-  private int nextIndex;
 
   /** Creates an encoder of {@code sessions}, none of which has {@code snapshotNumber} yet. */
-  SessionEncoder(Session[] sessions, int snapshotNumber, WireWriter writer) {
+  SessionEncoder(Iterator<Session> sessions, int snapshotNumber, WireWriter writer) {
     this.sessions = sessions;
     this.snapshotNumber = snapshotNumber;
     this.writer = writer;
@@ -33,9 +33,10 @@ final class SessionEncoder {
   /** Encodes about {@code sliceBytes}, and returns whether all sessions are encoded. */
   boolean encodeSlice(int sliceBytes) {
     long endSize = (long) writer.getSize() + sliceBytes;
-    while (nextIndex < sessions.length && writer.getSize() < endSize) {
-      encodeSession(sessions[nextIndex++]);
+    // A session that needs no encoding counts as one byte, so that such sessions end a slice too.
+    while (sessions.hasNext() && writer.getSize() < endSize--) {
+      encodeSession(sessions.next());
     }
-    return nextIndex == sessions.length;
+    return !sessions.hasNext();
   }
 }

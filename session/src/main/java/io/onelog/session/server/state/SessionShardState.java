@@ -8,14 +8,11 @@ import io.onelog.replication.SlicedTask;
 import io.onelog.session.Subscription;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,13 +22,11 @@ import org.jspecify.annotations.Nullable;
 public final class SessionShardState {
   private final int shardIndex;
   private final SubscriptionIndex index;
-  private final Map<String, Session> sessionsByClientId = new HashMap<>();
-  private final Long2ObjectHashMap<Session> sessionsById = new Long2ObjectHashMap<>();
-  private final Long2ObjectHashMap<Session> sessionsWithUnreadMessages = new Long2ObjectHashMap<>();
+  private final SessionTable sessions;
   private final SortedMap<Integer, long[]> cursorsByStreamId = new TreeMap<>();
   private final SortedMap<Long, EndedSession> endedSessions = new TreeMap<>();
   private final EndedConnections endedConnections = new EndedConnections(this);
-  private final SessionStateIndex stateIndex = new SessionStateIndex();
+  private final SessionStateIndex stateIndex;
   private final ShareState shares = new ShareState(this);
   private final CredentialTable credentials = new CredentialTable();
   private final DefaultExpiries defaultExpiries = new DefaultExpiries();
@@ -39,6 +34,7 @@ public final class SessionShardState {
   private final EventState events = new EventState();
   private final FilterQueues queues;
   private final StateSize size = new StateSize();
+
   private long lastConnectionEpoch;
   private long referenceCount;
   private int snapshotNumber;
@@ -50,6 +46,8 @@ public final class SessionShardState {
   public SessionShardState(int shardIndex, SubscriptionIndex index) {
     this.shardIndex = shardIndex;
     this.index = index;
+    sessions = new SessionTable(index.getHashSeed());
+    stateIndex = new SessionStateIndex(sessions);
     queues = new FilterQueues(this, index);
     index.addShard(this);
   }
@@ -65,12 +63,12 @@ public final class SessionShardState {
 
   /** Returns the session of {@code clientId}, if there is one. */
   public @Nullable Session findSession(String clientId) {
-    return sessionsByClientId.get(clientId);
+    return sessions.findSession(clientId);
   }
 
   /** Returns the session with {@code sessionId}, unless it has ended. */
   public @Nullable Session findSession(long sessionId) {
-    return sessionsById.get(sessionId);
+    return sessions.findSession(sessionId);
   }
 
   public CredentialTable getCredentials() {
@@ -109,9 +107,9 @@ public final class SessionShardState {
     return queues;
   }
 
-  /** Returns the sessions that have inbox entries or backlog cursors. */
-  public Collection<Session> getSessionsWithUnreadMessages() {
-    return sessionsWithUnreadMessages.values();
+  /** Returns a new list of the sessions that have inbox entries or backlog cursors. */
+  public List<Session> listSessionsWithUnreadMessages() {
+    return sessions.listSessionsWithUnreadMessages();
   }
 
   /** Returns whether some session has its own cursor in the stream. */
@@ -119,14 +117,15 @@ public final class SessionShardState {
     return size.hasCursors(streamId);
   }
 
+  /** Returns a view, which may be iterated while sessions are added and removed. */
   public Collection<Session> getSessions() {
-    return sessionsById.values();
+    return sessions;
   }
 
   /** Returns the index, which every new and ended session updates until it is dropped. */
   public ClientIdIndex getOrCreateClientIdIndex() {
     if (clientIdIndex == null) {
-      clientIdIndex = new ClientIdIndex(getSessions(), sessionsByClientId::containsKey);
+      clientIdIndex = new ClientIdIndex(getSessions(), clientId -> findSession(clientId) != null);
     }
     return clientIdIndex;
   }
@@ -234,12 +233,7 @@ public final class SessionShardState {
       case SessionOperation.SetCursors set ->
           cursorsByStreamId.put(set.streamId(), set.offsets().clone());
       case SessionOperation.PutCredential put -> credentials.putEntry(put.entry());
-      case SessionOperation.DiscardWill discard -> {
-        Session session = getSession(discard.sessionId());
-        session.clearWill();
-        stateIndex.updateSession(session);
-        willReservations.markClientChanged(session.getClientId());
-      }
+      case SessionOperation.DiscardWill discard -> discardWill(getSession(discard.sessionId()));
       case SessionOperation.PutWillReservation put ->
           willReservations.putReservation(put.reservation());
       case SessionOperation.RemoveWillReservation remove ->
@@ -252,6 +246,12 @@ public final class SessionShardState {
           dropBacklog(getSession(drop.sessionId()), drop.streamId());
       case SessionOperation.DropCursors drop -> cursorsByStreamId.remove(drop.streamId());
     }
+  }
+
+  private void discardWill(Session session) {
+    session.clearWill();
+    stateIndex.updateSession(session);
+    willReservations.markClientChanged(session.getClientId());
   }
 
   /**
@@ -284,8 +284,7 @@ public final class SessionShardState {
 
   /** Returns a task that appends the sessions to {@code writer}, as they are during this call. */
   SlicedTask beginEncodingSessions(WireWriter writer) {
-    SessionEncoder started =
-        new SessionEncoder(sessionsById.values().toArray(new Session[0]), ++snapshotNumber, writer);
+    SessionEncoder started = new SessionEncoder(sessions.iterator(), ++snapshotNumber, writer);
     encoder = started;
     return sliceBytes -> {
       boolean isComplete = started.encodeSlice(sliceBytes);
@@ -308,8 +307,7 @@ public final class SessionShardState {
     size.addBytes(StateSize.estimateTotalBytes(session));
     endedConnections.countSession(session, 1);
     session.getBacklog().forEach(cursor -> size.addCursors(cursor.source().streamId(), 1));
-    sessionsByClientId.put(session.getClientId(), session);
-    sessionsById.put(session.getSessionId(), session);
+    sessions.addSession(session);
     stateIndex.updateSession(session);
     if (clientIdIndex != null) {
       clientIdIndex.addClientId(session.getClientId());
@@ -349,7 +347,7 @@ public final class SessionShardState {
   }
 
   private void applyConnect(SessionOperation.Connect connect) {
-    Session session = sessionsById.get(connect.sessionId());
+    Session session = findSession(connect.sessionId());
     if (session == null) {
       session = new Session(connect.clientId(), connect.sessionId());
       addSession(session);
@@ -407,13 +405,11 @@ public final class SessionShardState {
     size.addBytes(-StateSize.estimateTotalBytes(session));
     session.getBacklog().forEach(cursor -> size.addCursors(cursor.source().streamId(), -1));
     session.shardSize = null;
-    sessionsByClientId.remove(session.getClientId());
-    sessionsById.remove(session.getSessionId());
     stateIndex.removeSession(session);
+    sessions.removeSession(session);
     if (clientIdIndex != null) {
       clientIdIndex.removeClientId(session.getClientId());
     }
-    sessionsWithUnreadMessages.remove(session.getSessionId());
     referenceCount -= session.getInbox().getReferenceCount();
     session.getSubscriptions().forEach(queues::removeSubscription);
     List<ShardId> usedShards = session.getUsedShards();
@@ -514,13 +510,14 @@ public final class SessionShardState {
 
   private void applyRoute(SessionOperation.Route route) {
     getStreamCursors(route.source())[route.source().index()] = route.offset() + 1;
-    for (SessionOperation.Recipient recipient : route.recipients()) {
+    for (int index = 0; index < route.recipients().size(); index++) {
+      SessionOperation.Recipient recipient = route.recipients().get(index);
       addEntry(
           getSession(recipient.sessionId()),
           new InboxEntry(route.source(), route.offset(), recipient.options(), false));
     }
-    for (long sessionId : route.overflowedSessionIds()) {
-      Session session = getSession(sessionId);
+    for (int index = 0; index < route.overflowedSessionIds().size(); index++) {
+      Session session = getSession(route.overflowedSessionIds().get(index));
       session.putBacklogCursor(BacklogCursor.of(route.source(), route.offset()));
       trackUnreadMessages(session, session.getInbox().getReferenceCount());
     }
@@ -556,16 +553,12 @@ public final class SessionShardState {
   /** Updates the totals after the inbox of {@code session} changed from {@code previousCount}. */
   private void trackUnreadMessages(Session session, int previousCount) {
     referenceCount += session.getInbox().getReferenceCount() - previousCount;
-    if (session.hasUnreadMessages()) {
-      sessionsWithUnreadMessages.put(session.getSessionId(), session);
-    } else {
-      sessionsWithUnreadMessages.remove(session.getSessionId());
-    }
+    sessions.updateUnreadMessages(session);
   }
 
   /** Returns the session with {@code sessionId}, which the caller may change. */
   Session getSession(long sessionId) {
-    Session session = sessionsById.get(sessionId);
+    Session session = findSession(sessionId);
     if (session == null) {
       throw new IllegalStateException(
           "sessionId=" + sessionId + " does not exist in shardIndex=" + shardIndex);
@@ -574,11 +567,13 @@ public final class SessionShardState {
   }
 
   private long[] getStreamCursors(ShardId source) {
+
     long[] cursors = cursorsByStreamId.get(source.streamId());
     if (cursors == null) {
       throw new IllegalStateException(
           "source=" + source + " has no cursor in shardIndex=" + shardIndex);
     }
+
     return cursors;
   }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.agrona.collections.IntArrayList;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -25,10 +26,11 @@ public final class SessionStateIndex {
 
   private final Long2ObjectHashMap<Bucket> bucketsByGatewayId = new Long2ObjectHashMap<>();
   private final NavigableMap<Long, Bucket> bucketsByStartMs = new TreeMap<>();
+  private final SessionTable sessions;
   private final Bucket unsettled = new Bucket(null, 0);
 
   static final class Bucket {
-    private final List<Session> sessions = new ArrayList<>();
+    private final IntArrayList slots = new IntArrayList();
 
     /** The map that lists this bucket under {@link #key} while it is not empty. */
     private final @Nullable Map<Long, Bucket> owner;
@@ -42,7 +44,9 @@ public final class SessionStateIndex {
     }
   }
 
-  SessionStateIndex() {}
+  SessionStateIndex(SessionTable sessions) {
+    this.sessions = sessions;
+  }
 
   /** Returns the gateways that have a connected session. */
   public List<Long> listGatewayIds() {
@@ -51,7 +55,7 @@ public final class SessionStateIndex {
 
   public List<Session> listConnectedSessions(long gatewayId) {
     Bucket bucket = bucketsByGatewayId.get(gatewayId);
-    return bucket == null ? List.of() : new ArrayList<>(bucket.sessions);
+    return bucket == null ? List.of() : addSessions(bucket, new ArrayList<>());
   }
 
   /** Returns the {@link ConnectionDigest} of {@link #listConnectedSessions}. */
@@ -62,7 +66,7 @@ public final class SessionStateIndex {
 
   /** Returns the disconnected sessions that wait for more than their expiry. */
   public List<Session> listUnsettledSessions() {
-    return new ArrayList<>(unsettled.sessions);
+    return addSessions(unsettled, new ArrayList<>());
   }
 
   /**
@@ -71,12 +75,14 @@ public final class SessionStateIndex {
    * Long#MIN_VALUE}.
    */
   public List<Session> listExpiringSessions(long startMs, long endMs) {
-    List<Session> sessions = new ArrayList<>();
-    bucketsByStartMs
-        .subMap(startMs, endMs)
-        .values()
-        .forEach(each -> sessions.addAll(each.sessions));
-    return sessions;
+    List<Session> expiring = new ArrayList<>();
+    bucketsByStartMs.subMap(startMs, endMs).values().forEach(each -> addSessions(each, expiring));
+    return expiring;
+  }
+
+  private List<Session> addSessions(Bucket bucket, List<Session> target) {
+    bucket.slots.forEachInt(slot -> target.add(sessions.getSession(slot)));
+    return target;
   }
 
   /** Must follow every change of the connection state, will or expiry of {@code session}. */
@@ -85,8 +91,8 @@ public final class SessionStateIndex {
     if (!session.isShareGroup()) {
       Bucket bucket = selectBucket(session);
       session.bucket = bucket;
-      session.bucketIndex = bucket.sessions.size();
-      bucket.sessions.add(session);
+      session.bucketIndex = bucket.slots.size();
+      bucket.slots.addInt(session.slot);
       bucket.digest += ConnectionDigest.hashConnectionId(session.getConnectionId());
     }
   }
@@ -99,11 +105,11 @@ public final class SessionStateIndex {
     }
     session.bucket = null;
     bucket.digest -= ConnectionDigest.hashConnectionId(session.getConnectionId());
-    Session last = bucket.sessions.removeLast();
-    if (!last.equals(session)) {
-      last.bucketIndex = session.bucketIndex;
-      bucket.sessions.set(session.bucketIndex, last);
-    } else if (bucket.sessions.isEmpty() && bucket.owner != null) {
+    int lastSlot = bucket.slots.removeAt(bucket.slots.size() - 1);
+    if (lastSlot != session.slot) {
+      sessions.getSession(lastSlot).bucketIndex = session.bucketIndex;
+      bucket.slots.setInt(session.bucketIndex, lastSlot);
+    } else if (bucket.slots.isEmpty() && bucket.owner != null) {
       bucket.owner.remove(bucket.key);
     }
   }

@@ -12,7 +12,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2LongCounterMap;
-import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +27,35 @@ public final class SubscriptionIndex {
     void onSubscriptionCountChanged(ActiveSubscription subscription, int delta);
   }
 
-  private final SortedMap<FilterShape, Long2ObjectHashMap<IndexEntry>> tables =
+  /** The first entry of each hash chain of one shape. */
+  private static final class ChainTable {
+    private final SlotArray<IndexEntry> firstEntries = new SlotArray<>();
+    private final SlotIndex slots = new SlotIndex();
+
+    @Nullable IndexEntry findFirst(int hash) {
+      return firstEntries.getValue(slots.findSlot(hash, 0));
+    }
+
+    /** A null {@code first} removes the chain, which must exist. */
+    void setFirst(int hash, @Nullable IndexEntry first) {
+      int slot = slots.findSlot(hash, 0);
+      if (first == null) {
+        slots.removeSlot(hash, slot);
+        firstEntries.removeValue(slot);
+      } else if (slot == SlotArray.NO_SLOT) {
+        slots.addSlot(hash, firstEntries.addValue(first));
+      } else {
+        firstEntries.setValue(slot, first);
+      }
+    }
+
+    boolean isEmpty() {
+      return firstEntries.getValueCount() == 0;
+    }
+  }
+
+  private final long hashSeed;
+  private final SortedMap<FilterShape, ChainTable> tables =
       new TreeMap<>(FilterShape.BY_LEVEL_COUNT);
   private final Set<SessionShardState> shards = new LinkedHashSet<>();
 
@@ -38,6 +65,20 @@ public final class SubscriptionIndex {
   private final Long2LongCounterMap cursorReserveBytesByShard = new Long2LongCounterMap(0);
 
   private Listener listener = (_, _) -> {};
+
+  /** Creates an index with predictable hashes. */
+  public SubscriptionIndex() {
+    this(0);
+  }
+
+  /** {@code hashSeed} affects only the layout of hash tables, and no result or order. */
+  public SubscriptionIndex(long hashSeed) {
+    this.hashSeed = hashSeed;
+  }
+
+  long getHashSeed() {
+    return hashSeed;
+  }
 
   public void setListener(Listener listener) {
     this.listener = listener;
@@ -58,7 +99,7 @@ public final class SubscriptionIndex {
       levelCount++;
     }
     int shapeCount = 0;
-    for (Map.Entry<FilterShape, Long2ObjectHashMap<IndexEntry>> table : tables.entrySet()) {
+    for (Map.Entry<FilterShape, ChainTable> table : tables.entrySet()) {
       if (table.getKey().levelCount() > levelCount) {
         break;
       }
@@ -66,7 +107,7 @@ public final class SubscriptionIndex {
       if (!table.getKey().acceptsLevelCount(levelCount)) {
         continue;
       }
-      IndexEntry candidate = table.getValue().get(table.getKey().hashLiteralLevels(topic));
+      IndexEntry candidate = table.getValue().findFirst(hashLevels(table.getKey(), topic));
       for (; candidate != null; candidate = candidate.next) {
         if (TopicFilter.matches(candidate.getFilter(), topic)) {
           matches.add(candidate);
@@ -125,7 +166,7 @@ public final class SubscriptionIndex {
   void removeShard(SessionShardState shard) {
     if (shards.remove(shard) && !shard.getSessions().isEmpty()) {
       removeClosedSessions(shard.getShardIndex(), Integer.MAX_VALUE);
-      closedSessions.put(shard.getShardIndex(), new ArrayList<>(shard.getSessions()).iterator());
+      closedSessions.put(shard.getShardIndex(), shard.getSessions().iterator());
     }
   }
 
@@ -185,8 +226,8 @@ public final class SubscriptionIndex {
 
   private @Nullable IndexEntry findEntry(int shardIndex, String filter) {
     FilterShape shape = FilterShape.of(filter);
-    Long2ObjectHashMap<IndexEntry> table = tables.get(shape);
-    IndexEntry entry = table == null ? null : table.get(shape.hashLiteralLevels(filter));
+    ChainTable table = tables.get(shape);
+    IndexEntry entry = table == null ? null : table.findFirst(hashLevels(shape, filter));
     while (entry != null
         && (entry.getShardIndex() != shardIndex || !entry.getFilter().equals(filter))) {
       entry = entry.next;
@@ -194,13 +235,17 @@ public final class SubscriptionIndex {
     return entry;
   }
 
+  private int hashLevels(FilterShape shape, String levels) {
+    return SlotIndex.hashLong(shape.hashLiteralLevels(levels) ^ hashSeed);
+  }
+
   private void linkEntry(IndexEntry entry) {
     cursorReserveBytesByShard.addAndGet(entry.getShardIndex(), entry.cursorReserveBytes);
     FilterShape shape = FilterShape.of(entry.getFilter());
-    IndexEntry next =
-        tables
-            .computeIfAbsent(shape, _ -> new Long2ObjectHashMap<>())
-            .put(shape.hashLiteralLevels(entry.getFilter()), entry);
+    ChainTable table = tables.computeIfAbsent(shape, _ -> new ChainTable());
+    int hash = hashLevels(shape, entry.getFilter());
+    IndexEntry next = table.findFirst(hash);
+    table.setFirst(hash, entry);
     entry.previous = null;
     entry.next = next;
     if (next != null) {
@@ -220,13 +265,8 @@ public final class SubscriptionIndex {
       return;
     }
     FilterShape shape = FilterShape.of(entry.getFilter());
-    Long2ObjectHashMap<IndexEntry> table = Objects.requireNonNull(tables.get(shape));
-    long hash = shape.hashLiteralLevels(entry.getFilter());
-    if (next != null) {
-      table.put(hash, next);
-    } else {
-      table.remove(hash);
-    }
+    ChainTable table = Objects.requireNonNull(tables.get(shape));
+    table.setFirst(hashLevels(shape, entry.getFilter()), next);
     if (table.isEmpty()) {
       tables.remove(shape);
     }

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
 import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.config.ConfigResource;
@@ -185,6 +186,11 @@ public final class ScriptedKafkaClient {
     return response.baseOffset();
   }
 
+  /** Sends {@code record} to {@code nodeId}, and returns the error of that one attempt. */
+  public Errors tryAppendRecord(int nodeId, TopicPartition partition, SimpleRecord record) {
+    return Errors.forCode(produceRecord(nodeId, partition, -1, record).errorCode());
+  }
+
   /** Returns the values from {@code offset} up to the end of the log or the first failed Fetch. */
   public NavigableMap<Long, String> readValues(TopicPartition partition, long offset) {
     return collectValues(offset, fetchOffset -> fetchPartition(partition, fetchOffset));
@@ -236,7 +242,17 @@ public final class ScriptedKafkaClient {
     }
   }
 
+  /** Returns whether one Fetch from {@code offset} gets any record. */
+  public boolean canFetchRecord(TopicPartition partition, long offset, IsolationLevel isolation) {
+    return FetchResponse.recordsSize(fetchPartition(partition, offset, isolation)) > 0;
+  }
+
   private FetchResponseData.PartitionData fetchPartition(TopicPartition partition, long offset) {
+    return fetchPartition(partition, offset, IsolationLevel.READ_UNCOMMITTED);
+  }
+
+  private FetchResponseData.PartitionData fetchPartition(
+      TopicPartition partition, long offset, IsolationLevel isolation) {
     var query =
         new FetchRequestData.FetchPartition()
             .setPartition(partition.partition())
@@ -244,7 +260,12 @@ public final class ScriptedKafkaClient {
             .setPartitionMaxBytes(1 << 20);
     var topic =
         new FetchRequestData.FetchTopic().setTopic(partition.topic()).setPartitions(List.of(query));
-    var request = new FetchRequestData().setMaxWaitMs(500).setMinBytes(1).setTopics(List.of(topic));
+    var request =
+        new FetchRequestData()
+            .setMaxWaitMs(500)
+            .setMinBytes(1)
+            .setIsolationLevel(isolation.id())
+            .setTopics(List.of(topic));
     return this.<FetchResponseData>tryCall(getLeaderId(partition), request, 12)
         .map(response -> response.responses().getFirst().partitions().getFirst())
         .orElse(
@@ -323,8 +344,12 @@ public final class ScriptedKafkaClient {
   }
 
   public long readCommittedOffset(String topic) {
+    return readCommittedOffset(new TopicPartition(topic, 0));
+  }
+
+  public long readCommittedOffset(TopicPartition partition) {
     OffsetFetchResponseData response =
-        callCoordinator(groupRequests.createOffsetFetch(List.of(new TopicPartition(topic, 0))), 7);
+        callCoordinator(groupRequests.createOffsetFetch(List.of(partition)), 7);
     assertSuccess(response.errorCode());
     return response.topics().getFirst().partitions().getFirst().committedOffset();
   }
@@ -394,7 +419,7 @@ public final class ScriptedKafkaClient {
     return partition.offset();
   }
 
-  private <T extends ApiMessage> T callCoordinator(ApiMessage request, int version) {
+  <T extends ApiMessage> T callCoordinator(ApiMessage request, int version) {
     FindCoordinatorResponseData coordinator =
         call(findBrokerId(), new FindCoordinatorRequestData().setKey(GROUP_ID), 3);
     assertSuccess(coordinator.errorCode());
@@ -417,7 +442,7 @@ public final class ScriptedKafkaClient {
   }
 
   @SuppressWarnings("unchecked") // The caller names the response type of its request.
-  private <T extends ApiMessage> Optional<T> tryCall(int nodeId, ApiMessage request, int version) {
+  <T extends ApiMessage> Optional<T> tryCall(int nodeId, ApiMessage request, int version) {
     List<Optional<T>> outcomes = new ArrayList<>();
     BrokerConnection connection = new BrokerConnection(context, nodeId);
     connections.add(connection);

@@ -8,6 +8,7 @@ import io.onelog.simulation.history.Violation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -22,6 +23,8 @@ import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -56,22 +59,14 @@ public final class ScriptedTransactions {
   /** Adds a record to the open transaction or starts one, and returns its offset. */
   public long appendRecord(String key, String value) {
     if (identity == null) {
-      InitProducerIdResponseData response =
-          callCoordinator(
-              new InitProducerIdRequestData()
-                  .setTransactionalId(transactionalId)
-                  .setTransactionTimeoutMs(TRANSACTION_TIMEOUT_MS),
-              4,
-              InitProducerIdResponseData::errorCode);
-      identity = new Identity(transactionalId, response.producerId(), response.producerEpoch());
+      restartProducer();
     }
     ProduceRequestData request =
         TransactionRequests.createProduce(
-            identity, partition, nextSequence++, kafka.createRecord(key, value));
+            requireNonNull(identity), partition, nextSequence++, kafka.createRecord(key, value));
     return repeatCall(
             () ->
-                kafka
-                    .<ProduceResponseData>call(findLeaderId(), request, 12)
+                this.<ProduceResponseData>callNode(this::findLeaderId, request, 12)
                     .responses()
                     .iterator()
                     .next()
@@ -79,6 +74,46 @@ public final class ScriptedTransactions {
                     .getFirst(),
             ProduceResponseData.PartitionProduceResponse::errorCode)
         .baseOffset();
+  }
+
+  /** Adds an offset of the scripted client's group to the open transaction. */
+  public void stageOffset(TopicPartition input, long offset) {
+    Identity producer = requireNonNull(identity);
+    var committed =
+        new TxnOffsetCommitRequestData.TxnOffsetCommitRequestPartition()
+            .setPartitionIndex(input.partition())
+            .setCommittedOffset(offset);
+    TxnOffsetCommitRequestData request =
+        new TxnOffsetCommitRequestData()
+            .setTransactionalId(transactionalId)
+            .setGroupId(ScriptedKafkaClient.GROUP_ID)
+            .setProducerId(producer.producerId())
+            .setProducerEpoch(producer.epoch())
+            .setTopics(
+                List.of(
+                    new TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic()
+                        .setName(input.topic())
+                        .setPartitions(List.of(committed))));
+    repeatCall(
+        () -> kafka.<TxnOffsetCommitResponseData>callCoordinator(request, 5),
+        response -> response.topics().getFirst().partitions().getFirst().errorCode());
+  }
+
+  public long getProducerId() {
+    return requireNonNull(identity).producerId();
+  }
+
+  /** Starts a new incarnation, which aborts the open transaction of the previous one. */
+  public void restartProducer() {
+    InitProducerIdResponseData response =
+        callCoordinator(
+            new InitProducerIdRequestData()
+                .setTransactionalId(transactionalId)
+                .setTransactionTimeoutMs(TRANSACTION_TIMEOUT_MS),
+            4,
+            InitProducerIdResponseData::errorCode);
+    identity = new Identity(transactionalId, response.producerId(), response.producerEpoch());
+    nextSequence = 0;
   }
 
   public void endTransaction(boolean isCommit) {
@@ -112,8 +147,7 @@ public final class ScriptedTransactions {
     FetchRequestData request = TransactionRequests.createFetch(partition, offset, 1 << 20);
     return repeatCall(
         () ->
-            kafka
-                .<FetchResponseData>call(findLeaderId(), request, 12)
+            this.<FetchResponseData>callNode(this::findLeaderId, request, 12)
                 .responses()
                 .getFirst()
                 .partitions()
@@ -131,15 +165,26 @@ public final class ScriptedTransactions {
       ApiMessage request, int version, Function<T, Short> errorGetter) {
     FindCoordinatorRequestData lookup =
         new FindCoordinatorRequestData().setKey(transactionalId).setKeyType((byte) 1);
-    return repeatCall(
-        () -> {
-          FindCoordinatorResponseData coordinator =
-              repeatCall(
-                  () -> kafka.call(findLeaderId(), lookup, 3),
-                  FindCoordinatorResponseData::errorCode);
-          return kafka.call(coordinator.nodeId(), request, version);
-        },
-        errorGetter);
+    IntSupplier coordinatorFinder =
+        () ->
+            repeatCall(
+                    () -> this.<FindCoordinatorResponseData>callNode(this::findLeaderId, lookup, 3),
+                    FindCoordinatorResponseData::errorCode)
+                .nodeId();
+    return repeatCall(() -> this.<T>callNode(coordinatorFinder, request, version), errorGetter);
+  }
+
+  /** Repeats {@code request} after a lost connection. */
+  @SuppressWarnings("TypeParameterUnusedInFormals") // The caller names the response type.
+  private <T extends ApiMessage> T callNode(
+      IntSupplier nodeFinder, ApiMessage request, int version) {
+    long deadlineNanos = cluster.getSimulator().getNowNanos() + TIMEOUT.toNanos();
+    Optional<T> response = kafka.tryCall(nodeFinder.getAsInt(), request, version);
+    while (response.isEmpty() && cluster.getSimulator().getNowNanos() < deadlineNanos) {
+      cluster.getSimulator().runFor(RETRY_BACKOFF);
+      response = kafka.tryCall(nodeFinder.getAsInt(), request, version);
+    }
+    return response.orElseThrow();
   }
 
   private <T> T repeatCall(Supplier<T> call, Function<T, Short> errorGetter) {

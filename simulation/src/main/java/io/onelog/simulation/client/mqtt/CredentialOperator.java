@@ -68,7 +68,8 @@ public final class CredentialOperator implements Client {
 
   @Override
   public void generateLoad() {
-    SimulatedNode target = Draws.drawElement(context.getRandom(), cluster.getNodes());
+    SimulatedNode target =
+        cluster.followRedirect(Draws.drawElement(context.getRandom(), cluster.getNodes()));
     Node node = target.getNode();
     if (node != null
         && !isBusy()

@@ -83,7 +83,8 @@ public final class OutcomeProbe implements Client {
     ClusterMetadata metadata = cluster.getMetadata();
     StreamInfo stream = metadata.getStream(metadata.getCatchAllStreamId());
     if (stream != null && !stream.areEventsEnabled()) {
-      Draws.drawElement(context.getRandom(), cluster.getNodes())
+      cluster
+          .followRedirect(Draws.drawElement(context.getRandom(), cluster.getNodes()))
           .submitCommand(
               new Command.UpdateStreamConfig(
                   stream.id(), stream.config(), stream.config().withEvents(EventSetting.ON)),

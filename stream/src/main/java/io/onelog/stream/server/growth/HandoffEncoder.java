@@ -33,6 +33,7 @@ public final class HandoffEncoder {
 
   private final VersionGate versionGate;
   private final KeyRouter router;
+  private final ReferencedWills wills;
   private final WireWriter commonChanges = new WireWriter();
   private final SnapshotEncoder fences = new SnapshotEncoder(commonChanges, false);
   private final Iterator<RetainedChange> retainedChanges;
@@ -46,7 +47,9 @@ public final class HandoffEncoder {
       VersionGate versionGate,
       KeyRouter router,
       ClientFences clientFences,
-      RetainedTable retainedTable) {
+      RetainedTable retainedTable,
+      ReferencedWills wills) {
+    this.wills = wills;
     this.versionGate = versionGate;
     this.router = router;
     clientFences.addToSnapshot(fences, commonChanges);
@@ -113,11 +116,12 @@ public final class HandoffEncoder {
   }
 
   private RetainedChange renumberMessage(RetainedChange.Update update) {
-    RetainedMessage message = StoredMessageCodec.decodeMessage(update.stored());
+    RetainedTable.Stored stored = wills.resolveMessage(update.stored());
+    RetainedMessage message = StoredMessageCodec.decodeMessage(stored);
     RetainedMessage renumbered =
         new RetainedMessage(nextOffset++, message.expiryStartMs(), message.message());
     return new RetainedChange.Update(
-        StoredMessageCodec.encodeMessage(renumbered, update.stored().sizeBytes()),
+        StoredMessageCodec.encodeMessage(renumbered, stored.sizeBytes()),
         update.policy(),
         update.clientKey());
   }

@@ -50,7 +50,7 @@ public final class RetainedSnapshotV1 {
     }
   }
 
-  /** Leaves out the user properties that {@link RecordDecoder} would not decode today. */
+  /** Leaves out the user properties that {@link RecordDecoder} does not decode. */
   private static Stored limitUserProperties(Stored stored) {
     int maxCount = BatchValidator.MAX_HEADERS_PER_RECORD;
     if (stored.encoded().length <= maxCount) {

@@ -18,7 +18,7 @@ public final class StoredMessageCodec {
   private StoredMessageCodec() {}
 
   /** Returns the size that the current record takes in a table, which is 0 for a deletion. */
-  static long measureRecord(String topic, RecordReader record) {
+  public static long measureRecord(String topic, RecordReader record) {
     return record.getValue().getLength() == 0
         ? 0
         : measureTopic(topic) + RecordDecoder.measureMessage(record);

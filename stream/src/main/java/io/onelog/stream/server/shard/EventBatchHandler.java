@@ -53,13 +53,14 @@ final class EventBatchHandler {
   @Since(V3)
   void handleBatch(EventBatch batch, LongConsumer replySender) {
     replica.getVersionGate().requireActive(V3, "an event stream");
-    if (!replica.isWritable()) {
-      replySender.accept(EventBatch.Reply.REFUSED);
-      return;
-    }
+
     long writerId = ChannelHeader.getEventWriterId(batch.sessionShardIndex());
     int row = writers.findRow(writerId);
     long endSequence = row == LongRowTable.NO_ROW ? 0 : writers.getEndSequence(row);
+    if (!replica.isWritable() || endSequence < batch.requiredEndSequence()) {
+      replySender.accept(EventBatch.Reply.REFUSED);
+      return;
+    }
     Slice body = new Slice();
     Iterator<EventBatch.EventRecord> events = batch.records().iterator();
     // A batch of duplicates also writes an entry, whose commit implies that of the originals.

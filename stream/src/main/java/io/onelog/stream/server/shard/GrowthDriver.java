@@ -83,6 +83,7 @@ final class GrowthDriver {
   private void applyMetadata(ShardId shard, ShardGrowth growth) {
     boolean wasPaused = growth.isPaused();
     growth.applyMetadata(controller.getMetadata());
+    growth.reportRecordEndsIfDue(controller);
     if (growth.isActive()) {
       activeShards.put(shard, growth);
       stepTimer.request();

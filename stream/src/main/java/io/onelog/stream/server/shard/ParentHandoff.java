@@ -11,6 +11,7 @@ import io.onelog.replication.Replica;
 import io.onelog.stream.mapping.KeyRouter;
 import io.onelog.stream.protocol.HandoffChunk;
 import io.onelog.stream.server.growth.HandoffEncoder;
+import io.onelog.stream.server.growth.ReferencedWills;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +53,7 @@ final class ParentHandoff {
   private final KeyRouter router;
   private final long attempt;
   private final List<Integer> childIndexes;
+  private final ReferencedWills wills;
   private final Map<Integer, byte[]> unconfirmedChunks = new TreeMap<>();
   private Phase phase = Phase.PROBING;
   private @Nullable HandoffEncoder encoder;
@@ -86,6 +88,14 @@ final class ParentHandoff {
             .toList();
     childIndexes.forEach(index -> unconfirmedChunks.put(index, new byte[0]));
     sendChunks();
+    wills =
+        new ReferencedWills(
+            replica,
+            router.getTemplate(),
+            context.recordReader(),
+            state.getRetainedTable(),
+            topic -> childIndexes.contains(router.hashTopic(topic) % getShardCount()));
+    wills.readWills();
   }
 
   int getShardCount() {
@@ -93,7 +103,10 @@ final class ParentHandoff {
   }
 
   boolean isReady() {
-    return phase == Phase.READY && replica.isWritable() && controller.isControllerReachable();
+    return phase == Phase.READY
+        && wills.isComplete()
+        && replica.isWritable()
+        && controller.isControllerReachable();
   }
 
   boolean isPaused() {
@@ -123,7 +136,11 @@ final class ParentHandoff {
       state.getRetainedTable().commitChanges(replica.getCommitOffset());
       encoder =
           new HandoffEncoder(
-              replica.getVersionGate(), router, state.getClientFences(), state.getRetainedTable());
+              replica.getVersionGate(),
+              router,
+              state.getClientFences(),
+              state.getRetainedTable(),
+              wills);
       startRound();
     }
   }
@@ -160,6 +177,7 @@ final class ParentHandoff {
 
   /** Repeats whatever has no answer yet. */
   void resendRequests() {
+    wills.readWills();
     if (phase == Phase.COMPLETING) {
       submitCompletion();
     } else {

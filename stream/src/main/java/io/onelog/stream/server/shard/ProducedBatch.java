@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param expiredRecordCount the records whose message expiry had passed when they arrived
  * @param maxTimestamp the greatest record timestamp as sent
  * @param fingerprint as in {@link ProducerTable.Batch}
+ * @param movedRecordId see {@link io.onelog.stream.mapping.ProducedRecordCheck#getMovedRecordId}
  * @param isOnlyBatch whether its request has no other batch
  * @param isPublish whether it comes from the HTTP API, which has chosen the shard by its key
  * @param error why the batch may not be appended
@@ -40,6 +41,7 @@ public record ProducedBatch(
     long maxTimestamp,
     long fingerprint,
     boolean hasRetainedRecord,
+    long movedRecordId,
     boolean isOnlyBatch,
     boolean isPublish,
     @Nullable InvalidBatchException error,
@@ -80,6 +82,7 @@ public record ProducedBatch(
         maxTimestamp,
         fingerprint,
         hasRetainedRecord,
+        movedRecordId,
         newIsOnlyBatch,
         newIsPublish,
         error,
@@ -99,12 +102,12 @@ public record ProducedBatch(
       return true;
     }
     StreamInfo stream = current.getStream(shardId.streamId());
+    StreamInfo validated = requireNonNull(image.getStream(shardId.streamId()));
     return stream == null
         || (!hasRetainedRecord
+            && stream.getShardCount() == validated.getShardCount()
             && (!stream.config().template().isCatchAll()
                 || image.getNextStreamId() == current.getNextStreamId())
-            && stream
-                .config()
-                .equals(requireNonNull(image.getStream(shardId.streamId())).config()));
+            && stream.config().equals(validated.config()));
   }
 }

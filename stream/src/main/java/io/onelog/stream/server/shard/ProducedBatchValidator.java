@@ -43,7 +43,7 @@ public final class ProducedBatchValidator {
     this.validator =
         new BatchValidator(
             decompressor,
-            BatchConfig.MAX_BATCH_BYTES,
+            BatchConfig.MAX_LARGE_BATCH_BYTES,
             Math.min(maxDecompressedBytes, config.maxDecompressedBytes()));
     this.converter = new BatchConverter(decompressor, compressor);
   }
@@ -85,6 +85,7 @@ public final class ProducedBatchValidator {
         maxTimestamp,
         recordCheck.getFingerprint(),
         recordCheck.hasRetainedRecord(),
+        recordCheck.getMovedRecordId(),
 
         /* isOnlyBatch= */ false,
         /* isPublish= */ false,

@@ -36,9 +36,10 @@ final class ProducerBatchHandler {
   private final ProducerAdmission producerAdmission;
   private final FirstSequenceGate firstSequences = new FirstSequenceGate();
   private final ProduceRate rate = new ProduceRate();
-  private final BulkWriteDetector bulkWrites = new BulkWriteDetector();
+  private final BulkWriteDetector bulkWrites;
   private final ProducerClock clock;
   private final TransactionGate transactionGate;
+  private final MovedKeyGuard movedKeys;
   private final long epochStartOffset;
 
   private RecordBatch batch = new RecordBatch();
@@ -73,10 +74,16 @@ final class ProducerBatchHandler {
     this.retainedQuota = retainedQuota;
     this.context = context;
     this.replica = replica;
+    bulkWrites = replica.createBulkWriteDetector();
     this.state = state;
     this.appender = appender;
     this.config = config;
+    movedKeys = new MovedKeyGuard(context.view(), replica, appender);
     epochStartOffset = replica.getEndOffset();
+  }
+
+  MovedKeyGuard getMovedKeyGuard() {
+    return movedKeys;
   }
 
   void produce(ProducedBatch produced, ProduceCallback callback) {
@@ -102,6 +109,7 @@ final class ProducerBatchHandler {
       if (!isDuplicate) {
         stored = convertNewBatch(produced, config.get().batches(), nowMillis);
         checkProducer(produced);
+        movedKeys.checkBatch(produced);
         transactionGate.checkBatch(batch, produced);
       }
     } catch (InvalidBatchException e) {
@@ -149,6 +157,7 @@ final class ProducerBatchHandler {
           ProduceError.MESSAGE_TOO_LARGE,
           "batchBytes=" + sizeBytes + " exceeds max.message.bytes=" + format.maxBatchBytes());
     }
+    new RecordSizeCheck(context.view()).checkBatch(stored.remaining());
     batch.wrap(stored, stored.position());
     return stored;
   }
@@ -300,14 +309,16 @@ final class ProducerBatchHandler {
   private long computeFlushDelay(ByteBuffer source) {
     long nowNanos = context.loop().getCycleNanos();
     long delayNanos = rate.recordBatch(source.remaining(), nowNanos);
-    // A producer that waits for each single record never makes the rate high.
-    bulkWrites.countWrites(batch.getRecordCount() - (appender.hasOpenEntry() ? 0 : 1), nowNanos);
-    if (batch.isTransactional() || !bulkWrites.isRateHigh(nowNanos)) {
+    StreamInfo stream = context.view().getMetadata().getStream(replica.getShardId().streamId());
+    // Only the deliveries of a stream of commands wait for bulk flushes too.
+    if (stream == null || !stream.areEventsEnabled()) {
       return delayNanos;
     }
-    StreamInfo stream = context.view().getMetadata().getStream(replica.getShardId().streamId());
-    // The deliveries of a busy stream of commands wait for bulk flushes too.
-    return stream != null && stream.areEventsEnabled() ? EntryAppender.BULK_DELAY : delayNanos;
+    // A producer that waits for each single record never makes the rate high.
+    bulkWrites.countWrites(batch.getRecordCount() - (appender.hasOpenEntry() ? 0 : 1), nowNanos);
+    return !batch.isTransactional() && bulkWrites.isRateHigh(nowNanos)
+        ? EntryAppender.BULK_DELAY
+        : delayNanos;
   }
 
   private void appendBatch(
@@ -354,6 +365,7 @@ final class ProducerBatchHandler {
     }
     entry.batches().appendBatch(source, maxTimestamp);
     markProducerSeen(produced, entry);
+    movedKeys.onBatchAppended(produced);
     context.metrics().expiredArrivals.increment(produced.expiredRecordCount());
     if (batch.isTransactional()) {
       logTransaction(produced, baseOffset, nowMillis, entry);

@@ -20,13 +20,28 @@ record RecordSizeCheck(MetadataView view) implements Consumer<RecordReader> {
 
   @Override
   public void accept(RecordReader record) {
-    long recordBytes = record.getBody().getLength();
-    if (recordBytes > BatchConfig.MAX_BATCH_BYTES) {
-      view.getMetadata().getNodes().forEach(node -> checkNode(node, recordBytes));
+    checkHeaps("decompressed recordBytes", record.getBody().getLength());
+  }
+
+  /** A batch is replicated and read as a whole, so it has the limits of a record. */
+  void checkBatch(int batchBytes) {
+    int maxBytes = Math.max(BatchConfig.MAX_BATCH_BYTES, view.getMetadata().getMaxRecordBytes());
+    if (batchBytes > maxBytes) {
+      throw new InvalidBatchException(
+          ProduceError.MESSAGE_TOO_LARGE,
+          "batchBytes=%d exceeds %d, the most that every storage node can replicate"
+              .formatted(batchBytes, maxBytes));
+    }
+    checkHeaps("batchBytes", batchBytes);
+  }
+
+  private void checkHeaps(String sizeName, long sizeBytes) {
+    if (sizeBytes > BatchConfig.MAX_BATCH_BYTES) {
+      view.getMetadata().getNodes().forEach(node -> checkNode(node, sizeName, sizeBytes));
     }
   }
 
-  private static void checkNode(NodeInfo node, long recordBytes) {
+  private static void checkNode(NodeInfo node, String sizeName, long sizeBytes) {
     long heapBytes = node.descriptor().heapBytes();
     boolean isStorage = node.hasRole(NodeRole.STORAGE);
     long maxRecordBytes =
@@ -34,11 +49,11 @@ record RecordSizeCheck(MetadataView view) implements Consumer<RecordReader> {
             / (isStorage ? STORAGE_HEAP_BYTES_PER_RECORD_BYTE : GATEWAY_HEAP_BYTES_PER_RECORD_BYTE);
     if (heapBytes != NodeDescriptor.UNKNOWN_HEAP_BYTES
         && (isStorage || node.hasRole(NodeRole.GATEWAY))
-        && recordBytes > maxRecordBytes) {
+        && sizeBytes > maxRecordBytes) {
       throw new InvalidBatchException(
           ProduceError.MESSAGE_TOO_LARGE,
-          "decompressed recordBytes=%d is too large for heapBytes=%d of nodeId=%d"
-              .formatted(recordBytes, heapBytes, node.id()));
+          "%s=%d is too large for heapBytes=%d of nodeId=%d"
+              .formatted(sizeName, sizeBytes, heapBytes, node.id()));
     }
   }
 }

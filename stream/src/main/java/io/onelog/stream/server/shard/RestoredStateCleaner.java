@@ -3,6 +3,7 @@ package io.onelog.stream.server.shard;
 import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.Since;
 import io.onelog.core.codec.WireWriter;
+import io.onelog.metadata.RestorePoint;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.Replica;
 import io.onelog.stream.protocol.RejectionList;
@@ -51,13 +52,17 @@ final class RestoredStateCleaner {
   }
 
   /**
-   * Aborts the transactions that were open in a backup. Their markers are lost, and a producer that
-   * keeps its epoch would add its next transaction to them. It must follow {@link
-   * #discardStaleState}.
+   * Aborts the transactions that were open in a backup. Their markers are lost, unless the backup
+   * is part of a cut, whose coordinators send them. It must follow {@link #discardStaleState}.
    */
   static void abortStaleTransactions(
       StreamShardContext context, Replica replica, StreamShardState state, MarkerAppender markers) {
     StreamInfo stream = context.view().getMetadata().getStream(replica.getShardId().streamId());
+    RestorePoint point =
+        context.view().getMetadata().findRestorePoint(replica.getShardId().streamId());
+    if (point != null && point.isCut()) {
+      return;
+    }
     for (OpenTransaction open : List.copyOf(state.getTransactions().listOpenTransactions())) {
       if (stream != null && open.firstOffset() < stream.getGapEndOffset()) {
         markers.abortOrphan(open);

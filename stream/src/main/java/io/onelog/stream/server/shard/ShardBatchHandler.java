@@ -1,7 +1,10 @@
 package io.onelog.stream.server.shard;
 
+import static io.onelog.core.codec.ClusterVersion.V4;
 import static io.onelog.stream.protocol.OperationStatus.ACCEPTED;
 
+import io.onelog.core.codec.Since;
+import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.StreamKind;
 import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.replication.Replica;
@@ -86,7 +89,10 @@ final class ShardBatchHandler {
         Math.max(isNewEpoch ? 0 : writers.getEndSequence(row), batch.getCompletedSequence());
     if (!isNewEpoch && writers.getEpoch(row) > batch.getWriterEpoch()) {
       context.refuseShardBatch(response, batch, ShardBatchRefusal.STALE_WRITER);
-    } else if (batch.getFirstSequence() > endSequence) {
+    } else if (response.getPeer().isRelay() && !isWriterAlive(batch)) {
+      context.refuseShardBatch(response, batch, ShardBatchRefusal.STALE_WRITER);
+    } else if (batch.getFirstSequence() > endSequence
+        || (!isNewEpoch && batch.getCompletedSequence() < writers.getConfirmedSequence(row))) {
       context.refuseShardBatch(response, batch, ShardBatchRefusal.SEQUENCE_GAP);
     } else if (!replica.isWritable()) {
       context.refuseShardBatch(response, batch, ShardBatchRefusal.NOT_WRITABLE);
@@ -102,6 +108,12 @@ final class ShardBatchHandler {
       RejectionList rejections = isNewEpoch ? RejectionList.EMPTY : writers.getRejections(row);
       executeShardBatch(response, batch, maxDelayNanos, endSequence, rejections);
     }
+  }
+
+  /** A relay may hold the batches of a process for longer than its connections outlive it. */
+  private boolean isWriterAlive(ShardBatch batch) {
+    NodeInfo node = context.view().getMetadata().getNode(batch.getWriterNodeId());
+    return node != null && node.alive() && node.incarnation() <= batch.getWriterEpoch();
   }
 
   /** Returns whether shard batches must wait for a step of the stream's growth. */
@@ -133,6 +145,7 @@ final class ShardBatchHandler {
       context.refuseShardBatch(response, batch, ShardBatchRefusal.SEQUENCE_GAP);
       return;
     }
+    boolean confirmsRejections = !rejections.equals(knownRejections);
     // A shard batch of duplicates also writes an entry, whose commit implies that of the originals.
     do {
       EntryBuffer entry = appender.getEntryForPublishes(maxDelayNanos, batch.getStepOffsetMillis());
@@ -159,6 +172,9 @@ final class ShardBatchHandler {
               endSequence,
               rejections,
               entry.changes());
+      if (confirmsRejections) {
+        confirmRejections(batch, entry);
+      }
       long entryIndex = appender.getLastAcceptedIndex();
       context.metrics().publishAppendStage.startStage(appender, entryIndex);
       pendingResults.addResult(entryIndex, response, batch, endSequence, rejections);
@@ -167,6 +183,20 @@ final class ShardBatchHandler {
       }
     } while (batch.hasOperation());
     newlyRefusedEpochs.clear();
+  }
+
+  /** Before version 4 a writer has one path, on which no batch is overtaken. */
+  @Since(V4)
+  private void confirmRejections(ShardBatch batch, EntryBuffer entry) {
+    if (context.versionGate().isActive(V4)) {
+      state
+          .getConfirmations()
+          .confirmRejections(
+              context.versionGate(),
+              batch.getWriterId(),
+              batch.getCompletedSequence(),
+              entry.changes());
+    }
   }
 
   private OperationStatus admitOperation(

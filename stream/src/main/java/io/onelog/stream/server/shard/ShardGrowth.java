@@ -31,6 +31,7 @@ final class ShardGrowth {
   private final EntryAppender appender;
   private final int shardIndex;
   private final MovedMessageRemover movedMessages;
+  private final RecordEndReporter recordEnds;
 
   /** Null unless the stream has grown. */
   private @Nullable KeyRouter router;
@@ -60,6 +61,7 @@ final class ShardGrowth {
     this.appender = appender;
     shardIndex = replica.getShardId().index();
     movedMessages = new MovedMessageRemover(context.loop(), replica, state, appender);
+    recordEnds = new RecordEndReporter(context.loop(), replica);
   }
 
   void applyMetadata(ClusterMetadata metadata) {
@@ -83,6 +85,13 @@ final class ShardGrowth {
 
   void close() {
     movedMessages.close();
+    recordEnds.close();
+  }
+
+  void reportRecordEndsIfDue(MetadataClient controller) {
+    if (router != null) {
+      recordEnds.reportIfDue(controller);
+    }
   }
 
   /** Returns whether {@link GrowthDriver} has work to do for this shard. */
@@ -115,6 +124,12 @@ final class ShardGrowth {
 
   /** Returns whether the shard can take {@code batch} now. Only some depend on their shard. */
   boolean admitBatch(ProducedBatch batch) {
+    if (router != null
+        && router.getRouting().isHandoffPending(shardIndex)
+        && !router.getRouting().isPendingParent(shardIndex)) {
+      // The parent may not know of the split yet, and its records are read before this shard's.
+      return false;
+    }
     if (!batch.isPublish() && !batch.hasRetainedRecord()) {
       return true;
     }

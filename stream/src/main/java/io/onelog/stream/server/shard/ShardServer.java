@@ -77,6 +77,7 @@ public final class ShardServer {
     this.context =
         new StreamShardContext(
             environment.loop(),
+            environment.getVersionGate(),
             config,
             new ShardMetrics(environment),
             new EntryBufferPool(Math.max(1, messenger.getShardLoopCount())),

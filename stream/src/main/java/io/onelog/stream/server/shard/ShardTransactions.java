@@ -13,6 +13,7 @@ public interface ShardTransactions {
    * One producer, as Kafka's DescribeProducers reports it. A value that does not exist is -1.
    *
    * @param lastTimeMillis the time of its last append. Time without a leader does not count as age.
+   *     A follower reports -1.
    */
   record ProducerDescription(
       long producerId,
@@ -36,7 +37,7 @@ public interface ShardTransactions {
   /** Returns the transaction that determines the last stable offset, if one is open. */
   @Nullable OpenTransaction findOldestOpenTransaction();
 
-  /** Requires a ready leader. */
+  /** Requires {@link Replica#isStateCurrent}. */
   List<ProducerDescription> listProducers();
 
   /**

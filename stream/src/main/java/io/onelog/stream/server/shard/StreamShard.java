@@ -32,7 +32,11 @@ import org.jspecify.annotations.Nullable;
  * that have retained messages.
  */
 final class StreamShard
-    implements ShardStateMachine, RetainedSource, RetainedRemover, DeletionOffsetSource {
+    implements ShardStateMachine,
+        RetainedSource,
+        RetainedRemover,
+        DeletionOffsetSource,
+        SubscriptionBarrier {
   private final StreamShardContext context;
   private final Replica replica;
   private final TopicTemplate template;
@@ -128,6 +132,13 @@ final class StreamShard
   @Override
   public long getDeletionNumber() {
     return state.getRetainedPart().getDeletionNumber();
+  }
+
+  @Override
+  public void prepareSubscription(Runnable action) {
+    if (leadership != null) {
+      leadership.batches().getMovedKeyGuard().prepareSubscription(action);
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.onelog.stream.server.shard;
 
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.MetadataView;
 import io.onelog.stream.mapping.TopicResolver;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** What all stream shards of a node share. */
 record StreamShardContext(
     EventLoop loop,
+    VersionGate versionGate,
     ShardConfig config,
     ShardMetrics metrics,
     EntryBufferPool bufferPool,

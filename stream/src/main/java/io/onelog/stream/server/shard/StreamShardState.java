@@ -25,6 +25,7 @@ import io.onelog.stream.server.state.StateChanges;
 import io.onelog.stream.server.state.StatePart;
 import io.onelog.stream.server.transaction.TransactionPart;
 import io.onelog.stream.server.transaction.TransactionTable;
+import io.onelog.stream.server.writer.ConfirmationPart;
 import io.onelog.stream.server.writer.WriterTable;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -36,6 +37,7 @@ import java.util.List;
 final class StreamShardState {
   private final ChangeDispatcher changes = new ChangeDispatcher();
   private final WriterTable writers = new WriterTable(changes);
+  private final ConfirmationPart confirmations = new ConfirmationPart(changes, writers);
   private final SessionFenceTable sessions = new SessionFenceTable(changes);
   private final ClientFences clientFences = new ClientFences(changes);
   private final ProducerPart producers = new ProducerPart(changes);
@@ -53,6 +55,7 @@ final class StreamShardState {
     parts =
         List.of(
             writers,
+            confirmations,
             sessions,
             clientFences,
             producers,
@@ -70,6 +73,10 @@ final class StreamShardState {
 
   WriterTable getWriters() {
     return writers;
+  }
+
+  ConfirmationPart getConfirmations() {
+    return confirmations;
   }
 
   SessionFenceTable getSessions() {
@@ -151,7 +158,7 @@ final class StreamShardState {
       return this;
     }
     WireWriter log = new WireWriter();
-    beginSnapshot(List.of(writers, sessions), log, true).runSlice(Integer.MAX_VALUE);
+    beginSnapshot(List.of(writers, confirmations, sessions), log, true).runSlice(Integer.MAX_VALUE);
     StreamShardState reduced = new StreamShardState(template);
     reduced.apply(log.getView());
     return reduced;

@@ -40,8 +40,11 @@ record TransactionAccess(
 
   @Override
   public List<ProducerDescription> listProducers() {
-    long originMillis =
-        clock.getTimeMillis() - requireNonNull(leadership).producerClock().getLoggedTimeMs();
+    // Only a leader knows how the logged time relates to the present.
+    Long originMillis =
+        leadership == null
+            ? null
+            : clock.getTimeMillis() - leadership.producerClock().getLoggedTimeMs();
     List<ProducerDescription> producers = new ArrayList<>();
     for (ProducerTable.Summary producer : state.getProducers().listProducers()) {
       OpenTransaction open = state.getTransactions().findOpenTransaction(producer.producerId());
@@ -50,7 +53,7 @@ record TransactionAccess(
               producer.producerId(),
               producer.epoch(),
               producer.nextSequence() - 1,
-              originMillis + producer.loggedTimeMs(),
+              originMillis == null ? -1 : originMillis + producer.loggedTimeMs(),
               getCoordinatorEpoch(producer.producerId()),
               open == null ? -1 : open.firstOffset()));
     }

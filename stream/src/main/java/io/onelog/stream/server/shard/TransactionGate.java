@@ -3,6 +3,7 @@ package io.onelog.stream.server.shard;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.ShardId;
+import io.onelog.metadata.StreamInfo;
 import io.onelog.stream.protocol.TransactionCheck;
 import io.onelog.stream.record.InvalidBatchException;
 import io.onelog.stream.record.ProduceError;
@@ -66,7 +67,7 @@ final class TransactionGate {
    */
   long findTransactionNumber(RecordBatch header) {
     OpenTransaction open = transactions.findOpenTransaction(header.getProducerId());
-    if (open != null && open.producerEpoch() == header.getProducerEpoch()) {
+    if (open != null && open.producerEpoch() == header.getProducerEpoch() && !isRestored(open)) {
       return open.number();
     }
     return permit != null
@@ -122,6 +123,12 @@ final class TransactionGate {
           ProduceError.NOT_LEADER_OR_FOLLOWER,
           "leadership ended before the append");
     }
+  }
+
+  /** The producer may have ended a restored transaction, and be sending its next one. */
+  private boolean isRestored(OpenTransaction open) {
+    StreamInfo stream = context.view().getMetadata().getStream(shardId.streamId());
+    return stream != null && open.firstOffset() < stream.getGapEndOffset();
   }
 
   private boolean tryReserveMemory(ProducedBatch produced, ProduceCallback callback) {

@@ -28,7 +28,9 @@ public final class WriterTable implements StatePart {
   /** 1 if the writer has an entry in {@link #rejectionsByWriterId}, which few have. */
   private static final int HAS_REJECTIONS = 2;
 
-  private final LongRowTable rows = new LongRowTable(3);
+  private static final int CONFIRMED_SEQUENCE = 3;
+
+  private final LongRowTable rows = new LongRowTable(4);
   private final Long2ObjectHashMap<RejectionList> rejectionsByWriterId = new Long2ObjectHashMap<>();
   private final ChangeDispatcher changes;
 
@@ -72,6 +74,15 @@ public final class WriterTable implements StatePart {
         : rejectionsByWriterId.getOrDefault(rows.getKey(row), RejectionList.EMPTY);
   }
 
+  /** See {@link ConfirmationPart}. */
+  public long getConfirmedSequence(int row) {
+    return rows.getValue(row, CONFIRMED_SEQUENCE);
+  }
+
+  void setConfirmedSequence(long writerId, long sequence) {
+    rows.setValue(rows.addRow(writerId), CONFIRMED_SEQUENCE, sequence);
+  }
+
   public void putWriter(
       long writerId, long epoch, long endSequence, RejectionList rejections, WireWriter log) {
     changes.logAndApply(
@@ -103,7 +114,10 @@ public final class WriterTable implements StatePart {
     } else if (rows.getValue(row, HAS_REJECTIONS) != 0) {
       rejectionsByWriterId.remove(writerId);
     }
-    rows.setValue(row, EPOCH, epoch);
+    if (rows.getValue(row, EPOCH) != epoch) {
+      rows.setValue(row, EPOCH, epoch);
+      rows.setValue(row, CONFIRMED_SEQUENCE, 0);
+    }
     rows.setValue(row, END_SEQUENCE, endSequence);
     rows.setValue(row, HAS_REJECTIONS, hasRejections ? 1 : 0);
   }

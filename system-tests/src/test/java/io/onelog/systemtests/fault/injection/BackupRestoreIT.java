@@ -15,7 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Follows "Backup and restore" in {@code docs/operations.md}. */
+/** Follows "Backup and restore" in {@code docs/operations/recovery.md}. */
 class BackupRestoreIT {
   @RegisterExtension static final LocalCluster CLUSTER = new LocalCluster(0);
 

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
@@ -172,13 +173,26 @@ public final class ClusterSecurity {
     return tlsSocket;
   }
 
-  /** Sends a request as the administrator. A null {@code body} is omitted. */
+  /**
+   * Sends a request as the administrator, and follows a gateway's redirect. A null {@code body} is
+   * omitted.
+   */
   HttpResponse<String> sendRequest(
       HostPort address, String method, String path, Object body, Duration timeout)
       throws IOException, InterruptedException {
+    HttpResponse<String> response =
+        sendToUri(URI.create("https://" + address + path), method, body, timeout);
+    Optional<String> location = response.headers().firstValue("Location");
+    return location.isEmpty()
+        ? response
+        : sendToUri(URI.create(location.get()), method, body, timeout);
+  }
+
+  private HttpResponse<String> sendToUri(URI uri, String method, Object body, Duration timeout)
+      throws IOException, InterruptedException {
     byte[] login = (credentials.adminUser() + ":" + credentials.adminPassword()).getBytes(UTF_8);
     return httpClient.send(
-        HttpRequest.newBuilder(URI.create("https://" + address + path))
+        HttpRequest.newBuilder(uri)
             .timeout(timeout)
             .header("Authorization", "Basic " + Base64.getEncoder().encodeToString(login))
             .header("Content-Type", "application/json")

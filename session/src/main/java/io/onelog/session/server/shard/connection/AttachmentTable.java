@@ -1,13 +1,13 @@
 package io.onelog.session.server.shard.connection;
 
 import io.onelog.session.server.state.Session;
-import org.agrona.collections.Long2ObjectHashMap;
+import io.onelog.session.server.state.SessionMap;
 import org.jspecify.annotations.Nullable;
 
 /** The latest attachment of each connected session. It stays here after its channel closes. */
 public final class AttachmentTable {
 
-  private final Long2ObjectHashMap<Attachment> attachments = new Long2ObjectHashMap<>();
+  private final SessionMap<Attachment> attachments = new SessionMap<>();
   private final DeliveryControl deliveries;
   private final AttachRequester requester;
 
@@ -18,7 +18,7 @@ public final class AttachmentTable {
   }
 
   @Nullable Attachment findAttachment(Session session) {
-    return attachments.get(session.getSessionId());
+    return attachments.findValue(session);
   }
 
   /** As {@link #findAttachment}, but requests a missing one. */
@@ -55,7 +55,7 @@ public final class AttachmentTable {
   Attachment attachSession(Session session, GatewayChannel channel, long connectionId) {
     detachSession(session);
     Attachment attachment = new Attachment(session, channel, connectionId);
-    attachments.put(session.getSessionId(), attachment);
+    attachments.putValue(session, attachment);
     channel.addAttachment(attachment);
     return attachment;
   }
@@ -63,7 +63,7 @@ public final class AttachmentTable {
   /** Ends and returns the attachment of {@code session}, if it has one. */
   @Nullable Attachment detachSession(Session session) {
     requester.cancelRequest(session);
-    Attachment attachment = attachments.remove(session.getSessionId());
+    Attachment attachment = attachments.removeValue(session);
     if (attachment != null) {
       attachment.setPhase(AttachmentPhase.DETACHED);
       attachment.channel.removeAttachment(attachment);

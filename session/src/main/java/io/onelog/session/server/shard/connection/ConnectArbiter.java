@@ -121,8 +121,10 @@ public final class ConnectArbiter {
     switch (verdict) {
       case ADMIT -> connectTimes.recordConnect(request, arrivalNanos, nowNanos);
       case CONFLICT -> sendConflict(channel, request);
-      case SUSPENDED, AWAIT_OWNER, BLOCKED ->
-          holdConnect(new HeldConnect(channel, request, arrivalNanos, nowNanos));
+      case SUSPENDED, AWAIT_OWNER, BLOCKED -> {
+        channel.reportHeldConnect(request.connectionId());
+        holdConnect(new HeldConnect(channel, request, arrivalNanos, nowNanos));
+      }
     }
     return verdict == Verdict.ADMIT;
   }
@@ -137,6 +139,7 @@ public final class ConnectArbiter {
         new HeldConnect(
             channel, request, channel.getClock().toLeaderNanos(request.arrivalNanos()), nowNanos);
     held.isSuspended = true;
+    channel.reportHeldConnect(request.connectionId());
     checkHeldConnect(held);
   }
 

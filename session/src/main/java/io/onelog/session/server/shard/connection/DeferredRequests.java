@@ -10,9 +10,10 @@ import java.util.SequencedMap;
 import java.util.function.Consumer;
 
 /**
- * The connects and calls of one channel that wait while the shard is not writable. Without them the
- * log stops growing, which a handover or a full disk needs. A connection has at most one. Only the
- * gateway keeps a large one, because all gateways' buffers together can exceed this heap.
+ * The connects and calls of one channel that wait while the shard is not writable, or its {@code
+ * GrowthWindow} is full. Without them the log stops growing, which a handover or a full disk needs.
+ * A connection has at most one. Only the gateway keeps a large one, because all gateways' buffers
+ * together can exceed this heap.
  */
 public final class DeferredRequests {
   private static final int MAX_KEPT_REQUEST_BYTES = 1024;

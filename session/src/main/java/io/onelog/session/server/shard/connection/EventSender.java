@@ -3,6 +3,7 @@ package io.onelog.session.server.shard.connection;
 import io.onelog.core.Environment;
 import io.onelog.core.Stage;
 import io.onelog.core.StageSampler;
+import io.onelog.core.loop.AlignedTimer;
 import io.onelog.core.loop.CoalescingTimer;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.session.protocol.ChannelHeartbeat;
@@ -19,9 +20,11 @@ public final class EventSender {
   private final SessionFrameBatcher<ShardFrame.EventBatch> batcher;
   private final Messenger messenger;
   private final CoalescingTimer timer;
+  private final AlignedTimer pacingTimer;
   private final StageSampler sendStage;
   private final LargeDeliverySender largeDeliveries;
   private final List<GatewayChannel> channelsToFlush = new ArrayList<>();
+  private final List<GatewayChannel> pacedChannels = new ArrayList<>();
 
   /** Creates a sender that writes to {@code messenger}. */
   public EventSender(Environment environment, Messenger messenger) {
@@ -31,6 +34,7 @@ public final class EventSender {
     batcher = new SessionFrameBatcher<>(messenger, ShardFrame::new);
     largeDeliveries = new LargeDeliverySender(loop, messenger);
     timer = new CoalescingTimer(loop, Duration.ZERO, this::sendFrames);
+    pacingTimer = new AlignedTimer(loop, ChannelHeartbeat.PACING_PERIOD, this::sendPacedFrames);
   }
 
   /** Tells {@code gateway} that the channel does not exist here. */
@@ -52,6 +56,12 @@ public final class EventSender {
     timer.request();
   }
 
+  /** As {@link #scheduleFlush}, at a time that all loops share, so their frames share a packet. */
+  void schedulePacedFlush(GatewayChannel channel) {
+    pacedChannels.add(channel);
+    pacingTimer.requestRun();
+  }
+
   void sendBatch(Endpoint gateway, ShardFrame.EventBatch batch, long sizeBytes) {
     batcher.addItem(gateway, batch, sizeBytes);
   }
@@ -65,6 +75,12 @@ public final class EventSender {
   /** A gateway also opens a channel when it lacks a payload that a frame has omitted. */
   void onChannelOpened(Endpoint gateway) {
     largeDeliveries.forgetGateway(gateway);
+  }
+
+  private void sendPacedFrames() {
+    pacedChannels.forEach(GatewayChannel::flushBatch);
+    pacedChannels.clear();
+    batcher.sendFrames();
   }
 
   private void sendFrames() {

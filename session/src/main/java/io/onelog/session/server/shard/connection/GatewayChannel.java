@@ -1,6 +1,9 @@
 package io.onelog.session.server.shard.connection;
 
+import io.onelog.core.codec.ClusterVersion;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.loop.EventLoop;
+import io.onelog.session.protocol.ChannelHeartbeat;
 import io.onelog.session.protocol.GatewayFrame;
 import io.onelog.session.protocol.MessageSizes;
 import io.onelog.session.protocol.SessionEvent;
@@ -27,6 +30,7 @@ public final class GatewayChannel {
   }
 
   private final EventLoop loop;
+  private final VersionGate versionGate;
   private final Endpoint gateway;
   private final long gatewayId;
   private final int shardIndex;
@@ -53,6 +57,7 @@ public final class GatewayChannel {
   private long reportedConnectionEpoch;
   private long closedAtNanos;
   private boolean closed;
+  private boolean isPaced;
 
   /** Null while no batch is due. */
   private @Nullable List<SessionEvent> events;
@@ -69,6 +74,7 @@ public final class GatewayChannel {
       EventSender sender,
       NodeWindow nodeWindow) {
     this.loop = context.loop();
+    this.versionGate = context.versionGate();
     this.gateway = gateway;
     this.gatewayId = gatewayId;
     this.shardIndex = first.shardIndex();
@@ -121,6 +127,11 @@ public final class GatewayChannel {
       startBatch();
     }
     return true;
+  }
+
+  /** See {@link ChannelHeartbeat#isPaced}. */
+  public void setPaced(boolean isPaced) {
+    this.isPaced = isPaced;
   }
 
   /** Takes a heartbeat, and returns false if it shows that a batch was lost. */
@@ -253,12 +264,23 @@ public final class GatewayChannel {
     }
   }
 
+  /** See {@link SessionEvent.ConnectHeld}. */
+  void reportHeldConnect(long connectionId) {
+    if (versionGate.isActive(ClusterVersion.V4)) {
+      sendEvent(new SessionEvent.ConnectHeld(connectionId));
+    }
+  }
+
   /** Queues {@code event}, unless the channel is closed. */
   public void sendEvent(SessionEvent event) {
     if (closed) {
       return;
     }
-    startBatch().add(event);
+    List<SessionEvent> batch = startBatch();
+    batch.add(event);
+    if (isPaced && batch.size() == ChannelHeartbeat.MAX_PACED_BATCH_SIZE) {
+      sender.scheduleFlush(this);
+    }
     eventBytes += MessageSizes.OVERHEAD_BYTES;
     if (eventBytes >= SessionFrameBatcher.TARGET_FRAME_BYTES) {
       flushBatch();
@@ -288,7 +310,11 @@ public final class GatewayChannel {
   private List<SessionEvent> startBatch() {
     if (events == null) {
       events = new ArrayList<>();
-      sender.scheduleFlush(this);
+      if (isPaced) {
+        sender.schedulePacedFlush(this);
+      } else {
+        sender.scheduleFlush(this);
+      }
     }
     return events;
   }

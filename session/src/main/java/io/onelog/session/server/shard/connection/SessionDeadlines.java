@@ -9,7 +9,9 @@ import io.onelog.session.server.state.SessionStateIndex;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.NavigableSet;
+import java.util.SequencedMap;
 import java.util.TreeSet;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * it has passed once either that clock or the cluster's elapsed time shows it.
  *
  * <p>An expiry that is more than one or two buckets away is only in the {@link SessionStateIndex}.
+ *
+ * <p>An interval does not run before its disconnect is committed. Until then the logged clock stays
+ * at or below the logged start, so that no later leader counts that time either.
  */
 final class SessionDeadlines {
   private record Deadline(long atMs, Session session) {}
@@ -39,6 +44,10 @@ final class SessionDeadlines {
   private final NavigableSet<Deadline> willDeadlines = new TreeSet<>(ORDER);
 
   private final Long2ObjectHashMap<Deadline> willDeadlinesBySessionId = new Long2ObjectHashMap<>();
+
+  /** The sessions whose disconnect is uncommitted, in the order of the log. */
+  private final SequencedMap<Session, ConnectionState.Offline> uncommittedStarts =
+      new LinkedHashMap<>();
 
   /** Read from the index, and not yet added. */
   private Iterator<Session> expiringSessions = Collections.emptyIterator();
@@ -65,9 +74,8 @@ final class SessionDeadlines {
       return;
     }
     Will will = session.getWill();
-    Deadline next = createDeadline(session, offline);
-    if (will != null || !isReadingIndex || next.atMs() < readEndMs) {
-      deadlines.add(next);
+    if (!uncommittedStarts.containsKey(session)) {
+      addClockDeadline(session);
     }
     if (will != null && offline.elapsedMs() != ConnectionState.Offline.UNKNOWN_TIME) {
       Deadline deadline =
@@ -75,6 +83,38 @@ final class SessionDeadlines {
       willDeadlinesBySessionId.put(session.getSessionId(), deadline);
       willDeadlines.add(deadline);
     }
+  }
+
+  /** Lists the deadline of the offline {@code session} by the session clock. */
+  void addClockDeadline(Session session) {
+    Deadline next = createDeadline(session, (ConnectionState.Offline) session.getConnectionState());
+    if (session.getWill() != null || !isReadingIndex || next.atMs() < readEndMs) {
+      deadlines.add(next);
+    }
+  }
+
+  /** Must precede the operation that logs {@code start}. */
+  void addUncommittedStart(Session session, ConnectionState.Offline start) {
+    uncommittedStarts.putLast(session, start);
+    updateLoggingLimit();
+  }
+
+  /** Returns false if a later disconnect of {@code session} has replaced {@code start}. */
+  @SuppressWarnings("ReferenceEquality") // Two disconnects can have equal times.
+  boolean isUncommittedStart(Session session, ConnectionState.Offline start) {
+    return uncommittedStarts.get(session) == start;
+  }
+
+  void removeUncommittedStart(Session session) {
+    uncommittedStarts.remove(session);
+    updateLoggingLimit();
+  }
+
+  private void updateLoggingLimit() {
+    sessionClock.setLoggingLimit(
+        uncommittedStarts.isEmpty()
+            ? Long.MAX_VALUE
+            : uncommittedStarts.firstEntry().getValue().sessionClockMs());
   }
 
   void startReadingIndex() {
@@ -108,7 +148,8 @@ final class SessionDeadlines {
 
   boolean containsSession(Session session) {
     return session.getConnectionState() instanceof ConnectionState.Offline offline
-        && deadlines.contains(createDeadline(session, offline));
+        && (uncommittedStarts.containsKey(session)
+            || deadlines.contains(createDeadline(session, offline)));
   }
 
   /** Returns whether {@code session} has a will that was due {@code ageMs} ago. */
@@ -144,7 +185,8 @@ final class SessionDeadlines {
       case ConnectionState.Lost _ -> delaySeconds == 0;
       case ConnectionState.Offline offline ->
           delaySeconds == 0
-              || offline.sessionClockMs() + delaySeconds * 1000 + ageMs <= sessionClock.getMillis();
+              || (offline.sessionClockMs() + delaySeconds * 1000 + ageMs <= sessionClock.getMillis()
+                  && !uncommittedStarts.containsKey(session));
     };
   }
 

@@ -44,7 +44,19 @@ public final class SessionLifecycle {
   /** Spreads the work that follows the loss of many connections over several ticks. */
   private static final int MAX_SESSIONS_PER_TICK = 1024;
 
+  /** A will costs ten times a lost connection, and shares its stream shard's loop with readings. */
+  private static final int MAX_RUNNING_WILLS = 128;
+
+  /** Wills whose stream shard is unavailable do not stop the others. */
+  private static final int MIN_WILLS_PER_TICK = 16;
+
   private static final int INBOX_ENTRIES_PER_WORK_UNIT = 16;
+
+  /**
+   * A disconnect logs the start of its expiry interval this far ahead, so that only a slower commit
+   * needs a second operation. See journal/2720-expiry-from-the-commit.md.
+   */
+  private static final long EXPECTED_COMMIT_MS = 100;
 
   private final SessionShardContext context;
   private final SessionShardState state;
@@ -65,6 +77,7 @@ public final class SessionLifecycle {
   // What is left of the current tick's limits.
   private int remainingCheckCount;
   private int remainingDeadlineCount;
+  private int remainingWillCount;
 
   public SessionLifecycle(
       SessionShardContext context,
@@ -238,10 +251,18 @@ public final class SessionLifecycle {
     }
     remainingCheckCount = MAX_SESSIONS_PER_TICK;
     remainingDeadlineCount = MAX_SESSIONS_PER_TICK;
+    remainingWillCount = Math.max(MIN_WILLS_PER_TICK, MAX_RUNNING_WILLS - wills.getRunningCount());
   }
 
   /** Handles one session that is due in this tick, and returns false if there is none. */
   public boolean checkNextSession() {
+    int runningWillCount = wills.getRunningCount();
+    boolean hasChecked = remainingWillCount > 0 && checkDueSession();
+    remainingWillCount -= Math.max(0, wills.getRunningCount() - runningWillCount);
+    return hasChecked;
+  }
+
+  private boolean checkDueSession() {
     if (remainingCheckCount > 0
         && (gracePeriods.runNextCheck()
             || checkNextLostSession()
@@ -352,14 +373,15 @@ public final class SessionLifecycle {
     lostConnections.removeSession(session);
   }
 
-  /** The will delay has started {@code ageMs} ago. The expiry interval always starts now. */
+  /** The will delay has started {@code ageMs} ago. The expiry interval starts at the commit. */
   private ConnectionState.Offline createOffline(EndReason reason, long endedAtMs, long ageMs) {
     ClusterClock clock = context.loop().getClock();
     long elapsedMs =
         clock.hasSeenAgreement()
             ? clock.getLatestElapsedMillis() - ageMs
             : ConnectionState.Offline.UNKNOWN_TIME;
-    return new ConnectionState.Offline(reason, endedAtMs, log.getClock().getMillis(), elapsedMs);
+    return new ConnectionState.Offline(
+        reason, endedAtMs, log.getClock().getMillis() + EXPECTED_COMMIT_MS, elapsedMs);
   }
 
   private long getTimeMillis() {
@@ -367,7 +389,38 @@ public final class SessionLifecycle {
   }
 
   private void logTimers(Session session, ConnectionState.Offline next) {
-    log.appendOperation(new SessionOperation.StartTimers(session.getSessionId(), next));
+    logDisconnect(session, next, new SessionOperation.StartTimers(session.getSessionId(), next));
+  }
+
+  /** Appends {@code operation}, which gives {@code session} the state {@code next}. */
+  private void logDisconnect(
+      Session session, ConnectionState.Ended next, SessionOperation operation) {
+    if (next instanceof ConnectionState.Offline start && session.getExpirySeconds() > 0) {
+      deadlines.addUncommittedStart(session, start);
+      log.appendOperation(operation);
+      log.runAfterSharedCommit(() -> startExpiryInterval(session, start));
+    } else {
+      log.appendOperation(operation);
+    }
+  }
+
+  /** Follows the commit of {@code start}, and moves it to the present if that commit was late. */
+  private void startExpiryInterval(Session session, ConnectionState.Offline start) {
+    if (!deadlines.isUncommittedStart(session, start)) {
+      return;
+    }
+    if (start.equals(session.getConnectionState()) && !hasEnded(session)) {
+      long clockMs = log.getClock().getMillis();
+      if (clockMs > start.sessionClockMs()) {
+        log.appendOperation(
+            new SessionOperation.StartTimers(
+                session.getSessionId(),
+                new ConnectionState.Offline(
+                    start.reason(), start.endedAtMs(), clockMs, start.elapsedMs())));
+      }
+      deadlines.addClockDeadline(session);
+    }
+    deadlines.removeUncommittedStart(session);
   }
 
   /** The only place that ends a connection. */
@@ -380,7 +433,9 @@ public final class SessionLifecycle {
         .charge(
             (long) session.getSubscriptions().size()
                 + session.getInbox().getEntryCount() / INBOX_ENTRIES_PER_WORK_UNIT);
-    log.appendOperation(
+    logDisconnect(
+        session,
+        next,
         new SessionOperation.EndConnection(session.getSessionId(), next, startedSequence));
     deliveries.onEndLogged(session);
     arbiter.requestCheck(session.getClientId());

@@ -69,6 +69,10 @@ public final class WillPublisher {
     this.log = log;
   }
 
+  int getRunningCount() {
+    return runningTasksByClientId.size();
+  }
+
   /** Publishes the wills that an earlier leader left due. */
   public void publishDueWills() {
     List.copyOf(dueWills.values()).forEach(will -> startWill(will, true));

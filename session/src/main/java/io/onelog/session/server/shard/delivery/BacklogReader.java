@@ -429,6 +429,7 @@ public final class BacklogReader<T extends InboxOwner> {
       }
       DeliveryOptions options = matchSubscriptions(subscriptions, cursor, message);
       if (options != null) {
+        outcomes.markIfUndecided(source, message);
         cache.offerMessage(owner, firstSequence + entries.size(), message);
         entries.add(new InboxEntry(source, message.offset(), options, false));
       }

@@ -8,7 +8,6 @@ import io.onelog.session.server.state.SessionOperation;
 import io.onelog.session.server.state.SessionShardState;
 import java.util.Collections;
 import java.util.Iterator;
-import java.util.List;
 import java.util.function.IntPredicate;
 
 /** Removes the sessions' own cursors in streams that the shard no longer reads, in slices. */
@@ -32,7 +31,7 @@ final class BacklogRemover {
   /** Starts a pass over the sessions, unless one is running. */
   void startPass() {
     if (!remainingSessions.hasNext()) {
-      remainingSessions = List.copyOf(state.getSessionsWithUnreadMessages()).iterator();
+      remainingSessions = state.listSessionsWithUnreadMessages().iterator();
       job.scheduleSteps();
     }
   }

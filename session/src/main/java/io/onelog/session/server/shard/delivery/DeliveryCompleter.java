@@ -2,6 +2,7 @@ package io.onelog.session.server.shard.delivery;
 
 import static java.util.Objects.requireNonNull;
 
+import io.onelog.core.ShardId;
 import io.onelog.session.protocol.DeliveryFailure;
 import io.onelog.session.protocol.DeliveryResult;
 import io.onelog.session.protocol.SessionEvent;
@@ -98,5 +99,10 @@ final class DeliveryCompleter {
             receiver
                 .getChannel()
                 .sendEvent(new SessionEvent.ForgetFailure(receiver.getConnectionId(), sequence)));
+  }
+
+  /** The record of a lease has been routed in another shard. */
+  void markUndecided(ShardId source, long offset) {
+    outcomes.markUndecided(source, offset);
   }
 }

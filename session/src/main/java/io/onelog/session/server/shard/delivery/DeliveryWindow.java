@@ -29,7 +29,8 @@ public final class DeliveryWindow implements GatewayChannel.NodeWindow {
   private static final int GRANT_TIMEOUT_TICKS = 10;
 
   /**
-   * Only a compressed batch can hold a larger record. Copying one occupies a loop for milliseconds.
+   * A larger record needs a compressed batch or a raised limit. Copying one occupies a loop for
+   * milliseconds.
    */
   private static final int OVERSIZED_BYTES = BatchConfig.MAX_BATCH_BYTES;
 

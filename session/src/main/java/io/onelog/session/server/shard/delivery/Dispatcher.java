@@ -53,7 +53,7 @@ public final class Dispatcher {
   private final BudgetedJob resumeJob;
   private final SequencedSet<GatewayChannel> resumedChannels = new LinkedHashSet<>();
   private final BacklogReader<Receiver> backlogs;
-  private final BulkWriteDetector bulkWrites = new BulkWriteDetector();
+  private final BulkWriteDetector bulkWrites;
 
   public Dispatcher(
       SessionShardContext context,
@@ -69,6 +69,7 @@ public final class Dispatcher {
       ExpiryResolver expiries,
       OutcomeRecorder outcomes) {
     this.window = window;
+    bulkWrites = replica.createBulkWriteDetector();
     this.receivers = receivers;
     this.expiries = expiries;
     this.guard = guard;

@@ -49,6 +49,7 @@ final class PayloadReader {
         .logReader()
         .getTransactions()
         .tryAwaitOutcome(source, firstOffset, receiver::isActive, () -> finishRead(receiver))) {
+      completer.markUndecided(source, firstOffset);
       return;
     }
     long endSequence = cache.hasFreeCapacity() ? receiver.committedSequence : firstSequence + 1;
@@ -102,6 +103,7 @@ final class PayloadReader {
       } else if (!message.isUndecided()) {
         storeMessage(receiver, sequence, message);
       } else if (sequence == sequences[0]) {
+        completer.markUndecided(entry.source(), entry.offset());
         // The later entries wait too, which keeps this session's order.
         context
             .logReader()

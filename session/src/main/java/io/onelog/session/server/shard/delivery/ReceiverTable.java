@@ -7,7 +7,7 @@ import io.onelog.session.server.shard.connection.AttachRequester;
 import io.onelog.session.server.shard.connection.Attachment;
 import io.onelog.session.server.shard.connection.GatewayChannel;
 import io.onelog.session.server.state.Session;
-import org.agrona.collections.Long2ObjectHashMap;
+import io.onelog.session.server.state.SessionMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * what was sent.
  */
 public final class ReceiverTable {
-  private final Long2ObjectHashMap<Receiver> receiversBySessionId = new Long2ObjectHashMap<>();
+  private final SessionMap<Receiver> receivers = new SessionMap<>();
   private final MessageCache cache;
   private final AttachRequester attachRequester;
 
@@ -26,18 +26,18 @@ public final class ReceiverTable {
 
   public Receiver addReceiver(Attachment attachment, InFlightLimits limits) {
     Receiver receiver = new Receiver(attachment, limits);
-    receiversBySessionId.put(attachment.session.getSessionId(), receiver);
+    receivers.putValue(attachment.session, receiver);
     return receiver;
   }
 
   /** Requires an {@code attachment} that is not detached. */
   public Receiver getReceiver(Attachment attachment) {
-    return requireNonNull(receiversBySessionId.get(attachment.session.getSessionId()));
+    return requireNonNull(receivers.findValue(attachment.session));
   }
 
   /** Also requests the connection of a session that has yet to be attached. */
   public @Nullable Receiver findActiveReceiver(Session session) {
-    Receiver receiver = receiversBySessionId.get(session.getSessionId());
+    Receiver receiver = receivers.findValue(session);
     if (receiver == null) {
       attachRequester.requestAttachment(session);
     }
@@ -45,8 +45,7 @@ public final class ReceiverTable {
   }
 
   public void removeReceiver(Attachment attachment) {
-    cache.removeMessages(
-        requireNonNull(receiversBySessionId.remove(attachment.session.getSessionId())));
+    cache.removeMessages(requireNonNull(receivers.removeValue(attachment.session)));
   }
 
   public void onChannelClosed(GatewayChannel channel) {
@@ -57,7 +56,7 @@ public final class ReceiverTable {
    * Returns the sequence below which the connection of {@code session} may have been sent entries.
    */
   public long getStartedSequence(Session session) {
-    Receiver receiver = receiversBySessionId.get(session.getSessionId());
+    Receiver receiver = receivers.findValue(session);
     long endSequence = session.getLatestConnectionEndSequence();
     return receiver == null ? endSequence : Math.min(receiver.sendSequence, endSequence);
   }

@@ -12,6 +12,7 @@ import io.onelog.session.protocol.CredentialRequest;
 import io.onelog.session.protocol.GatewayFrame;
 import io.onelog.session.protocol.SessionRequest;
 import io.onelog.session.server.protocol.UnreadOffsetsQuery;
+import io.onelog.session.server.shard.GrowthWindow;
 import io.onelog.session.server.shard.MemoryAdmission;
 import io.onelog.session.server.shard.OperationLog;
 import io.onelog.session.server.shard.SessionClock;
@@ -30,6 +31,7 @@ import io.onelog.session.server.shard.connection.Predecessors;
 import io.onelog.session.server.shard.connection.PublishDrains;
 import io.onelog.session.server.shard.connection.SessionLifecycle;
 import io.onelog.session.server.shard.connection.SilenceTimer;
+import io.onelog.session.server.shard.connection.StreamAnnouncer;
 import io.onelog.session.server.shard.connection.UsedShardManager;
 import io.onelog.session.server.shard.connection.WillPublisher;
 import io.onelog.session.server.shard.connection.WillReserver;
@@ -98,7 +100,9 @@ public final class ShardLeader implements ShareTransport.Leader {
   private final HoldReporter holds;
   private final LeaderEvents events;
   private final SilenceTimer silenceTimer;
+  private final StreamAnnouncer streams;
   private final BudgetedJob deferredRequestJob;
+  private final GrowthWindow growthWindow;
   private final BudgetedJob lifecycleJob;
   private final Map<Endpoint, GatewayChannel> channels = new TreeMap<>();
   private boolean closed;
@@ -191,7 +195,9 @@ public final class ShardLeader implements ShareTransport.Leader {
             new DeliveryParts(cursors, dispatcher, sweeper));
     holds = new HoldReporter(context, state, cursors::isPinned, sweeper::startSweeps);
     silenceTimer = new SilenceTimer(context.config().timeouts());
+    streams = new StreamAnnouncer(context, replica.getShardId(), leaderEpoch, channels.values());
     deferredRequestJob = new BudgetedJob(context.loop(), this::handleDeferredRequests);
+    growthWindow = new GrowthWindow(memory, log, deferredRequestJob::runSteps);
     lifecycleJob = new BudgetedJob(context.loop(), this::runLifecycleStep);
   }
 
@@ -248,6 +254,7 @@ public final class ShardLeader implements ShareTransport.Leader {
               services.eventSender(),
               services.deliveryWindow());
       channels.put(gateway, opened);
+      streams.onChannelOpened(opened);
       drains.onChannelOpened(opened);
       attachRequester.onChannelOpened(opened);
     }
@@ -273,6 +280,7 @@ public final class ShardLeader implements ShareTransport.Leader {
       closeChannel(gateway);
       return ChannelHeartbeat.UNKNOWN_CHANNEL;
     }
+    channel.setPaced(heartbeat.isPaced());
     if (heartbeat.ownershipEpochs()[index] < state.getLastConnectionEpoch()) {
       ownership.addRequest(channel);
     }
@@ -313,6 +321,11 @@ public final class ShardLeader implements ShareTransport.Leader {
         });
   }
 
+  public void onMetadataChanged() {
+    streams.announceChanges();
+    events.applySettings();
+  }
+
   /** Runs the timers. */
   public void onTick() {
     silenceTimer
@@ -320,6 +333,7 @@ public final class ShardLeader implements ShareTransport.Leader {
         .forEach(channel -> closeChannel(channel.getGateway()));
     deletions.applyDeletions();
     drains.onTick(silenceTimer);
+    streams.announceChanges();
     arbiter.onTick();
     lifecycle.onTick(replica.isWritable());
     if (replica.isWritable()) {
@@ -365,7 +379,7 @@ public final class ShardLeader implements ShareTransport.Leader {
     events.applySettings();
     usedShards.closeEndedSessions();
     wills.publishDueWills();
-    attachRequester.requestAttachments(state.getSessionsWithUnreadMessages());
+    attachRequester.requestAttachments(state.listSessionsWithUnreadMessages());
   }
 
   void flush() {
@@ -413,7 +427,7 @@ public final class ShardLeader implements ShareTransport.Leader {
     boolean handled = false;
     for (GatewayChannel channel : channels.values()) {
       DeferredRequests deferred = channel.getDeferredRequests();
-      if (!closed && !deferred.isEmpty() && replica.isWritable()) {
+      if (!closed && !deferred.isEmpty() && replica.isWritable() && growthWindow.isOpen()) {
         deferred.handleOldestRequest(channel, request -> handleRequest(channel, request));
         handled = true;
       }
@@ -432,7 +446,7 @@ public final class ShardLeader implements ShareTransport.Leader {
   private void admitRequest(GatewayChannel channel, SessionRequest request) {
     DeferredRequests deferred = channel.getDeferredRequests();
     if (DeferredRequests.isDeferrable(request)
-        && (deferred.hasPredecessor(request) || !replica.isWritable())) {
+        && (deferred.hasPredecessor(request) || !replica.isWritable() || !growthWindow.isOpen())) {
       // A conflict is reported at once, while the gateway may still raise the epoch limit.
       if (!(request instanceof SessionRequest.Connect connect)
           || arbiter.admitConnect(channel, connect)) {

@@ -3,50 +3,47 @@ package io.onelog.session.server.shard.outbox;
 import static io.onelog.core.codec.ClusterVersion.V3;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.io.SerializedString;
 import io.onelog.core.codec.Since;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.session.SharedFilter;
 import io.onelog.session.protocol.DeliveryResult;
 import io.onelog.session.server.state.EventQueue;
 import io.onelog.session.server.state.OutboxEvent;
-import io.onelog.stream.record.Slice;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encodes events as the records that docs/events.md specifies. Users' programs rely on every name.
+ * Encodes events as the records that docs/concepts/events.md specifies. Users' programs rely on
+ * every name.
  */
 public final class EventEncoder {
-  // The names in every outcome are encoded once.
-  private static final SerializedString OUTCOME = new SerializedString("outcome");
-  private static final SerializedString STREAM = new SerializedString("stream");
-  private static final SerializedString SHARD = new SerializedString("shard");
-  private static final SerializedString OFFSET = new SerializedString("offset");
-  private static final SerializedString CLIENT_ID = new SerializedString("client_id");
-  private static final SerializedString CORRELATION_DATA = new SerializedString("correlation_data");
-  private static final SerializedString PUBLISHED_AT_MS = new SerializedString("published_at_ms");
-  private static final SerializedString EXPIRES_AT_MS = new SerializedString("expires_at_ms");
-  private static final SerializedString TIME_MS = new SerializedString("time_ms");
+  private static final byte[] OUTCOME = JsonWriter.encodeName("outcome");
+  private static final byte[] STREAM = JsonWriter.encodeName("stream");
+  private static final byte[] SHARD = JsonWriter.encodeName("shard");
+  private static final byte[] OFFSET = JsonWriter.encodeName("offset");
+  private static final byte[] CLIENT_ID = JsonWriter.encodeName("client_id");
+  private static final byte[] CORRELATION_DATA = JsonWriter.encodeName("correlation_data");
+  private static final byte[] PUBLISHED_AT_MS = JsonWriter.encodeName("published_at_ms");
+  private static final byte[] EXPIRES_AT_MS = JsonWriter.encodeName("expires_at_ms");
+  private static final byte[] TIME_MS = JsonWriter.encodeName("time_ms");
+  private static final byte[] EVENT = JsonWriter.encodeName("event");
+  private static final byte[] SESSION_PRESENT = JsonWriter.encodeName("session_present");
+  private static final byte[] GATEWAY = JsonWriter.encodeName("gateway");
+  private static final byte[] REASON = JsonWriter.encodeName("reason");
+  private static final byte[] REASON_CODE = JsonWriter.encodeName("reason_code");
+  private static final byte[] END_OFFSET = JsonWriter.encodeName("end_offset");
+  private static final byte[] FILTER = JsonWriter.encodeName("filter");
+  private static final byte[] COUNT = JsonWriter.encodeName("count");
+  private static final byte[] FIRST_TIME_MS = JsonWriter.encodeName("first_time_ms");
+  private static final byte[] CONNECTION_ID = JsonWriter.encodeName("connection_id");
+  private static final byte[] TEXT = JsonWriter.encodeName("text");
+  private static final byte[] BASE64 = JsonWriter.encodeName("base64");
 
-  private final ByteArrayOutputStream value = new ByteArrayOutputStream();
+  private final JsonWriter json = new JsonWriter();
   private final WireWriter body = new WireWriter();
-  private final Slice field = new Slice();
-  private final JsonGenerator json;
-
-  public EventEncoder() {
-    try {
-      json = new JsonFactory().createGenerator(value).setRootValueSeparator(null);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
 
   /** Returns the command whose details belong in {@code event}, if there is one. */
   static OutboxEvent.@Nullable CommandReference findCommand(OutboxEvent event) {
@@ -61,54 +58,49 @@ public final class EventEncoder {
   @Since(V3)
   byte[] encodeBody(
       EventQueue.Id queue, OutboxEvent event, OutboxEvent.@Nullable CommandDetails details) {
-    value.reset();
-    byte[] key;
-    try {
-      json.writeStartObject();
-      if (queue == EventQueue.Id.DELIVERIES && event instanceof OutboxEvent.Gap) {
-        json.writeFieldName(OUTCOME);
-        json.writeString("gap");
-      }
-      key = writeFields(json, event);
-      if (findCommand(event) != null) {
-        writeDetails(json, details == null ? new OutboxEvent.CommandDetails(0, 0, null) : details);
-      }
-      json.writeFieldName(TIME_MS);
-      json.writeNumber(event.timeMs());
-      json.writeEndObject();
-      json.flush();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    json.clear();
+    json.startObject();
+    if (queue == EventQueue.Id.DELIVERIES && event instanceof OutboxEvent.Gap) {
+      json.writeName(OUTCOME).writeString("gap");
     }
-    (key == null ? field.setNull() : field.wrap(key))
-        .writeFieldTo(body.clear().setClusterVersion(V3));
-    field.wrap(value.toByteArray()).writeFieldTo(body);
-    return body.writeVarint(0).toByteArray();
+    byte[] key = writeFields(json, event);
+    if (findCommand(event) != null) {
+      writeDetails(json, details == null ? new OutboxEvent.CommandDetails(0, 0, null) : details);
+    }
+    json.writeName(TIME_MS).writeNumber(event.timeMs());
+    json.endObject();
+    body.clear().setClusterVersion(V3);
+    if (key == null) {
+      body.writeVarint(-1);
+    } else {
+      body.writeVarint(key.length).writeRaw(key);
+    }
+    ByteBuffer value = json.getView();
+    return body.writeVarint(value.remaining()).writeRaw(value).writeVarint(0).toByteArray();
   }
 
   /** Returns the record's key. */
-  private static byte @Nullable [] writeFields(JsonGenerator json, OutboxEvent event)
-      throws IOException {
+  private static byte @Nullable [] writeFields(JsonWriter json, OutboxEvent event) {
     return switch (event) {
       case OutboxEvent.Connected connected -> {
-        json.writeStringField("event", "connected");
-        json.writeBooleanField("session_present", connected.isSessionPresent());
-        json.writeNumberField("gateway", connected.gatewayNodeId());
+        json.writeName(EVENT).writeString("connected");
+        json.writeName(SESSION_PRESENT).writeBoolean(connected.isSessionPresent());
+        json.writeName(GATEWAY).writeNumber(connected.gatewayNodeId());
         yield writeConnection(json, connected.clientId(), connected.connectionEpoch());
       }
       case OutboxEvent.Disconnected disconnected -> {
-        json.writeStringField("event", "disconnected");
-        json.writeStringField("reason", formatReason(disconnected.reason()));
+        json.writeName(EVENT).writeString("disconnected");
+        json.writeName(REASON).writeString(formatReason(disconnected.reason()));
         yield writeConnection(json, disconnected.clientId(), disconnected.connectionEpoch());
       }
       case OutboxEvent.SessionEnded ended -> {
-        json.writeStringField("event", "session_ended");
+        json.writeName(EVENT).writeString("session_ended");
         yield writeConnection(json, ended.clientId(), ended.connectionEpoch());
       }
       case OutboxEvent.Outcome outcome -> {
         writeOutcome(json, outcome.result(), outcome.mayBeSent());
         if (outcome.result() == DeliveryResult.REJECTED) {
-          json.writeNumberField("reason_code", outcome.reasonCode());
+          json.writeName(REASON_CODE).writeNumber(outcome.reasonCode());
         }
         writeCommand(json, outcome.command());
         yield writeClientId(json, outcome.clientId());
@@ -116,27 +108,26 @@ public final class EventEncoder {
       case OutboxEvent.RangeOutcome range -> {
         writeOutcome(json, range.result(), false);
         writeCommand(json, range.first());
-        json.writeNumberField("end_offset", range.endOffset());
-        json.writeStringField("filter", range.filter());
+        json.writeName(END_OFFSET).writeNumber(range.endOffset());
+        json.writeName(FILTER).writeString(range.filter());
         yield writeClientId(json, range.clientId());
       }
       case OutboxEvent.Unmatched unmatched -> {
         writeOutcome(json, DeliveryResult.NO_SUBSCRIBER, false);
         writeCommand(json, unmatched.command());
-        json.writeNullField("client_id");
+        json.writeName(CLIENT_ID).writeNull();
         yield unmatched.key();
       }
       case OutboxEvent.Gap gap -> {
-        json.writeStringField("event", "gap");
-        json.writeNumberField("count", gap.count());
-        json.writeNumberField("first_time_ms", gap.firstTimeMs());
+        json.writeName(EVENT).writeString("gap");
+        json.writeName(COUNT).writeNumber(gap.count());
+        json.writeName(FIRST_TIME_MS).writeNumber(gap.firstTimeMs());
         yield null;
       }
     };
   }
 
-  private static void writeOutcome(JsonGenerator json, DeliveryResult result, boolean mayBeSent)
-      throws IOException {
+  private static void writeOutcome(JsonWriter json, DeliveryResult result, boolean mayBeSent) {
     String outcome =
         switch (result) {
           case ACKNOWLEDGED -> "delivered";
@@ -146,10 +137,9 @@ public final class EventEncoder {
           case EXPIRED -> mayBeSent ? "unconfirmed" : "expired";
           default -> mayBeSent ? "unconfirmed" : "dropped";
         };
-    json.writeFieldName(OUTCOME);
-    json.writeString(outcome);
+    json.writeName(OUTCOME).writeString(outcome);
     if (outcome.equals("unconfirmed") || outcome.equals("dropped")) {
-      json.writeStringField("reason", formatReason(result));
+      json.writeName(REASON).writeString(formatReason(result));
     }
   }
 
@@ -158,60 +148,52 @@ public final class EventEncoder {
   }
 
   private static byte @Nullable [] writeConnection(
-      JsonGenerator json, String clientId, long connectionEpoch) throws IOException {
+      JsonWriter json, String clientId, long connectionEpoch) {
     // An epoch can exceed the integers of a JSON parser.
-    json.writeStringField("connection_id", Long.toString(connectionEpoch));
+    json.writeName(CONNECTION_ID).writeString(Long.toString(connectionEpoch));
     return writeClientId(json, clientId);
   }
 
-  private static byte @Nullable [] writeClientId(JsonGenerator json, @Nullable String clientId)
-      throws IOException {
+  private static byte @Nullable [] writeClientId(JsonWriter json, @Nullable String clientId) {
     if (clientId == null) {
-      json.writeNullField("client_id");
+      json.writeName(CLIENT_ID).writeNull();
       return null;
     }
     String name =
         clientId.startsWith(SharedFilter.GROUP_ID_PREFIX)
             ? clientId.substring(SharedFilter.GROUP_ID_PREFIX.length())
             : clientId;
-    json.writeFieldName(CLIENT_ID);
-    json.writeString(name);
+    json.writeName(CLIENT_ID).writeString(name);
     return name.getBytes(UTF_8);
   }
 
-  private static void writeCommand(JsonGenerator json, OutboxEvent.CommandReference command)
-      throws IOException {
-    json.writeFieldName(STREAM);
-    json.writeString(command.streamName());
-    json.writeFieldName(SHARD);
-    json.writeNumber(command.source().index());
-    json.writeFieldName(OFFSET);
-    json.writeNumber(command.offset());
+  private static void writeCommand(JsonWriter json, OutboxEvent.CommandReference command) {
+    json.writeName(STREAM).writeString(command.streamName());
+    json.writeName(SHARD).writeNumber(command.source().index());
+    json.writeName(OFFSET).writeNumber(command.offset());
   }
 
-  private static void writeDetails(JsonGenerator json, OutboxEvent.CommandDetails details)
-      throws IOException {
+  private static void writeDetails(JsonWriter json, OutboxEvent.CommandDetails details) {
     byte[] correlationData = details.correlationData();
-    json.writeFieldName(CORRELATION_DATA);
+    json.writeName(CORRELATION_DATA);
     if (correlationData == null) {
       json.writeNull();
     } else {
       String text = new String(correlationData, UTF_8);
-      json.writeStartObject();
+      json.startObject();
       if (Arrays.equals(text.getBytes(UTF_8), correlationData)) {
-        json.writeStringField("text", text);
+        json.writeName(TEXT).writeString(text);
       } else {
-        json.writeBinaryField("base64", correlationData);
+        json.writeName(BASE64).writeString(Base64.getEncoder().encodeToString(correlationData));
       }
-      json.writeEndObject();
+      json.endObject();
     }
     writeOptionalTime(json, PUBLISHED_AT_MS, details.publishedAtMs());
     writeOptionalTime(json, EXPIRES_AT_MS, details.expiresAtMs());
   }
 
-  private static void writeOptionalTime(JsonGenerator json, SerializedString name, long timeMs)
-      throws IOException {
-    json.writeFieldName(name);
+  private static void writeOptionalTime(JsonWriter json, byte[] name, long timeMs) {
+    json.writeName(name);
     if (timeMs == 0) {
       json.writeNull();
     } else {

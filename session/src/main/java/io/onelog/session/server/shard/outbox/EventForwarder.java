@@ -1,6 +1,7 @@
 package io.onelog.session.server.shard.outbox;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.loop.AlignedTimer;
 import io.onelog.core.loop.BudgetedJob;
 import io.onelog.metadata.ShardInfo;
@@ -17,18 +18,30 @@ import io.onelog.session.server.state.SessionShardState;
 import io.onelog.stream.protocol.EventBatch;
 import io.onelog.transport.Messenger;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies the committed events of one queue to its event stream, with one {@link EventBatch} in
- * flight. A new leader starts at the head of the queue, and the receiver skips what it has.
+ * Copies the committed events of one queue to its event stream, with several {@link EventBatch}es
+ * in flight. After a refusal or a timeout it repeats the oldest, and the others once that is
+ * confirmed. A new leader starts at the head of the queue, and the receiver skips what it has.
  */
 final class EventForwarder {
   /** About 250 events, which take a work budget to encode. */
   private static final int MAX_BATCH_BYTES = 20 << 10;
 
+  /**
+   * Carries 2,600 events a second, the rate of a shard in {@code grid}, over round trips of 1 s.
+   */
+  private static final int MAX_BATCHES_IN_FLIGHT = 16;
+
+  /** Bounds the memory of batches with large correlation data. One batch may exceed it. */
+  private static final int MAX_BYTES_IN_FLIGHT = 1 << 20;
+
+  private static final int NO_EPOCH = -1;
   private static final int WORK_UNITS_PER_EVENT = 3;
   private static final long RESEND_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -40,6 +53,14 @@ final class EventForwarder {
    * frames, entries and syncs.
    */
   private static final Duration FORWARD_PERIOD = Duration.ofMillis(40);
+
+  /** {@code endIndex} follows its events in the queue, and any omitted ones of aborted commands. */
+  private record SentBatch(
+      ShardId target, List<EventBatch.EventRecord> records, long endIndex, long sizeBytes) {
+    long getEndSequence() {
+      return records.getLast().sequence() + 1;
+    }
+  }
 
   private final SessionShardContext context;
   private final EventServices services;
@@ -53,15 +74,17 @@ final class EventForwarder {
 
   // Indexes in the queue.
   private long forwardedIndex;
+  private long sentIndex;
   private long committedIndex;
 
+  private final Deque<SentBatch> batchesInFlight = new ArrayDeque<>();
+  private long bytesInFlight;
   private boolean isReading;
-  private @Nullable EventBatch batchInFlight;
 
   /**
-   * The index after the events of {@link #batchInFlight}, which omits those of aborted commands.
+   * Whether only the oldest of the {@link #batchesInFlight} has been sent since the last resend.
    */
-  private long batchEndIndex;
+  private boolean isProbing;
 
   private int targetEpoch;
   private long resendNanos;
@@ -82,6 +105,7 @@ final class EventForwarder {
     sessionShardIndex = state.getShardIndex();
     queue = state.getEvents().getQueue(queueId);
     forwardedIndex = queue.getStartIndex();
+    sentIndex = forwardedIndex;
     committedIndex = forwardedIndex;
     job = new BudgetedJob(context.loop(), this::startBatch);
     commitTimer = new AlignedTimer(context.loop(), FORWARD_PERIOD, this::requestCommit);
@@ -130,26 +154,46 @@ final class EventForwarder {
   }
 
   void handleReply(long endSequence) {
-    EventBatch batch = batchInFlight;
-    if (batch == null) {
-      return;
-    }
-    if (endSequence > batch.records().getLast().sequence()) {
-      batchInFlight = null;
-      forwardedIndex = batchEndIndex;
-      context.metrics().forwardedEvents.increment(batch.records().size());
-      job.scheduleSteps();
-    } else if (endSequence == EventBatch.Reply.REFUSED) {
+    if (endSequence == EventBatch.Reply.REFUSED) {
       resendNanos = context.loop().getMonotonicNanos();
+    }
+    int previousCount = batchesInFlight.size();
+    while (!batchesInFlight.isEmpty()
+        && batchesInFlight.getFirst().getEndSequence() <= endSequence) {
+      SentBatch batch = batchesInFlight.removeFirst();
+      bytesInFlight -= batch.sizeBytes();
+      forwardedIndex = batchesInFlight.isEmpty() ? sentIndex : batch.endIndex();
+      resendNanos = context.loop().getMonotonicNanos() + RESEND_TIMEOUT_NANOS;
+      context.metrics().forwardedEvents.increment(batch.records().size());
+    }
+    if (batchesInFlight.size() < previousCount) {
+      finishProbing();
+      scheduleNextBatch();
+    }
+  }
+
+  private void finishProbing() {
+    if (isProbing) {
+      isProbing = false;
+      // The oldest batch requires nothing, because an accepted loss may have removed confirmed
+      // events.
+      long requiredEndSequence = 0;
+      for (SentBatch batch : batchesInFlight) {
+        sendBatch(batch, requiredEndSequence);
+        requiredEndSequence = batch.getEndSequence();
+      }
+    }
+  }
+
+  private void scheduleNextBatch() {
+    if (sentIndex < committedIndex) {
+      job.scheduleSteps();
     }
   }
 
   void onTick(boolean isWritable) {
-    if (batchInFlight != null) {
-      sendIfDue(batchInFlight);
-    } else if (forwardedIndex < committedIndex) {
-      job.scheduleSteps();
-    }
+    resendIfDue();
+    scheduleNextBatch();
     if (isWritable
         && forwardedIndex > queue.getStartIndex()
         && ++removalDelayTicks >= MAX_REMOVAL_DELAY_TICKS) {
@@ -161,14 +205,14 @@ final class EventForwarder {
     StreamInfo stream = context.metadataView().getMetadata().getStream(streamId);
     if (log.isClosed()
         || isReading
-        || batchInFlight != null
-        || forwardedIndex == committedIndex
+        || !hasRoomForBatch()
+        || sentIndex == committedIndex
         || stream == null) {
       return false;
     }
     ShardId target = new ShardId(streamId, sessionShardIndex % stream.getShardCount());
     List<EventQueue.Element> elements =
-        queue.readElements(forwardedIndex, committedIndex, MAX_BATCH_BYTES);
+        queue.readElements(sentIndex, committedIndex, MAX_BATCH_BYTES);
     CommandLookup lookup = new CommandLookup(context, services.commands(), () -> !log.isClosed());
     for (EventQueue.Element element : elements) {
       OutboxEvent.CommandReference command = EventEncoder.findCommand(element.event());
@@ -181,6 +225,13 @@ final class EventForwarder {
     return true;
   }
 
+  private boolean hasRoomForBatch() {
+    return batchesInFlight.isEmpty()
+        || (batchesInFlight.size() < MAX_BATCHES_IN_FLIGHT
+            && bytesInFlight < MAX_BYTES_IN_FLIGHT
+            && context.versionGate().isActive(ClusterVersion.V4));
+  }
+
   /**
    * Large correlation data ends a batch early, and so does an event about a record of an open
    * transaction. The events about aborted records are dropped, as every leader would drop them.
@@ -188,7 +239,7 @@ final class EventForwarder {
   private void sendEvents(ShardId target, List<EventQueue.Element> elements, CommandLookup lookup) {
     List<EventBatch.EventRecord> records = new ArrayList<>();
     long sizeBytes = 0;
-    batchEndIndex = forwardedIndex;
+    long endIndex = sentIndex;
     for (EventQueue.Element element : elements) {
       OutboxEvent event = element.event();
       OutboxEvent.CommandReference command = EventEncoder.findCommand(event);
@@ -197,7 +248,7 @@ final class EventForwarder {
               ? null
               : lookup.findCommand(new CommandCache.Key(command.source(), command.offset()));
       if (command != null && message != null && message.isUndecided()) {
-        if (batchEndIndex == forwardedIndex) {
+        if (endIndex == sentIndex) {
           context
               .logReader()
               .getTransactions()
@@ -206,7 +257,7 @@ final class EventForwarder {
         }
         break;
       }
-      batchEndIndex++;
+      endIndex++;
       if (message == null || !message.isAborted()) {
         // A gap is true whether or not the deleted record was a command.
         OutboxEvent sent =
@@ -222,20 +273,32 @@ final class EventForwarder {
       }
     }
     context.loop().getWorkBudget().charge((long) WORK_UNITS_PER_EVENT * records.size());
+    sentIndex = endIndex;
     if (records.isEmpty()) {
-      forwardedIndex = batchEndIndex;
-      finishReading();
-      return;
+      forwardedIndex = batchesInFlight.isEmpty() ? sentIndex : forwardedIndex;
+    } else {
+      addBatch(new SentBatch(target, records, endIndex, sizeBytes));
     }
-    isReading = false;
-    batchInFlight = new EventBatch(target, sessionShardIndex, records);
-    resendNanos = context.loop().getMonotonicNanos();
-    sendIfDue(batchInFlight);
+    finishReading();
+  }
+
+  private void addBatch(SentBatch batch) {
+    SentBatch previous = batchesInFlight.peekLast();
+    batchesInFlight.addLast(batch);
+    bytesInFlight += batch.sizeBytes();
+    if (previous == null) {
+      resendNanos = context.loop().getMonotonicNanos() + RESEND_TIMEOUT_NANOS;
+      ShardInfo shard = findLedShard(batch.target());
+      targetEpoch = shard == null ? NO_EPOCH : shard.leaderEpoch();
+    }
+    if (!isProbing) {
+      sendBatch(batch, previous == null ? 0 : previous.getEndSequence());
+    }
   }
 
   private void finishReading() {
     isReading = false;
-    job.scheduleSteps();
+    scheduleNextBatch();
   }
 
   private OutboxEvent.@Nullable CommandDetails findDetails(
@@ -248,16 +311,35 @@ final class EventForwarder {
         : CommandCache.describeCommand(context, command.source(), message);
   }
 
-  private void sendIfDue(EventBatch batch) {
-    ShardInfo shard = context.metadataView().getMetadata().getShard(batch.shard());
-    long nowNanos = context.loop().getMonotonicNanos();
-    if (shard != null
-        && shard.hasLeader()
-        && (nowNanos - resendNanos >= 0 || shard.leaderEpoch() != targetEpoch)) {
-      targetEpoch = shard.leaderEpoch();
-      resendNanos = nowNanos + RESEND_TIMEOUT_NANOS;
+  private void resendIfDue() {
+    ShardInfo shard =
+        batchesInFlight.isEmpty() ? null : findLedShard(batchesInFlight.getFirst().target());
+    if (shard == null || !isResendDue(shard)) {
+      return;
+    }
+    targetEpoch = shard.leaderEpoch();
+    resendNanos = context.loop().getMonotonicNanos() + RESEND_TIMEOUT_NANOS;
+    isProbing = true;
+    sendBatch(batchesInFlight.getFirst(), 0);
+  }
+
+  private boolean isResendDue(ShardInfo shard) {
+    return context.loop().getMonotonicNanos() - resendNanos >= 0
+        || shard.leaderEpoch() != targetEpoch;
+  }
+
+  private @Nullable ShardInfo findLedShard(ShardId target) {
+    ShardInfo shard = context.metadataView().getMetadata().getShard(target);
+    return shard != null && shard.hasLeader() ? shard : null;
+  }
+
+  private void sendBatch(SentBatch batch, long requiredEndSequence) {
+    ShardInfo shard = findLedShard(batch.target());
+    if (shard != null) {
       Messenger messenger = services.messenger();
-      messenger.send(messenger.getShardEndpoint(shard.leaderId(), batch.shard()), batch);
+      messenger.send(
+          messenger.getShardEndpoint(shard.leaderId(), batch.target()),
+          new EventBatch(batch.target(), sessionShardIndex, batch.records(), requiredEndSequence));
     }
   }
 }

@@ -3,6 +3,7 @@ package io.onelog.session.server.shard.outbox;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.StreamKind;
+import io.onelog.session.protocol.DeliveryResult;
 import io.onelog.session.server.shard.MemoryAdmission;
 import io.onelog.session.server.shard.OperationLog;
 import io.onelog.session.server.shard.SessionShardContext;
@@ -10,9 +11,12 @@ import io.onelog.session.server.state.EventChange;
 import io.onelog.session.server.state.EventQueue;
 import io.onelog.session.server.state.EventState;
 import io.onelog.session.server.state.OutboxEvent;
+import io.onelog.session.server.state.ReportedStream;
 import io.onelog.session.server.state.SessionOperation;
 import io.onelog.session.server.state.SessionShardState;
 import io.onelog.stream.protocol.EventBatch;
+import java.util.EnumSet;
+import java.util.Set;
 
 /**
  * A leader's access to the {@link EventQueue}s. An event is only buffered, so it shares its entry
@@ -32,6 +36,16 @@ public final class Outbox {
   /** All events of one operation are in its entry, which must stay within the limit of a record. */
   private static final int MAX_ENTRY_BYTES = 1 << 20;
 
+  /** The outcomes' part of the memory. The held ones may take half of it. */
+  private static final int DELIVERY_EIGHTHS = 4;
+
+  private static final Set<DeliveryResult> SENT_RESULTS =
+      EnumSet.of(
+          DeliveryResult.ACKNOWLEDGED,
+          DeliveryResult.QOS_0,
+          DeliveryResult.REJECTED,
+          DeliveryResult.PACKET_TOO_LARGE);
+
   private final SessionShardContext context;
   private final EventState events;
   private final OperationLog log;
@@ -39,6 +53,8 @@ public final class Outbox {
   private final long minSequence;
   private final EventForwarder presenceForwarder;
   private final EventForwarder deliveryForwarder;
+  private final CommandCache commands;
+  private final HeldEventResolver heldEventResolver;
 
   public Outbox(
       SessionShardContext context,
@@ -58,6 +74,8 @@ public final class Outbox {
     deliveryForwarder =
         new EventForwarder(
             context, services, state, log, EventQueue.Id.DELIVERIES, StreamKind.DELIVERY_EVENTS_ID);
+    commands = services.commands();
+    heldEventResolver = new HeldEventResolver(context, commands, events.getHeldEvents(), log, this);
   }
 
   /** Forwards what earlier leaders have left. */
@@ -78,10 +96,39 @@ public final class Outbox {
 
   /** Returns the number of events that their streams have yet to confirm. */
   public long getBacklogCount() {
-    return presenceForwarder.getBacklogCount() + deliveryForwarder.getBacklogCount();
+    return presenceForwarder.getBacklogCount()
+        + deliveryForwarder.getBacklogCount()
+        + events.getHeldEvents().getCount();
   }
 
   public void addEvent(EventQueue.Id queueId, OutboxEvent event) {
+    if (queueId != EventQueue.Id.DELIVERIES || !mayBeAborted(event)) {
+      queueEvent(queueId, event);
+    } else if (hasRoom(2 * events.getHeldEvents().getSizeBytes(), DELIVERY_EIGHTHS)
+        && hasRoom(queueId, 100)) {
+      heldEventResolver.addSequence(events.getNextSequence());
+      bufferChange(events.createHold(event));
+    } else {
+      countLostEvents(queueId, 1);
+    }
+  }
+
+  /** Only a committed record is sent, cached, or has its details stored. */
+  private boolean mayBeAborted(OutboxEvent event) {
+    OutboxEvent.CommandReference command = EventEncoder.findCommand(event);
+    if (command == null
+        || command.details() != null
+        || (event instanceof OutboxEvent.Outcome outcome
+            && SENT_RESULTS.contains(outcome.result()))) {
+      return false;
+    }
+    ReportedStream stream = events.findStream(command.source().streamId());
+    return stream != null
+        && stream.mayBeTransactional(command.source(), command.offset())
+        && commands.findCommand(command.source(), command.offset()) == null;
+  }
+
+  void queueEvent(EventQueue.Id queueId, OutboxEvent event) {
     if (queueId != EventQueue.Id.UNMATCHED) {
       getForwarder(queueId).removeForwardedEvents();
       closeGapIfPossible(queueId);
@@ -110,6 +157,7 @@ public final class Outbox {
   public void onTick(boolean isWritable) {
     presenceForwarder.onTick(isWritable);
     deliveryForwarder.onTick(isWritable);
+    heldEventResolver.onTick(isWritable);
     if (isWritable) {
       closeGapIfPossible(EventQueue.Id.PRESENCE);
       closeGapIfPossible(EventQueue.Id.DELIVERIES);
@@ -146,12 +194,15 @@ public final class Outbox {
    */
   private boolean hasRoom(EventQueue.Id queueId, int percent) {
     long sizeBytes = events.getQueue(queueId).getSizeBytes() * 100 / percent;
-    int eighths =
-        switch (queueId) {
-          case PRESENCE -> 3;
-          case DELIVERIES -> 4;
-          case UNMATCHED -> 1;
-        };
+    return switch (queueId) {
+      case PRESENCE -> hasRoom(sizeBytes, 3);
+      case DELIVERIES ->
+          hasRoom(sizeBytes + events.getHeldEvents().getSizeBytes(), DELIVERY_EIGHTHS);
+      case UNMATCHED -> hasRoom(sizeBytes, 1);
+    };
+  }
+
+  private boolean hasRoom(long sizeBytes, int eighths) {
     return log.getBufferedBytes() < Math.min(MAX_ENTRY_BYTES, context.maxEntryBytes() / 4 * 3)
         && (sizeBytes < MIN_QUEUE_LIMIT_BYTES
             || sizeBytes < memory.getOutboxLimitBytes() * eighths / 8);

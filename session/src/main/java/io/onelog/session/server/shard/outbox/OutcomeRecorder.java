@@ -3,6 +3,7 @@ package io.onelog.session.server.shard.outbox;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.session.protocol.DeliveryResult;
 import io.onelog.session.server.protocol.MessagePage;
 import io.onelog.session.server.protocol.SourceMessage;
@@ -10,6 +11,7 @@ import io.onelog.session.server.shard.OperationLog;
 import io.onelog.session.server.shard.SessionMetrics;
 import io.onelog.session.server.shard.SessionShardContext;
 import io.onelog.session.server.state.BacklogCursor;
+import io.onelog.session.server.state.EventChange;
 import io.onelog.session.server.state.EventQueue;
 import io.onelog.session.server.state.EventState;
 import io.onelog.session.server.state.InboxEntry;
@@ -28,6 +30,7 @@ public final class OutcomeRecorder {
   private final SessionShardContext context;
   private final CommandCache commands;
   private final EventState events;
+  private final SessionShardState state;
   private final OperationLog log;
   private final Outbox outbox;
 
@@ -41,6 +44,7 @@ public final class OutcomeRecorder {
     this.commands = commands;
     this.log = log;
     this.outbox = outbox;
+    this.state = state;
     events = state.getEvents();
   }
 
@@ -55,10 +59,28 @@ public final class OutcomeRecorder {
 
   /** Keeps what the events of {@code message} repeat of it. */
   public void cacheCommand(ShardId source, SourceMessage message) {
+    markIfUndecided(source, message);
     if (message.hasContent()
         && isReported(source, message.offset())
         && !commands.isLatest(source, message.offset())) {
       commands.putCommand(source, message);
+    }
+  }
+
+  /** Must precede the first reference to {@code message}, or event about it. */
+  public void markIfUndecided(ShardId source, SourceMessage message) {
+    if (message.isUndecided()) {
+      markUndecided(source, message.offset());
+    }
+  }
+
+  /** As {@link #markIfUndecided}, for a record that is known to be undecided. */
+  public void markUndecided(ShardId source, long offset) {
+    ReportedStream stream = events.findStream(source.streamId());
+    if (stream != null
+        && !stream.mayBeTransactional(source, offset)
+        && context.versionGate().isActive(ClusterVersion.V4)) {
+      outbox.bufferChange(new EventChange.MarkTransactional(source, offset));
     }
   }
 
@@ -85,7 +107,10 @@ public final class OutcomeRecorder {
         metrics.expiredMessages.increment();
         log.bufferOperation(new SessionOperation.CountExpiredEntry(session.getSessionId()));
       }
-      case DELETED -> metrics.deletedMessages.increment();
+      case DELETED -> {
+        metrics.deletedMessages.increment();
+        markIfUnreadLease(session, sequence);
+      }
       case ABORTED -> {}
       case NOT_AUTHORIZED -> metrics.unauthorizedMessages.increment();
       default ->
@@ -95,6 +120,15 @@ public final class OutcomeRecorder {
       releaseEntry(session, sequence, result);
     } else {
       completeEntry(session, sequence, result, 0);
+    }
+  }
+
+  /** Another shard has routed a leased record, and its stream can no longer be asked about it. */
+  private void markIfUnreadLease(Session session, long sequence) {
+    InboxEntry entry = requireNonNull(session.getInbox().getEntry(sequence));
+    if (state.getShares().isLeased(session, sequence)
+        && context.logReader().isSourceDeleted(entry.source())) {
+      markUndecided(entry.source(), entry.offset());
     }
   }
 

@@ -64,6 +64,7 @@ public final class RoutingRecorder {
     if (interest == null || !outcomes.isReported(source, message.offset())) {
       return false;
     }
+    outcomes.markIfUndecided(source, message);
     if (isHome
         && isDirect
         && matches.size() == 1
@@ -119,6 +120,7 @@ public final class RoutingRecorder {
     Consumer<ActiveSubscription> collector =
         subscription -> {
           if ((isDirect || !subscription.isReadingQueue())
+              && mayGetQos0(subscription, message)
               && isSkipped(subscription.getSession(), source, message, isDirect)) {
             sessions.add(subscription.getSession());
           }
@@ -136,6 +138,13 @@ public final class RoutingRecorder {
       }
     }
     return sessions;
+  }
+
+  /** Returns false if {@code subscription} alone ensures a higher QoS. */
+  private static boolean mayGetQos0(ActiveSubscription subscription, SourceMessage message) {
+    return message.message().qos() == 0
+        || subscription.getOptions().qos() == 0
+        || subscription.getOptions().noLocal();
   }
 
   private static boolean isSkipped(

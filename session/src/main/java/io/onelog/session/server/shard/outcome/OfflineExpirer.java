@@ -119,7 +119,7 @@ final class OfflineExpirer {
     state.getEvents().listStreamIds().stream()
         .filter(context.metadataView().getMetadata()::isStreamDeleted)
         .forEach(unreferencedStreamIds::add);
-    Set<Session> sessions = new LinkedHashSet<>(state.getSessionsWithUnreadMessages());
+    Set<Session> sessions = new LinkedHashSet<>(state.listSessionsWithUnreadMessages());
     sessions.addAll(state.getShares().listGroups());
     for (FilterQueue queue : state.getQueues().getQueuesByFilter().values()) {
       if (queue.getSources().stream().anyMatch(this::isReported)) {

@@ -88,7 +88,7 @@ public final class HoldScan {
         visitQueue(next.getValue());
         return true;
       }
-      List<Session> sessions = new ArrayList<>(state.getSessionsWithUnreadMessages());
+      List<Session> sessions = state.listSessionsWithUnreadMessages();
       sessions.addAll(state.getShares().listGroups());
       remainingSessions = sessions.iterator();
     }

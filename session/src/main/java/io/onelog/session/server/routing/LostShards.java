@@ -1,0 +1,50 @@
+package io.onelog.session.server.routing;
+
+import io.onelog.core.ShardId;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.Command;
+import io.onelog.metadata.CommandSubmitter;
+import io.onelog.metadata.MetadataView;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * Finds the shards to which sessions refer, and whose addition the controller has lost in a restore
+ * or an accepted loss. A barrier tells such a shard from one that this node has yet to learn of.
+ */
+final class LostShards {
+  private final MetadataView metadataView;
+  private final CommandSubmitter controller;
+  private final Set<ShardId> askedShardIds = new HashSet<>();
+  private final Set<ShardId> lostShardIds = new HashSet<>();
+
+  LostShards(MetadataView metadataView, CommandSubmitter controller) {
+    this.metadataView = metadataView;
+    this.controller = controller;
+    // A later split adds the shard again.
+    metadataView.addListener(
+        metadata -> lostShardIds.removeIf(shardId -> !isMissing(metadata, shardId)));
+  }
+
+  boolean isLost(ShardId shardId) {
+    return !lostShardIds.isEmpty() && lostShardIds.contains(shardId);
+  }
+
+  /** Makes {@link #isLost} true after this call, if the controller lacks {@code shardId}. */
+  void checkShard(ShardId shardId) {
+    if (isMissing(metadataView.getMetadata(), shardId) && askedShardIds.add(shardId)) {
+      controller.submit(
+          new Command.Barrier(),
+          result -> {
+            askedShardIds.remove(shardId);
+            if (result.isOk() && isMissing(metadataView.getMetadata(), shardId)) {
+              lostShardIds.add(shardId);
+            }
+          });
+    }
+  }
+
+  private static boolean isMissing(ClusterMetadata metadata, ShardId shardId) {
+    return metadata.getStream(shardId.streamId()) != null && metadata.getShard(shardId) == null;
+  }
+}
