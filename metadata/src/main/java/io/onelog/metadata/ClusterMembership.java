@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param loadProfile null while all streams are balanced by counts
  * @param timeline a copy for nodes that have all lost theirs; null before the first step or
  *     downtime
+ * @param isRestoring whether the cluster still awaits the users, streams and groups of a backup
  */
 public record ClusterMembership(
     VoterSet voters,
@@ -36,7 +37,8 @@ public record ClusterMembership(
     @Since(ClusterVersion.V3) Map<Integer, Demotion> demotions,
     @Since(ClusterVersion.V3) Map<Integer, NodeReplacement> replacements,
     @Since(ClusterVersion.V3) @Nullable LoadProfile loadProfile,
-    @Since(ClusterVersion.V3) @Nullable ElapsedTimeline timeline) {
+    @Since(ClusterVersion.V3) @Nullable ElapsedTimeline timeline,
+    @Since(ClusterVersion.V4) boolean isRestoring) {
   public static final ClusterMembership EMPTY =
       new ClusterMembership(
           VoterSet.EMPTY,
@@ -50,7 +52,8 @@ public record ClusterMembership(
           Map.of(),
           Map.of(),
           null,
-          null);
+          null,
+          false);
 
   public ClusterMembership {
     drainingIds = List.copyOf(drainingIds);
@@ -149,6 +152,10 @@ public record ClusterMembership(
     return createCopy(copy -> copy.loadProfile = profile);
   }
 
+  public ClusterMembership withRestoring(boolean isAwaitingBackup) {
+    return createCopy(copy -> copy.isRestoring = isAwaitingBackup);
+  }
+
   private ClusterMembership createCopy(Consumer<MutableCopy> change) {
     MutableCopy copy = new MutableCopy(this);
     change.accept(copy);
@@ -164,7 +171,8 @@ public record ClusterMembership(
         copy.demotions,
         copy.replacements,
         copy.loadProfile,
-        copy.timeline);
+        copy.timeline,
+        copy.isRestoring);
   }
 
   private static final class MutableCopy {
@@ -180,6 +188,7 @@ public record ClusterMembership(
     Map<Integer, NodeReplacement> replacements;
     @Nullable LoadProfile loadProfile;
     @Nullable ElapsedTimeline timeline;
+    boolean isRestoring;
 
     MutableCopy(ClusterMembership original) {
       voters = original.voters;
@@ -194,6 +203,7 @@ public record ClusterMembership(
       replacements = original.replacements;
       loadProfile = original.loadProfile;
       timeline = original.timeline;
+      isRestoring = original.isRestoring;
     }
   }
 

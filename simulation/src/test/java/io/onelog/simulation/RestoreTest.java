@@ -10,10 +10,13 @@ import io.onelog.core.codec.ClusterVersion;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.CommittedOffset;
+import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.NodeRefusedException;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.access.AccessChange;
+import io.onelog.metadata.access.User;
 import io.onelog.simulation.client.kafka.ScriptedKafkaClient;
 import io.onelog.simulation.client.kafka.ScriptedTransactions;
 import io.onelog.simulation.cluster.ClusterShape;
@@ -397,6 +400,45 @@ class RestoreTest extends RestoreFixture {
           .isEqualTo(expected);
       assertThat(target.objects()).hasSize(objects.size() + 1);
     }
+  }
+
+  @Test
+  void shouldDecideNothingThatBackupWouldChange() {
+    waitForBackups();
+    RestoredCluster restored =
+        new RestoredCluster(cluster, ClusterShape.createSeparatedShape(3).withObjectStore(), 1);
+    restored.prepareVoters(false);
+    List<SimulatedNode> voters = restored.cluster.getNodes(NodeRole.CONTROLLER);
+    voters.forEach(SimulatedNode::start);
+    restored.simulator.runFor(Duration.ofSeconds(10));
+    SimulatedNode voter = voters.getFirst();
+    MetadataClient client = requireNonNull(voter.getNode()).getMetadataService().getClient();
+    User user =
+        new User(
+            "admin", List.of("admin"), new User.Login(List.of(), true), User.Quota.UNLIMITED, 0);
+    List<Command> commands =
+        List.of(
+            new Command.ChangeAccess(new AccessChange.BootstrapAdministrator(user, true)),
+            new Command.AllocateProducerIds(1),
+            new Command.Barrier());
+    List<CommandResult> results = new ArrayList<>();
+
+    commands.forEach(command -> voter.submitCommand(command, results::add));
+    restored.simulator.runUntil(() -> results.size() == commands.size(), TIMEOUT);
+
+    assertThat(results)
+        .extracting(CommandResult::status)
+        .containsOnly(CommandResult.Status.OVERLOADED);
+    assertThat(client.isControllerReachable()).isTrue();
+    assertThat(client.isUpToDate()).as("whether a refusal of a login is final").isFalse();
+
+    restored.startNodes();
+    results.clear();
+    commands.forEach(command -> voter.submitCommand(command, results::add));
+    restored.simulator.runUntil(() -> results.size() == commands.size(), TIMEOUT);
+
+    assertThat(results).allMatch(CommandResult::isOk);
+    assertThat(client.isUpToDate()).isTrue();
   }
 
   @Test

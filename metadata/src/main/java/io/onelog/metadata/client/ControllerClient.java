@@ -473,9 +473,14 @@ public final class ControllerClient implements MetadataClient {
     renewLease();
   }
 
-  /** The lease counts from the heartbeat, because its answer may have waited in a socket. */
+  /**
+   * The lease counts from the heartbeat, because its answer may have waited in a socket. An image
+   * that awaits a backup lacks the source's users and streams, so it is never up to date.
+   */
   private void renewLease() {
-    if (isRegistered() && getMetadata().getVersion() == received.getVersion()) {
+    if (isRegistered()
+        && getMetadata().getVersion() == received.getVersion()
+        && !received.getMembership().isRestoring()) {
       if (loop.getMonotonicNanos() >= leaseEndNanos) {
         leaseStartVersion = received.getVersion();
       }

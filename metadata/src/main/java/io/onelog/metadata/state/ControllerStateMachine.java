@@ -145,6 +145,7 @@ public final class ControllerStateMachine {
                 state, UpgradeState.ofActiveVersion(initialize.clusterVersion()));
             if (state.getClusterVersion().isAtLeast(ClusterVersion.V4)) {
               state.setAccessControl(AccessControl.INITIAL_FROM_V4);
+              state.setMembership(state.getMembership().withRestoring(isRestoring()));
             }
           }
         }
@@ -211,6 +212,9 @@ public final class ControllerStateMachine {
     CommandResult admission = UpgradeRules.admitCommand(state, command);
     if (!admission.isOk()) {
       return admission;
+    }
+    if (RestoreRules.mustAwaitBackup(state, command)) {
+      return CommandResult.createFailure(Status.OVERLOADED, "the cluster is being restored");
     }
     return switch (command) {
       case Command.Barrier _ -> CommandResult.OK;

@@ -41,6 +41,23 @@ final class RestoreRules {
     return state.settings.initialNodeCount() == RESTORING_NODE_COUNT;
   }
 
+  /**
+   * Returns whether the backup would erase the effect of {@code command}, or change its answer.
+   * Only the nodes and their membership outlast the import.
+   */
+  static boolean mustAwaitBackup(ControllerState state, Command command) {
+    return state.getMembership().isRestoring()
+        && switch (command) {
+          case Command.Expired _,
+              Command.RegisterNode _,
+              Command.SetKafkaSitePorts _,
+              Command.MembershipCommand _,
+              Command.SaveTimeline _ ->
+              false;
+          default -> true;
+        };
+  }
+
   static void beginRestore(ControllerState state, ControllerRecord.BeginRestore record) {
     if (isRestoring(state)) {
       state.retiredIncarnation = Math.max(state.retiredIncarnation, record.retiredIncarnation());
@@ -85,7 +102,8 @@ final class RestoreRules {
         state
             .getMembership()
             .withReplicationFactor(source.replicationFactor())
-            .withBalancing(source.isBalancing());
+            .withBalancing(source.isBalancing())
+            .withRestoring(false);
     state.setMembership(
         source.timeline() == null ? membership : membership.withTimeline(source.timeline()));
     for (int number = 1; number <= record.skipCount(); number++) {

@@ -44,7 +44,7 @@ public record ApiContext(
     if (!synchronizeMetadata()) {
       throw new ApiException(
           ApiException.Code.UNAVAILABLE,
-          "node %d cannot reach the controller, so its metadata may be stale"
+          "node %d cannot reach the controller or awaits a restore, so its metadata may be stale"
               .formatted(config.nodeId()));
     }
     return mainLoop.getMetadata();

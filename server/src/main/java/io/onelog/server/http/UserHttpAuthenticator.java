@@ -49,7 +49,7 @@ public final class UserHttpAuthenticator implements HttpAuthenticator {
           throw new ApiException(
               Code.UNAVAILABLE,
               "cannot check credentials now: the node does not reach the controller,"
-                  + " or too many password checks are waiting");
+                  + " the cluster is being restored, or too many password checks are waiting");
     };
   }
 
