@@ -60,17 +60,24 @@ public final class StoreClient {
     worker.submit(task, loop::execute, onSuccess, onFailure);
   }
 
-  /** Writes an object, and succeeds once the cluster's own store has returned the same bytes. */
+  /**
+   * Writes an object if the cluster still owns the store, and succeeds once that store has returned
+   * the same bytes. The monitor's last check may precede a fence by seconds.
+   */
   public void putVerifiedObject(
       String key, List<byte[]> parts, Runnable onVerified, Consumer<IOException> onFailure) {
     compute(
         () -> Fingerprint.compute(parts),
         expected ->
-            store.putObject(
-                key,
-                parts,
+            monitor.confirmOwnership(
                 loop::execute,
-                () -> verifyObject(key, expected, onVerified, onFailure),
+                () ->
+                    store.putObject(
+                        key,
+                        parts,
+                        loop::execute,
+                        () -> verifyObject(key, expected, onVerified, onFailure),
+                        onFailure),
                 onFailure),
         onFailure);
   }

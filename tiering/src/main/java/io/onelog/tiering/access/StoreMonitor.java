@@ -17,10 +17,10 @@ import io.onelog.tiering.layout.StoreKeys;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +47,11 @@ public final class StoreMonitor {
   private final MetadataView view;
   private final int nodeId;
   private final long processToken;
-  private final Set<Integer> verifiedNodeIds = new HashSet<>();
+
+  /** By node id. A node may restart with another store, so each incarnation is verified. */
+  private final Map<Integer, Long> verifiedIncarnations = new HashMap<>();
+
+  private long checkedIncarnation;
   private boolean isChecking;
   private boolean isOwned;
   private boolean wasExclusive;
@@ -71,7 +75,14 @@ public final class StoreMonitor {
   /** Without this call, the node only reads. */
   public void start(Duration checkInterval) {
     loop.schedulePeriodic(checkInterval, this::startCheck);
-    view.addListener(_ -> updatePermissions());
+    view.addListener(
+        image -> {
+          updatePermissions();
+          // The other nodes upload nothing until they find the marker of this incarnation.
+          if (!isChecking && image.getIncarnation(nodeId) != checkedIncarnation) {
+            startCheck();
+          }
+        });
   }
 
   public boolean mayUpload() {
@@ -123,6 +134,7 @@ public final class StoreMonitor {
         && view.getMetadata().getIncarnation(nodeId) != 0) {
       isChecking = true;
       skippedCheckCount = 0;
+      checkedIncarnation = view.getMetadata().getIncarnation(nodeId);
       listOwners();
     }
   }
@@ -226,8 +238,9 @@ public final class StoreMonitor {
     readText(
         StoreKeys.formatNodeKey(view.getMetadata().getClusterId(), peerId),
         marker -> {
-          if (marker.startsWith(view.getMetadata().getIncarnation(peerId) + " ")) {
-            verifiedNodeIds.add(peerId);
+          long incarnation = view.getMetadata().getIncarnation(peerId);
+          if (marker.startsWith(incarnation + " ")) {
+            verifiedIncarnations.put(peerId, incarnation);
           }
           verifyNodes(nodeIds);
         });
@@ -235,8 +248,9 @@ public final class StoreMonitor {
 
   private List<Integer> listUnverifiedNodeIds() {
     return view.getMetadata().getLiveNodes(NodeRole.STORAGE).stream()
+        .filter(node -> node.id() != nodeId)
+        .filter(node -> node.incarnation() != verifiedIncarnations.getOrDefault(node.id(), 0L))
         .map(NodeInfo::id)
-        .filter(id -> id != nodeId && !verifiedNodeIds.contains(id))
         .toList();
   }
 

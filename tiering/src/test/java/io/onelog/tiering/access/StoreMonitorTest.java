@@ -1,0 +1,97 @@
+package io.onelog.tiering.access;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.core.codec.ClusterVersion;
+import io.onelog.core.object.ObjectStore;
+import io.onelog.metadata.MutableMetadataView;
+import io.onelog.metadata.NodeInfo;
+import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.testing.ClusterMetadataBuilder;
+import io.onelog.testkit.SimulatedObjectStore;
+import io.onelog.testkit.SimulatedProcess;
+import io.onelog.testkit.Simulator;
+import io.onelog.tiering.layout.StoreKeys;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class StoreMonitorTest {
+  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(5);
+
+  private final Simulator simulator = new Simulator(1);
+  private final SimulatedObjectStore store = new SimulatedObjectStore(simulator);
+  private final ClusterMetadataBuilder metadata = new ClusterMetadataBuilder().addNodes(2);
+  private final MutableMetadataView view = new MutableMetadataView();
+  private final SimulatedProcess process = simulator.getHost("node0").startProcess();
+  private final StoreMonitor monitor = startMonitor(process, store, view, 0);
+  private SimulatedProcess peer = simulator.getHost("node1").startProcess();
+
+  @BeforeEach
+  void verifyNodes() {
+    MutableMetadataView peerView = new MutableMetadataView();
+    var _ = startMonitor(peer, store, peerView, 1);
+    view.publish(metadata.build());
+    peerView.publish(metadata.build());
+    simulator.runUntil(monitor::mayDelete, CHECK_INTERVAL.multipliedBy(6));
+  }
+
+  @Test
+  void shouldStopUploadsOnceNodeRestartsWithAnotherStore() {
+    restartPeer(new SimulatedObjectStore(simulator));
+
+    assertThat(monitor.mayUpload()).isFalse();
+    simulator.runFor(CHECK_INTERVAL.multipliedBy(5));
+    assertThat(monitor.mayUpload()).isFalse();
+    assertThat(monitor.getProblem()).contains("nodes [1] have not written");
+  }
+
+  @Test
+  void shouldResumeAtNextCheckOnceNodeRestartsWithSameStore() {
+    restartPeer(store);
+
+    simulator.runFor(CHECK_INTERVAL.plusSeconds(1));
+
+    assertThat(monitor.mayDelete()).isTrue();
+  }
+
+  @Test
+  void shouldWriteNoObjectBetweenFenceAndNextCheck() {
+    StoreClient client =
+        new StoreClient(
+            process.getEnvironment(),
+            store,
+            monitor,
+            process.getFileSystem().createExecutor("test"));
+    List<IOException> failures = new ArrayList<>();
+    store.getObjects().put(StoreKeys.formatOwnerKey(2), "another".getBytes(UTF_8));
+
+    client.putVerifiedObject("streams/range", List.of(new byte[1]), () -> {}, failures::add);
+    simulator.runUntil(() -> !failures.isEmpty(), CHECK_INTERVAL);
+
+    assertThat(store.getObjects()).doesNotContainKey("streams/range");
+  }
+
+  private void restartPeer(ObjectStore peerStore) {
+    peer.crash();
+    peer = simulator.getHost("node1").startProcess();
+    MutableMetadataView peerView = new MutableMetadataView();
+    var _ = startMonitor(peer, peerStore, peerView, 1);
+    metadata.putNode(
+        new NodeInfo(ClusterMetadataBuilder.createDescriptor(1, NodeRole.values()), 2, true));
+    view.publish(metadata.build());
+    peerView.publish(metadata.build());
+  }
+
+  private static StoreMonitor startMonitor(
+      SimulatedProcess node, ObjectStore nodeStore, MutableMetadataView nodeView, int nodeId) {
+    node.getEnvironment().getVersionGate().markActive(ClusterVersion.NEWEST);
+    StoreMonitor started = new StoreMonitor(node.getEnvironment(), nodeStore, nodeView, nodeId);
+    started.start(CHECK_INTERVAL);
+    return started;
+  }
+}
