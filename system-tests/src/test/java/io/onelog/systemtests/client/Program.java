@@ -82,6 +82,7 @@ public final class Program implements AutoCloseable {
 
   /** Sends {@code signal}, such as STOP or CONT. */
   public void sendSignal(String signal) throws IOException, InterruptedException {
+    assertThat(process.isAlive()).as("`%s` still has its pid", commandLine).isTrue();
     Process kill =
         new ProcessBuilder("sh", "-c", "kill -s %s %d".formatted(signal, process.pid())).start();
     assertThat(kill.waitFor()).as("exit code of kill -s %s for `%s`", signal, commandLine).isZero();

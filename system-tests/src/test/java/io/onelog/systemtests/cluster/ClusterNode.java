@@ -14,6 +14,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -23,12 +24,18 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.stream.Stream;
+import org.awaitility.Awaitility;
 
 /** One node of {@code cluster.json} and its current process. */
 public final class ClusterNode {
   private static final HttpClient HTTP_CLIENT = HttpClient.newHttpClient();
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
   private static final int CLUSTER_PORT_MINUS_MQTT_PORT = 7070 - 1883;
+
+  static {
+    // A slow response says nothing about a wait's condition, so only the wait's timeout ends it.
+    Awaitility.ignoreExceptionsByDefaultMatching(HttpTimeoutException.class::isInstance);
+  }
 
   private final JsonNode description;
   private final LocalCluster cluster;
@@ -272,11 +279,14 @@ public final class ClusterNode {
 
   /** Returns whether, in this node's view, every shard has a leader and all replicas in sync. */
   boolean isFullyReplicated() throws IOException, InterruptedException {
-    return fetchStatus().findParents("isr").stream()
-        .allMatch(
-            shard ->
-                shard.get("leader").asInt() >= 0
-                    && shard.get("isr").size() == shard.get("replicas").size());
+    // The body of an error has no shards.
+    List<JsonNode> shards = fetchStatus().findParents("isr");
+    return !shards.isEmpty()
+        && shards.stream()
+            .allMatch(
+                shard ->
+                    shard.get("leader").asInt() >= 0
+                        && shard.get("isr").size() == shard.get("replicas").size());
   }
 
   /** Fails if the node has exited without having been killed. */
@@ -318,6 +328,7 @@ public final class ClusterNode {
   }
 
   private void sendSignal(String signal) throws IOException, InterruptedException {
+    assertThat(process.isAlive()).as("%s still has its pid", this).isTrue();
     Process kill =
         new ProcessBuilder("sh", "-c", "kill -s %s %d".formatted(signal, process.pid())).start();
     assertThat(kill.waitFor()).as("exit code of kill -s %s for %s", signal, this).isZero();

@@ -165,7 +165,9 @@ public final class LocalCluster implements BeforeAllCallback, AfterEachCallback,
     directory = newDirectory;
     deleteRecursively(directory);
     Files.createDirectories(directory);
-    ports = PortReservation.acquire(storageNodeCount * (siteCount + 1) + gatewayCount);
+    ports =
+        PortReservation.acquire(
+            storageNodeCount + gatewayCount, storageNodeCount * (siteCount + 1) + gatewayCount);
     Runtime.getRuntime().addShutdownHook(new Thread(LocalCluster::killDescendants));
     start();
   }

@@ -11,7 +11,8 @@ import java.util.List;
  * offset itself, so it excludes other JVMs and ends with this one.
  */
 public record PortReservation(int offset, ServerSocket lock) implements AutoCloseable {
-  private static final List<Integer> BASE_PORTS = List.of(1883, 7070, 8080, 9092);
+  private static final List<Integer> BASE_PORTS = List.of(1883, 7070, 8080);
+  private static final int KAFKA_BASE_PORT = 9092;
 
   // The last two digits of the base ports keep clusters of up to 10 nodes disjoint from each other
   // and from the ports that follow a lock. All are below Linux's ephemeral range.
@@ -21,9 +22,17 @@ public record PortReservation(int offset, ServerSocket lock) implements AutoClos
 
   /** Reserves the ports of {@code nodeCount} nodes. */
   public static PortReservation acquire(int nodeCount) throws IOException {
+    return acquire(nodeCount, nodeCount);
+  }
+
+  /**
+   * Also reserves site ports. A probe binds its port for a moment, so it covers no more ports than
+   * the cluster uses: a further one may belong to another cluster's restarting node.
+   */
+  static PortReservation acquire(int nodeCount, int kafkaPortCount) throws IOException {
     for (int offset = FIRST_OFFSET; offset <= LAST_OFFSET; offset += OFFSET_STEP) {
       ServerSocket lock = tryListen(offset);
-      if (lock != null && arePortsFree(offset, nodeCount)) {
+      if (lock != null && arePortsFree(offset, nodeCount, kafkaPortCount)) {
         return new PortReservation(offset, lock);
       }
       if (lock != null) {
@@ -44,13 +53,21 @@ public record PortReservation(int offset, ServerSocket lock) implements AutoClos
     lock.close();
   }
 
-  private static boolean arePortsFree(int offset, int nodeCount) throws IOException {
+  private static boolean arePortsFree(int offset, int nodeCount, int kafkaPortCount)
+      throws IOException {
     for (int basePort : BASE_PORTS) {
-      for (int nodeId = 0; nodeId < nodeCount; nodeId++) {
-        try (ServerSocket socket = tryListen(basePort + offset + nodeId)) {
-          if (socket == null) {
-            return false;
-          }
+      if (!isRangeFree(basePort + offset, nodeCount)) {
+        return false;
+      }
+    }
+    return isRangeFree(KAFKA_BASE_PORT + offset, kafkaPortCount);
+  }
+
+  private static boolean isRangeFree(int firstPort, int portCount) throws IOException {
+    for (int port = firstPort; port < firstPort + portCount; port++) {
+      try (ServerSocket socket = tryListen(port)) {
+        if (socket == null) {
+          return false;
         }
       }
     }
