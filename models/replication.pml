@@ -29,9 +29,12 @@
 #define SURVIVOR_ISR_SIZE 22   /* A member continues alone only if every commit needed it. */
 #define SURVIVOR_MEMBER 23     /* A replica outside the ISR never does. */
 #define SURVIVOR_COMMITS 24    /* Without this exemption, the search prints a completed repair. */
+#define SITE_QUORUM 25         /* A quorum obeys the site rule that is recorded with its set. */
+#define SITE_VOTES 26          /* An election omits a whole site only under a recorded rule. */
 
 /* Bounds, from models/checks.txt: QUORUM (3 is all of three replicas, 4 all of four), MAX_EPOCH and MAX_LENGTH (each at most 4),
- * MAX_ISR_CHANGES, MAX_DISK_LOSSES, and optionally MAX_MOVES, which counts changes of the target. */
+ * MAX_ISR_CHANGES, MAX_DISK_LOSSES, and optionally MAX_MOVES, which counts changes of the target.
+ * With SHARED_SITE, nodes 0 and 3 are in one site. */
 #ifndef MAX_MOVES
 #define MAX_MOVES 0
 #endif
@@ -50,6 +53,17 @@
 #define SIZE(set) SUM(IS_MEMBER, set)
 #define IS_SUBSET(set, superset) (((set) & ~(superset)) == 0)
 
+/* A proposal is a node set, or from 16 on a set with nodes 0 and 3 and their SiteRule. */
+#define SHARED_SITE_NODES 9
+#define WITH_SITE_RULE(set) (16 + (((set) >> 1) & 3))
+#define HAS_SITE_RULE(proposal) ((proposal) >= 16)
+#define MEMBERS(proposal) (HAS_SITE_RULE(proposal) -> SHARED_SITE_NODES | (((proposal) & 3) << 1) : (proposal))
+#ifdef SHARED_SITE
+#define LAST_PROPOSAL WITH_SITE_RULE(15)
+#else
+#define LAST_PROPOSAL (BIT(NODE_COUNT) - 1)
+#endif
+
 /* A log is an integer with the epoch of each entry in 3 bits. Indexes start at 1. */
 #define PREFIX(log, length) ((log) & (BIT(3 * (length)) - 1))
 #define LENGTH(log) (((log) > 0) + ((log) > 7) + ((log) > 63) + ((log) > 511))
@@ -66,6 +80,8 @@ byte assigned = FIRST_REPLICAS;
 byte source = FIRST_REPLICAS; /* equals target unless a move runs */
 byte target = FIRST_REPLICAS;
 byte isr = FIRST_REPLICAS;
+bool is_site_rule_recorded;
+#define RECORDED_ISR (is_site_rule_recorded -> WITH_SITE_RULE(isr) : isr)
 byte damaged;
 byte voters;
 byte vote_rank[NODE_COUNT];
@@ -99,7 +115,7 @@ byte isr_change_count;
 byte disk_loss_count;
 byte move_count;
 
-hidden byte i, j, count, held_index, leader_index, quorum_index, proposal, new_assigned;
+hidden byte i, j, count, holders, held_index, leader_index, quorum_index, proposal, new_assigned;
 
 #define IS_INTACT_MEMBER(node) CONTAINS(isr & ~damaged, node)
 #define DURABLE_INDEX(node) COMMON_LENGTH(replicas[node].log, replicas[node].disk)
@@ -173,15 +189,16 @@ inline append_entry(node) {
   sent_log[replicas[node].known_epoch] = replicas[node].log
 }
 
-/* InSyncSet.findQuorumValue: sets held_index to the greatest index that Q of `members` hold. */
-inline find_held_index(node, members) {
+/* InSyncSet.findQuorumValue: sets held_index to the greatest index that Q of `proposed` hold. */
+inline find_held_index(node, proposed) {
   leader_index = (HAS_RULE(LEADER_SYNC) -> DURABLE_INDEX(node) : LENGTH(replicas[node].log));
   held_index = 0;
   for (j : 1 .. MAX_LENGTH) {
-    count = 0;
-    FOR_EACH(i, NODE_COUNT, count = count +
-      (CONTAINS(members, i) && (i == node -> leader_index : replicas[node].progress[i]) >= j));
-    held_index = (count >= MIN(QUORUM, SIZE(members)) -> j : held_index)
+    holders = 0;
+    FOR_EACH(i, NODE_COUNT, holders = holders |
+      ((CONTAINS(MEMBERS(proposed), i) && (i == node -> leader_index : replicas[node].progress[i]) >= j) << i));
+    held_index = (SIZE(holders) >= MIN(QUORUM, SIZE(MEMBERS(proposed))) &&
+      !(HAS_SITE_RULE(proposed) && HAS_RULE(SITE_QUORUM) && holders == SHARED_SITE_NODES) -> j : held_index)
   }
   skip
 }
@@ -191,7 +208,7 @@ inline advance_commit(node) {
   find_held_index(node, replicas[node].known_isr);
   quorum_index = (HAS_RULE(RECORDED_QUORUM) || replicas[node].open_proposals == 0 ->
     held_index : MAX_LENGTH);
-  for (proposal : 3 .. BIT(NODE_COUNT) - 1) {
+  for (proposal : 3 .. LAST_PROPOSAL) {
     if
     :: HAS_RULE(PROPOSED_QUORUM) && CONTAINS(replicas[node].open_proposals, proposal) ->
       find_held_index(node, proposal);
@@ -219,9 +236,9 @@ inline advance_commit(node) {
 /* InSyncSet.proposeChange. The proposal stays open until the leader sees a new version. */
 inline propose_isr(node, members) {
   d_step {
-    replicas[node].is_leading && CONTAINS(members, node) && isr_change_count < MAX_ISR_CHANGES &&
-    IS_SUBSET(members, assigned) && !CONTAINS(replicas[node].open_proposals, members) &&
-    (members != replicas[node].known_isr || (members & damaged) != 0) ->
+    replicas[node].is_leading && CONTAINS(MEMBERS(members), node) && isr_change_count < MAX_ISR_CHANGES &&
+    IS_SUBSET(MEMBERS(members), assigned) && !CONTAINS(replicas[node].open_proposals, members) &&
+    (members != replicas[node].known_isr || (MEMBERS(members) & damaged) != 0) ->
     find_held_index(node, members);
     if
     :: (held_index >= replicas[node].commit_index || !HAS_RULE(PROPOSAL_COMMIT)) &&
@@ -276,10 +293,11 @@ inline set_target(members) {
 inline accept_isr(node, members) {
   d_step {
     CONTAINS(replicas[node].open_proposals, members) && !replicas[node].is_isr_version_stale &&
-    IS_SUBSET(members, assigned) &&
+    IS_SUBSET(MEMBERS(members), assigned) &&
     (replicas[node].known_epoch == epoch || !HAS_RULE(PROPOSAL_EPOCH)) ->
     printf("controller: records ISR mask %d\n", members);
-    isr = members;
+    isr = MEMBERS(members);
+    is_site_rule_recorded = HAS_SITE_RULE(members);
     damaged = 0;
     replicas[node].is_isr_version_stale = true;
     complete_move_if_due()
@@ -367,6 +385,10 @@ inline roll_back_disk(node) {
   (CONTAINS(voters, voter) && (vote_rank[voter] <= vote_rank[node] || !HAS_RULE(LOG_ORDER)))
 #define COUNTED_MEMBERS (HAS_RULE(LARGE_ISR_VOTES) -> SIZE(isr) : MIN(3, SIZE(isr)))
 #define REQUIRED_VOTES (HAS_RULE(VOTE_COUNT) -> MAX(1, COUNTED_MEMBERS - QUORUM + 1) : 1)
+/* Quorums.canElect: every member outside the shared site supports `node`. */
+#define LACKS_ONLY_SHARED_SITE(node) \
+  ((is_site_rule_recorded || !HAS_RULE(SITE_VOTES)) && (isr & ~SHARED_SITE_NODES) != 0 && \
+   (!CONTAINS(isr, 1) || SUPPORTS(1, node)) && (!CONTAINS(isr, 2) || SUPPORTS(2, node)))
 
 proctype run_node(byte self) {
   byte copy_epoch, copy_length;
@@ -455,7 +477,7 @@ end:
     }
   /* Election.chooseLeader: any eligible voter, as a handover may name any. */
   :: d_step {
-      CONTAINS(voters, self) && SUM(SUPPORTS, self) >= REQUIRED_VOTES ->
+      CONTAINS(voters, self) && (SUM(SUPPORTS, self) >= REQUIRED_VOTES || LACKS_ONLY_SHARED_SITE(self)) ->
       printf("controller: elects node %d\n", self);
       leader = self;
       clear_votes();
@@ -468,7 +490,7 @@ end:
       !(replicas[self].is_leading && replicas[self].known_epoch == epoch) ->
       enter_epoch(self, epoch);
       replicas[self].is_leading = true;
-      replicas[self].known_isr = isr;
+      replicas[self].known_isr = RECORDED_ISR;
       append_entry(self);
       replicas[self].epoch_start_index = LENGTH(replicas[self].log)
     }
@@ -493,12 +515,17 @@ end:
   :: change_isr(self, 14)
   :: change_isr(self, 15)
 #endif
+#ifdef SHARED_SITE
+  :: change_isr(self, WITH_SITE_RULE(11))
+  :: change_isr(self, WITH_SITE_RULE(13))
+  :: change_isr(self, WITH_SITE_RULE(15))
+#endif
   /* InSyncSet.update */
   :: d_step {
       replicas[self].is_isr_version_stale && replicas[self].known_epoch == epoch ->
       printf("node %d: sees the new ISR version\n", self);
       replicas[self].is_isr_version_stale = false;
-      replicas[self].known_isr = isr;
+      replicas[self].known_isr = RECORDED_ISR;
       replicas[self].open_proposals = 0;
       FOR_EACH(i, NODE_COUNT, replicas[self].progress[i] =
           (IS_INTACT_MEMBER(i) || !HAS_RULE(PROGRESS_RESET) -> replicas[self].progress[i] : 0));
@@ -513,7 +540,7 @@ end:
 init {
   atomic {
     replicas[0].is_leading = true;
-    replicas[0].known_isr = isr;
+    replicas[0].known_isr = RECORDED_ISR;
     run run_node(0);
     run run_node(1);
     run run_node(2);

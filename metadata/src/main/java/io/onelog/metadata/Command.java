@@ -39,13 +39,15 @@ public sealed interface Command {
    *
    * @param repaired the damaged members that have caught up and get their vote back. Other damaged
    *     members stay damaged until they leave the ISR.
+   * @param siteIds the {@link SiteRule} that every commit satisfies within {@code isr}
    */
   record IsrChange(
       ShardId shardId,
       int leaderEpoch,
       int isrVersion,
       List<IsrMember> isr,
-      List<Integer> repaired) {}
+      List<Integer> repaired,
+      @Since(ClusterVersion.V4) Map<Integer, Integer> siteIds) {}
 
   /** A proposed ISR member, in the incarnation whose progress the leader observed. */
   record IsrMember(int nodeId, long incarnation) {}
@@ -316,14 +318,19 @@ public sealed interface Command {
    *
    * @param workingVoterIds the nodes whose voters the sender has just found to work
    * @param workingStorageIds those whose replicas it has found able to replace the node's
+   * @param cutLinks the links that those nodes have reported as cut
    */
   @Since(ClusterVersion.V2)
   @TypeId(1353)
   record AcquireStopLease(
-      int nodeId, boolean isForced, List<Integer> workingVoterIds, List<Integer> workingStorageIds)
+      int nodeId,
+      boolean isForced,
+      List<Integer> workingVoterIds,
+      List<Integer> workingStorageIds,
+      @Since(ClusterVersion.V4) List<NodeLink> cutLinks)
       implements MembershipCommand {
     public static AcquireStopLease createForced(int nodeId) {
-      return new AcquireStopLease(nodeId, true, List.of(), List.of());
+      return new AcquireStopLease(nodeId, true, List.of(), List.of(), List.of());
     }
   }
 

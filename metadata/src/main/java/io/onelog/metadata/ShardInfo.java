@@ -5,6 +5,7 @@ import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.ProtocolConstant;
 import io.onelog.core.codec.Since;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  *     after an accepted loss
  * @param minLogStartOffset a log start that was committed here because the shard could not commit
  *     it
+ * @param isrSiteIds the {@link SiteRule} that every commit satisfies within {@code isr}
  */
 public record ShardInfo(
     List<Integer> replicas,
@@ -39,7 +41,8 @@ public record ShardInfo(
     int resignedLeaderId,
     @Nullable ReplicaMove move,
     @AddedIn(formatVersion = 6) int logGeneration,
-    @AddedIn(formatVersion = 6) long minLogStartOffset) {
+    @AddedIn(formatVersion = 6) long minLogStartOffset,
+    @Since(ClusterVersion.V4) Map<Integer, Integer> isrSiteIds) {
 
   /** The node id that stands for no node. */
   public static final int NO_NODE = -1;
@@ -66,6 +69,7 @@ public record ShardInfo(
     replicas = List.copyOf(replicas);
     isr = List.copyOf(isr);
     damaged = List.copyOf(damaged);
+    isrSiteIds = new SiteRule(isrSiteIds).siteIds();
   }
 
   /** Creates a shard with no handover or move in progress. */
@@ -76,7 +80,19 @@ public record ShardInfo(
       List<Integer> isr,
       List<Integer> damaged,
       int isrVersion) {
-    this(replicas, leaderId, leaderEpoch, isr, damaged, isrVersion, NO_NODE, NO_NODE, null, 0, 0);
+    this(
+        replicas,
+        leaderId,
+        leaderEpoch,
+        isr,
+        damaged,
+        isrVersion,
+        NO_NODE,
+        NO_NODE,
+        null,
+        0,
+        0,
+        Map.of());
   }
 
   public boolean isRemoved() {
@@ -121,12 +137,17 @@ public record ShardInfo(
 
   /**
    * Returns |ISR| - Q + 1, the votes that include one from every commit quorum. After an accepted
-   * loss any voting member may have the greatest log, so all are required.
+   * loss any voting member may have the greatest log, so all are required. Fewer may suffice across
+   * sites, so decisions use {@link Quorums#canElect}.
    */
   public int getRequiredVoteCount(int commitQuorum) {
     return isRecoveringFromLoss()
         ? isr.size() - damaged.size()
         : Math.max(1, isr.size() - commitQuorum + 1);
+  }
+
+  public SiteRule getRecordedSiteRule() {
+    return isrSiteIds.isEmpty() ? SiteRule.NONE : new SiteRule(isrSiteIds);
   }
 
   /** Returns whether {@code nodeId} is in the ISR and not damaged. */
@@ -147,12 +168,14 @@ public record ShardInfo(
         resignedId,
         move,
         logGeneration,
-        minLogStartOffset);
+        minLogStartOffset,
+        isrSiteIds);
   }
 
   /**
    * Returns this shard in an election whose epoch is greater by {@code epochCount}. It has no
-   * {@code minLogStartOffset}, because offsets may be used again after a loss.
+   * {@code minLogStartOffset}, because offsets may be used again after a loss, and no recorded
+   * {@link SiteRule}, because lost entries may have lifted that.
    */
   public ShardInfo withSkippedEpochs(int epochCount) {
     return new ShardInfo(
@@ -166,7 +189,8 @@ public record ShardInfo(
         resignedLeaderId,
         move,
         logGeneration,
-        0);
+        0,
+        Map.of());
   }
 
   /** Returns this shard led by {@code nodeId} in the same epoch. */
@@ -182,7 +206,8 @@ public record ShardInfo(
         NO_NODE,
         move,
         logGeneration,
-        minLogStartOffset);
+        minLogStartOffset,
+        isrSiteIds);
   }
 
   public ShardInfo withLogGeneration(int generation) {
@@ -197,7 +222,8 @@ public record ShardInfo(
         resignedLeaderId,
         move,
         generation,
-        minLogStartOffset);
+        minLogStartOffset,
+        isrSiteIds);
   }
 
   public ShardInfo withMinLogStartOffset(long offset) {
@@ -212,13 +238,19 @@ public record ShardInfo(
         resignedLeaderId,
         move,
         logGeneration,
-        Math.max(minLogStartOffset, offset));
+        Math.max(minLogStartOffset, offset),
+        isrSiteIds);
   }
 
   /**
    * Returns this shard with the given sets and the next {@code isrVersion}, which may end a move.
    */
   public ShardInfo withIsr(List<Integer> newIsr, List<Integer> newDamaged) {
+    return withIsr(newIsr, newDamaged, newIsr.equals(isr) ? getRecordedSiteRule() : SiteRule.NONE);
+  }
+
+  /** As the other overload. The leader must have found every commit to satisfy {@code siteRule}. */
+  public ShardInfo withIsr(List<Integer> newIsr, List<Integer> newDamaged, SiteRule siteRule) {
     return new ShardInfo(
             replicas,
             leaderId,
@@ -230,7 +262,8 @@ public record ShardInfo(
             resignedLeaderId,
             move,
             logGeneration,
-            minLogStartOffset)
+            minLogStartOffset,
+            siteRule.siteIds())
         .completeMoveIfDue();
   }
 
@@ -278,6 +311,7 @@ public record ShardInfo(
         resignedLeaderId,
         newMove,
         logGeneration,
-        minLogStartOffset);
+        minLogStartOffset,
+        isrSiteIds);
   }
 }

@@ -202,7 +202,8 @@ final class RandomScenario {
       simulation.waitUntilResolved(
           "restart",
           () ->
-              StopCheck.findBlockers(node.getMetadata(), node.getId(), _ -> true, _ -> true)
+              StopCheck.findBlockers(
+                      node.getMetadata(), node.getId(), _ -> true, _ -> true, List.of())
                   .stream()
                   .findFirst()
                   .orElse(null));
@@ -232,7 +233,7 @@ final class RandomScenario {
     for (SimulatedNode node : cluster.getNodes()) {
       if (node.getId() != keptGatewayId) {
         node.submitCommand(
-            new Command.AcquireStopLease(node.getId(), false, nodeIds, nodeIds),
+            new Command.AcquireStopLease(node.getId(), false, nodeIds, nodeIds, List.of()),
             result -> {
               simulation
                   .getCoverage()

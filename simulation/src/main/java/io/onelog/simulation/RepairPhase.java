@@ -9,6 +9,7 @@ import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.NodeDescriptor;
 import io.onelog.metadata.NodeReplacement;
 import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.Quorums;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.VoterSet;
 import io.onelog.metadata.state.StopCheck;
@@ -99,7 +100,8 @@ final class RepairPhase {
         listActiveNodes().stream()
             .filter(
                 node ->
-                    node.isRunning() && !StopCheck.stopsController(metadata, Set.of(node.getId())))
+                    node.isRunning()
+                        && !StopCheck.stopsController(metadata, Set.of(node.getId()), List.of()))
             .toList();
     if (!candidates.isEmpty()) {
       simulation.getCoverage().increment("phase.second_node_loss");
@@ -120,8 +122,7 @@ final class RepairPhase {
           boolean isCopying = shard.replicas().stream().anyMatch(shard::isJoining);
           if (metadata.listLiveInSyncReplicas(shard).size() < requiredCount
               && (shard.hasLeader()
-                  || shard.getRequiredVoteCount(metadata.getMinCommitQuorum())
-                      <= metadata.listLiveInSyncReplicas(shard).size())
+                  || Quorums.canElect(shard, metadata::isAlive, metadata.getMinCommitQuorum()))
               && (isCopying
                   || shard.replicas().stream()
                       .anyMatch(

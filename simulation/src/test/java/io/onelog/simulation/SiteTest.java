@@ -72,6 +72,44 @@ class SiteTest {
     assertThat(scenario.getCount("check.synced_sites")).isPositive();
   }
 
+  @Test
+  void shouldElectLeaderAfterLossOfSiteWithTwoOfFourMembers() {
+    submitCommand(new Command.SetBalancing(false));
+    submitCommand(new Command.MoveShard(shardId, List.of(0, 1, 2)));
+    scenario.runLoad(Duration.ofSeconds(20));
+    submitCommand(new Command.MoveShard(shardId, List.of(3, 1, 2)));
+    for (int count = 0; count < 1000 && getShard().isr().size() < 4; count++) {
+      scenario.runLoad(Duration.ofMillis(10));
+    }
+    assertThat(getShard().isr()).hasSize(4);
+
+    scenario.faults.injectFault(Fault.CRASH, getNode(0));
+    scenario.faults.injectFault(Fault.CRASH, getNode(3));
+
+    assertReadingsAreAcknowledgedAfter(Duration.ofSeconds(5));
+  }
+
+  @Test
+  void shouldElectOnlyMemberOutsideLostSite() {
+    submitCommand(new Command.SetBalancing(false));
+    submitCommand(new Command.MoveShard(shardId, List.of(0, 1, 2)));
+    scenario.runLoad(Duration.ofSeconds(20));
+    scenario.faults.injectFault(Fault.CRASH, getNode(2));
+    submitCommand(new Command.MoveShard(shardId, List.of(3, 1, 2)));
+    scenario.runLoad(Duration.ofSeconds(6));
+    assertThat(getShard().isr()).containsExactlyInAnyOrder(0, 1, 3);
+    long commitOffset = getCommitOffset();
+
+    scenario.faults.injectFault(Fault.CRASH, getNode(0));
+    scenario.faults.injectFault(Fault.CRASH, getNode(3));
+    scenario.faults.runNode(getNode(2));
+    scenario.runLoad(Duration.ofSeconds(15));
+
+    assertThat(getShard().isr()).containsExactlyInAnyOrder(1, 2);
+    assertThat(getCommitOffset()).isGreaterThanOrEqualTo(commitOffset);
+    scenario.finishExactlyOnce();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 2})
   void shouldAcknowledgeReadingsWhileSiteIsSilent(int nodeId) {

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.onelog.metadata.ClusterMembership;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.LogEnd;
+import io.onelog.metadata.Quorums;
 import io.onelog.metadata.ShardInfo;
 import java.util.Map;
 import java.util.SortedMap;
@@ -17,7 +18,8 @@ import java.util.TreeMap;
  * <p>A committed entry is on Q members of the ISR, so any |ISR| - Q + 1 intact members include one
  * that has it, and the greatest log among them has it too. A candidate is therefore eligible when
  * that many votes, its own included, do not exceed its log. The same votes fence the old leader:
- * fewer than Q members still accept its epoch.
+ * fewer than Q members still accept its epoch. Both also hold if the other members are all in one
+ * site, see {@link Quorums#canElect}.
  */
 final class Election {
   private final int leaderEpoch;
@@ -93,7 +95,8 @@ final class Election {
   private boolean isEligible(ShardInfo shard, ClusterMetadata metadata, LogEnd vote) {
     boolean predatesSkip = shard.leaderEpoch() - vote.lastEpoch() >= ShardInfo.LOSS_EPOCH_STEP / 2;
     int quorum = predatesSkip ? metadata.getMinCommitQuorum() : metadata.getCommitQuorum();
-    return countVotesUpTo(vote) >= shard.getRequiredVoteCount(quorum);
+    return Quorums.canElect(
+        shard, id -> votes.containsKey(id) && compareLogs(getVote(id), vote) <= 0, quorum);
   }
 
   /** Returns a positive value if {@code firstId} is the better leader. */
@@ -136,13 +139,5 @@ final class Election {
 
   private LogEnd getVote(int nodeId) {
     return requireNonNull(votes.get(nodeId));
-  }
-
-  private int countVotesUpTo(LogEnd limit) {
-    int count = 0;
-    for (LogEnd vote : votes.values()) {
-      count += compareLogs(vote, limit) <= 0 ? 1 : 0;
-    }
-    return count;
   }
 }

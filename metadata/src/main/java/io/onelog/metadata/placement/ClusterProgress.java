@@ -1,6 +1,7 @@
 package io.onelog.metadata.placement;
 
 import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +28,17 @@ public final class ClusterProgress {
       if (summary.state() == NodeSummary.State.DRAINING) {
         work.add(
             "node %d is draining, with %d replicas left".formatted(nodeId, summary.replicaCount()));
+        metadata.getActiveNodes(NodeRole.STORAGE).stream()
+            .filter(
+                node ->
+                    summary.replicaCount() > 0
+                        && !node.alive()
+                        && node.descriptor().sharesRack(summary.node().descriptor()))
+            .forEach(
+                node ->
+                    work.add(
+                        "the drain of node %d keeps replicas in their rack, where node %d is dead; start, drain or remove that"
+                            .formatted(nodeId, node.id())));
       }
     }
     metadata

@@ -100,6 +100,24 @@ final class MovePlan {
         - countRackPeers(shardId, sourceId, destinationId);
   }
 
+  /**
+   * Returns whether {@code destinationId} would add a pair of replicas in one rack, which the
+   * return of a dead node would avoid. The shard would lose a site for as long as further moves
+   * take.
+   */
+  boolean awaitsDeadNode(ShardId shardId, int sourceId, int destinationId) {
+    List<Integer> target = getShard(shardId).getTargetReplicas();
+    int peerCount = countRackPeers(shardId, sourceId, destinationId);
+    return (sourceId == ShardInfo.NO_NODE || computeRackGain(shardId, sourceId, destinationId) < 0)
+        && metadata.getActiveNodes(NodeRole.STORAGE).stream()
+            .map(NodeInfo::id)
+            .anyMatch(
+                id ->
+                    !metadata.isAlive(id)
+                        && !target.contains(id)
+                        && countRackPeers(shardId, sourceId, id) < peerCount);
+  }
+
   /** Counts the replicas, other than {@code excludedId}, in the rack of {@code candidateId}. */
   int countRackPeers(ShardId shardId, int excludedId, int candidateId) {
     int count = 0;

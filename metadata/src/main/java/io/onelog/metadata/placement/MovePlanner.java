@@ -18,11 +18,12 @@ import java.util.function.BiConsumer;
  * Chooses the next moves for drains and balance. It keeps no state, so a new controller leader
  * continues where the last one stopped.
  *
- * <p>Each move changes one replica. Replicas on draining nodes go first, and missing ones next.
- * Every other move lowers, in this order of precedence, the pairs of a shard's replicas that share
- * a rack, the cost in {@link ProfileBalancer}, the spread of an unmeasured stream's replicas over
- * the nodes, or the spread of all replicas. So balancing ends. When no replica needs to move,
- * preferred leaders are evened out by the same rule. Balancing never moves a pinned stream.
+ * <p>Each move changes one replica. Replicas on draining nodes go first, together with those that
+ * share a rack needlessly, and missing ones next. Every other move lowers, in this order of
+ * precedence, the pairs of a shard's replicas that share a rack, the cost in {@link
+ * ProfileBalancer}, the spread of an unmeasured stream's replicas over the nodes, or the spread of
+ * all replicas. So balancing ends. When no replica needs to move, preferred leaders are evened out
+ * by the same rule. Balancing never moves a pinned stream.
  */
 public final class MovePlanner {
   private final ClusterMetadata metadata;
@@ -54,6 +55,7 @@ public final class MovePlanner {
     MovePlanner planner = new MovePlanner(metadata, maxMovesPerNode, diskBudget);
     if (metadata.getMembership().drainingIds().stream()
         .anyMatch(id -> metadata.countReplicasOn(id) > 0)) {
+      planner.forEachMovableShard(planner::planRackMove);
       metadata.forEachShard(planner::planDrain);
     } else {
       planner.forEachMovableShard(planner::planGrowth);
@@ -104,7 +106,8 @@ public final class MovePlanner {
 
   /**
    * This also redirects a running move, which would never end if its target has a dead node. An
-   * operator has asked for the drain, so a full disk is only the last choice.
+   * operator has asked for the drain, so a full disk is only the last choice. A replica leaves its
+   * rack only if no other node remains there, alive or dead.
    */
   private void planDrain(ShardId shardId, ShardInfo shard) {
     List<Integer> target = shard.getTargetReplicas();
@@ -124,7 +127,27 @@ public final class MovePlanner {
               plan.getRackOrder(shardId, sourceId)
                   .thenComparing(id -> !plan.hasDiskSpace(shardId, id))
                   .thenComparing(plan.getReplicaCounts().getOrder(shardId)))
+          .filter(id -> !plan.awaitsDeadNode(shardId, sourceId, id))
           .ifPresent(id -> plan.replaceReplica(shardId, sourceId, id));
+    }
+  }
+
+  /** A drain may take hours, so a shard that lacks a rack does not wait for its end. */
+  private void planRackMove(ShardId shardId, ShardInfo shard) {
+    ClusterMembership membership = metadata.getMembership();
+    if (!membership.isBalancing() || shard.replicas().stream().anyMatch(membership::isDraining)) {
+      return;
+    }
+    for (int sourceId : MovePlan.listMovableReplicas(shard)) {
+      if (plan.countRackPeers(shardId, sourceId, sourceId) > 0) {
+        Optional<Integer> destinationId =
+            findDestination(shardId, sourceId)
+                .filter(id -> plan.computeRackGain(shardId, sourceId, id) > 0);
+        if (destinationId.isPresent()) {
+          plan.replaceReplica(shardId, sourceId, destinationId.get());
+          return;
+        }
+      }
     }
   }
 
@@ -132,6 +155,7 @@ public final class MovePlanner {
   private void planGrowth(ShardId shardId, ShardInfo shard) {
     if (shard.getTargetReplicas().size() < replicaCount) {
       findDestination(shardId, ShardInfo.NO_NODE)
+          .filter(id -> !plan.awaitsDeadNode(shardId, ShardInfo.NO_NODE, id))
           .ifPresent(id -> plan.replaceReplica(shardId, ShardInfo.NO_NODE, id));
     }
   }

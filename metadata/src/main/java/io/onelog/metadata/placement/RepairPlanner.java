@@ -5,6 +5,7 @@ import io.onelog.metadata.ClusterMembership;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.Quorums;
 import io.onelog.metadata.ReplicaMove;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamKind;
@@ -50,9 +51,11 @@ public final class RepairPlanner {
         && !metadata.getActiveNodes(NodeRole.STORAGE).stream().allMatch(NodeInfo::alive)) {
       // Copies for shards that can write may run for hours, so they occupy no slot here.
       planner.planCopies(
-          planner::hasOnlyLeaderAlive,
+          planner::lacksCommitPartner,
           _ -> true,
-          shard -> planner.countLiveMembers(shard) < ShardInfo.MIN_ISR_SIZE);
+          shard ->
+              !Quorums.canCommit(
+                  metadata, shard, metadata.listLiveInSyncReplicas(shard), List.of()));
       if (planner.records.isEmpty()) {
         planner.planCopies(_ -> true, metadata.getMembership()::isReplacing, _ -> true);
       }
@@ -161,9 +164,14 @@ public final class RepairPlanner {
         .toList();
   }
 
-  private boolean hasOnlyLeaderAlive(ShardInfo shard) {
-    return shard.replicas().stream()
-        .allMatch(id -> id == shard.leaderId() || !metadata.isAlive(id));
+  private boolean lacksCommitPartner(ShardInfo shard) {
+    return !Quorums.canCommit(
+        metadata,
+        shard,
+        shard.replicas().stream()
+            .filter(id -> id == shard.leaderId() || metadata.isAlive(id))
+            .toList(),
+        List.of());
   }
 
   private int countLiveMembers(ShardInfo shard) {

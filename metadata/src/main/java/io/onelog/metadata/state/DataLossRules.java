@@ -10,6 +10,7 @@ import io.onelog.metadata.CommandResult.Status;
 import io.onelog.metadata.NodeDescriptor;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.Quorums;
 import io.onelog.metadata.RestorePoint;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
@@ -41,7 +42,7 @@ public final class DataLossRules {
             .toList();
     return !shard.hasLeader()
         && shard.isr().stream().anyMatch(id -> lostIds.contains(id) && !votingIds.contains(id))
-        && votingIds.size() < shard.getRequiredVoteCount(commitQuorum);
+        && !Quorums.canElect(shard, votingIds::contains, commitQuorum);
   }
 
   /**

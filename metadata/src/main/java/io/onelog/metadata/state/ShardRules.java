@@ -11,7 +11,9 @@ import io.onelog.metadata.Command.IsrMember;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.CommandResult.Status;
 import io.onelog.metadata.NodeInfo;
+import io.onelog.metadata.Quorums;
 import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.SiteRule;
 import java.util.List;
 
 /** Leadership and ISR transitions of shards. */
@@ -111,8 +113,7 @@ final class ShardRules {
     ShardInfo shard = state.getShard(shardId);
     if (shard == null
         || !shard.isIntactIsrMember(nodeId)
-        || shard.isr().size() - shard.damaged().size()
-            > shard.getRequiredVoteCount(state.getMetadata().getMinCommitQuorum())) {
+        || Quorums.canElect(shard, id -> id != nodeId, state.getMetadata().getMinCommitQuorum())) {
       return reportDamage(state, nodeId, new Command.ReportDamagedReplicas(List.of(shardId)));
     }
     if (shard.leaderId() == nodeId) {
@@ -132,7 +133,7 @@ final class ShardRules {
             shard.damaged().stream()
                 .filter(id -> isr.contains(id) && !change.repaired().contains(id))
                 .toList();
-        ShardInfo changed = shard.withIsr(isr, damaged);
+        ShardInfo changed = shard.withIsr(isr, damaged, new SiteRule(change.siteIds()));
         state.putShard(
             change.shardId(), state.rulesVersion >= 5 ? changed.withoutUnusedReplicas() : changed);
       } else {

@@ -1,9 +1,11 @@
 package io.onelog.metadata.state;
 
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.StopLease;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /** Grants and ends {@link StopLease}s. The log orders concurrent requests. */
 final class StopLeaseRules {
@@ -16,20 +18,23 @@ final class StopLeaseRules {
     }
     StopLease held = state.getMembership().stopLeases().get(nodeId);
     boolean isForced = request.isForced() || (held != null && held.isForced());
-    List<String> blockers =
-        isForced
-            ? List.of()
-            : StopCheck.findBlockers(
-                state.getMetadata(),
-                nodeId,
-                request.workingVoterIds()::contains,
-                request.workingStorageIds()::contains);
+    List<String> blockers = isForced ? List.of() : findBlockers(state, request);
     if (!blockers.isEmpty()) {
       return CommandResult.createFailure(CommandResult.Status.UNSAFE, String.join("; ", blockers));
     }
     state.setMembership(
         state.getMembership().withStopLease(nodeId, new StopLease(state.version, isForced)));
     return CommandResult.OK;
+  }
+
+  private static List<String> findBlockers(
+      ControllerState state, Command.AcquireStopLease request) {
+    IntPredicate canVote = request.workingVoterIds()::contains;
+    IntPredicate canStore = request.workingStorageIds()::contains;
+    return state.getClusterVersion().isAtLeast(ClusterVersion.V4)
+        ? StopCheck.findBlockers(
+            state.getMetadata(), request.nodeId(), canVote, canStore, request.cutLinks())
+        : StopCheck.findBlockersByCount(state.getMetadata(), request.nodeId(), canVote, canStore);
   }
 
   static CommandResult releaseLease(ControllerState state, Command.ReleaseStopLease request) {

@@ -129,7 +129,8 @@ class ElectionTest {
             random.nextInt(-1, isrSize),
             null,
             0,
-            0);
+            0,
+            Map.of());
     int leaderId =
         randomElection.chooseLeader(shard, nodes.build(), random.nextBoolean(), Map.of());
     if (leaderId != NO_NODE) {

@@ -143,16 +143,19 @@ class PlacementTest {
         membership ->
             membership.withVoters(
                 VoterSet.createConfigured(Map.of(0, address, 1, address, 2, address))));
-    assertThat(StopCheck.findBlockers(builder.build(), 0, _ -> true, _ -> true)).isEmpty();
+    assertThat(StopCheck.findBlockers(builder.build(), 0, _ -> true, _ -> true, List.of()))
+        .isEmpty();
 
     builder.updateShard(SHARD, shard -> shard.withIsr(List.of(0, 1), List.of()));
-    assertThat(StopCheck.findBlockers(builder.build(), 0, _ -> true, _ -> true))
+    assertThat(StopCheck.findBlockers(builder.build(), 0, _ -> true, _ -> true, List.of()))
         .containsExactly(
             "1 shards would have too few replicas in sync, the first being readings/0");
-    assertThat(StopCheck.findBlockers(builder.build(), 2, _ -> true, _ -> true)).isEmpty();
+    assertThat(StopCheck.findBlockers(builder.build(), 2, _ -> true, _ -> true, List.of()))
+        .isEmpty();
 
     builder.updateNode(2, node -> node.withAlive(false));
-    assertThat(StopCheck.findBlockers(builder.build(), 0, _ -> true, _ -> true).getFirst())
+    assertThat(
+            StopCheck.findBlockers(builder.build(), 0, _ -> true, _ -> true, List.of()).getFirst())
         .contains("lose its majority");
   }
 
@@ -164,7 +167,8 @@ class PlacementTest {
             SHARD,
             shard -> shard.withTarget(List.of(3, 1, 2)).withIsr(List.of(0, 1, 2, 3), List.of(3)));
 
-    assertThat(StopCheck.findBlockers(builder.build(), 0, _ -> true, _ -> true)).hasSize(1);
+    assertThat(StopCheck.findBlockers(builder.build(), 0, _ -> true, _ -> true, List.of()))
+        .hasSize(1);
   }
 
   @Test
@@ -173,11 +177,13 @@ class PlacementTest {
     builder.updateShard(
         SHARD,
         shard -> shard.withIsr(List.of(0, 1, 2, 3, 4), List.of()).withTarget(shard.replicas()));
-    assertThat(StopCheck.findBlockers(builder.build(), 0, _ -> true, _ -> true)).isEmpty();
+    assertThat(StopCheck.findBlockers(builder.build(), 0, _ -> true, _ -> true, List.of()))
+        .isEmpty();
 
     builder.skipStreamId();
 
-    assertThat(StopCheck.findBlockers(builder.build(), 0, _ -> true, _ -> true)).hasSize(1);
+    assertThat(StopCheck.findBlockers(builder.build(), 0, _ -> true, _ -> true, List.of()))
+        .hasSize(1);
   }
 
   /** Completes each plan at once, and returns the number of replicas that were copied. */

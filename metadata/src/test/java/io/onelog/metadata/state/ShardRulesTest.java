@@ -9,6 +9,7 @@ import io.onelog.metadata.Command.IsrMember;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.state.ControllerRecord.ElectLeader;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ShardRulesTest extends StateMachineTestBase {
@@ -109,6 +110,11 @@ class ShardRulesTest extends StateMachineTestBase {
     return new ChangeIsr(
         List.of(
             new IsrChange(
-                SHARD, getShard().leaderEpoch(), getShard().isrVersion(), members, repaired)));
+                SHARD,
+                getShard().leaderEpoch(),
+                getShard().isrVersion(),
+                members,
+                repaired,
+                Map.of())));
   }
 }

@@ -33,7 +33,7 @@ class StopLeaseRulesTest extends StateMachineTestBase {
 
   @Test
   void shouldRefuseLeaseIfRemainingNodeDoesNotWork() {
-    Command request = new Command.AcquireStopLease(0, false, NODE_IDS, List.of(0, 1));
+    Command request = new Command.AcquireStopLease(0, false, NODE_IDS, List.of(0, 1), List.of());
 
     assertThat(executeCommand(0, request).status()).isEqualTo(CommandResult.Status.UNSAFE);
   }
@@ -59,6 +59,7 @@ class StopLeaseRulesTest extends StateMachineTestBase {
   }
 
   private CommandResult acquireLease(int nodeId) {
-    return executeCommand(2, new Command.AcquireStopLease(nodeId, false, NODE_IDS, NODE_IDS));
+    return executeCommand(
+        2, new Command.AcquireStopLease(nodeId, false, NODE_IDS, NODE_IDS, List.of()));
   }
 }

@@ -72,6 +72,25 @@ public final class ClusterMetadataBuilder {
     return this;
   }
 
+  /** Adds a live storage node in each of {@code racks}, with ids from 0. */
+  public ClusterMetadataBuilder addNodesInRacks(String... racks) {
+    for (int nodeId = 0; nodeId < racks.length; nodeId++) {
+      putNode(
+          new NodeInfo(
+              new NodeDescriptor(
+                  nodeId,
+                  List.of(NodeRole.STORAGE),
+                  racks[nodeId],
+                  new HostPort("host", 1),
+                  null,
+                  null,
+                  null),
+              1,
+              true));
+    }
+    return this;
+  }
+
   public ClusterMetadataBuilder putNode(NodeInfo node) {
     nodes.put(node.id(), node);
     return this;

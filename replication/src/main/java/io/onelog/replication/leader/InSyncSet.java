@@ -1,11 +1,13 @@
 package io.onelog.replication.leader;
 
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.Command.IsrChange;
 import io.onelog.metadata.Command.IsrMember;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.SiteRule;
 import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.context.ReplicationEvent;
 import io.onelog.storage.ShardLog;
@@ -21,19 +23,25 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A quorum is joint: Q members of the recorded set, and Q of every set that the controller may
  * have recorded instead. A set joins the quorum before it is proposed, so that it comes to hold
- * everything committed even while commits continue. Each quorum also obeys the {@link SiteRule}.
+ * everything committed even while commits continue. Each quorum also obeys the {@link SiteRule} of
+ * the current placement, and the one that is recorded or proposed with its set.
  */
 final class InSyncSet {
+  /** A set of followers, and the rule that the controller records with it. */
+  private record Proposal(List<FollowerLink> followers, SiteRule siteRule) {}
+
   private final ReplicationContext context;
   private final ShardLog log;
   private final List<FollowerLink> links;
   private final long epochStartIndex;
 
   /** The proposals for the current ISR version whose outcome is unknown. */
-  private final List<List<FollowerLink>> openProposals = new ArrayList<>();
+  private final List<Proposal> openProposals = new ArrayList<>();
 
   private ShardInfo shard;
   private SiteRule siteRule;
+  private SiteRule recordedSiteRule;
+  private boolean isSiteRuleRecorded;
   private List<FollowerLink> members;
   private List<FollowerLink> intactMembers;
   private @Nullable List<FollowerLink> intendedMembers;
@@ -47,7 +55,9 @@ final class InSyncSet {
     this.links = links;
     this.epochStartIndex = log.getLastIndex();
     this.shard = shard;
-    this.siteRule = new SiteRule(context.getMetadata(), shard);
+    this.siteRule = SiteRule.fromPlacement(context.getMetadata(), shard);
+    this.recordedSiteRule = shard.getRecordedSiteRule();
+    this.isSiteRuleRecorded = siteRule.restrictTo(shard.isr()).equals(recordedSiteRule);
     this.members = selectMembers(shard);
     this.intactMembers = selectIntactMembers(shard);
     this.areAllLinksIntact = intactMembers.equals(links);
@@ -87,12 +97,18 @@ final class InSyncSet {
 
   /** Returns the greatest value that a joint quorum has reached. */
   long findQuorumValue(long leaderValue, ToLongFunction<FollowerLink> followerValue) {
-    long value = findQuorumValue(members, leaderValue, followerValue);
+    long value = findJointValue(members, recordedSiteRule, leaderValue, followerValue);
     if (intendedMembers != null) {
-      value = Math.min(value, findQuorumValue(intendedMembers, leaderValue, followerValue));
+      value =
+          Math.min(value, findQuorumValue(intendedMembers, siteRule, leaderValue, followerValue));
     }
     for (int i = 0; i < openProposals.size(); i++) {
-      value = Math.min(value, findQuorumValue(openProposals.get(i), leaderValue, followerValue));
+      Proposal proposal = openProposals.get(i);
+      value =
+          Math.min(
+              value,
+              findJointValue(
+                  proposal.followers(), proposal.siteRule(), leaderValue, followerValue));
     }
     return value;
   }
@@ -101,7 +117,9 @@ final class InSyncSet {
   void update(ShardInfo newShard) {
     boolean isNewVersion = newShard.isrVersion() != shard.isrVersion();
     shard = newShard;
-    siteRule = new SiteRule(context.getMetadata(), newShard);
+    siteRule = SiteRule.fromPlacement(context.getMetadata(), newShard);
+    recordedSiteRule = newShard.getRecordedSiteRule();
+    isSiteRuleRecorded = siteRule.restrictTo(newShard.isr()).equals(recordedSiteRule);
     if (!isNewVersion) {
       return;
     }
@@ -133,23 +151,46 @@ final class InSyncSet {
       return;
     }
     List<FollowerLink> desired = selectDesiredMembers();
-    boolean isChange = hasCommitPartner(desired) && !(desired.equals(members) && isAllIntact());
+    boolean isChange =
+        hasCommitPartner(desired)
+            && !(desired.equals(members) && isAllIntact() && !mustRecordSiteRule());
     if (!context.getMetadataClient().isControllerReachable()
         || (!isChange && openProposals.isEmpty())) {
       intendedMembers = null;
     } else if (!isChange) {
       // Recording the same set raises the version, which voids the proposals that timed out.
       intendedMembers = null;
-      submitProposal(members, List.of());
+      submitProposal(new Proposal(members, recordedSiteRule), List.of());
     } else {
       intendedMembers = desired;
       long heldIndex =
-          findQuorumValue(desired, log.getDurableIndex(), FollowerLink::getDurableIndex);
+          findQuorumValue(desired, siteRule, log.getDurableIndex(), FollowerLink::getDurableIndex);
       if (heldIndex >= Math.max(log.getCommitIndex(), epochStartIndex)) {
         List<Integer> desiredIds = desired.stream().map(FollowerLink::getNodeId).toList();
-        submitProposal(desired, shard.damaged().stream().filter(desiredIds::contains).toList());
+        submitProposal(
+            new Proposal(desired, selectSiteRule(desiredIds)),
+            shard.damaged().stream().filter(desiredIds::contains).toList());
       }
     }
+  }
+
+  /** Returns whether elections know which members could not commit without the others. */
+  boolean isSiteRuleRecorded() {
+    return isSiteRuleRecorded;
+  }
+
+  private boolean mustRecordSiteRule() {
+    return !isSiteRuleRecorded && canRecordSiteRule();
+  }
+
+  private boolean canRecordSiteRule() {
+    return context.getVersionGate().isActive(ClusterVersion.V4);
+  }
+
+  private SiteRule selectSiteRule(List<Integer> followerIds) {
+    List<Integer> memberIds = new ArrayList<>(followerIds);
+    memberIds.add(context.getNodeId());
+    return canRecordSiteRule() ? siteRule.restrictTo(memberIds) : SiteRule.NONE;
   }
 
   /** Returns whether every follower is a healthy member and no change is in progress. */
@@ -158,7 +199,8 @@ final class InSyncSet {
         areAllLinksIntact
             && intendedMembers == null
             && openProposals.isEmpty()
-            && shard.move() == null;
+            && shard.move() == null
+            && !mustRecordSiteRule();
     for (int i = 0; isSettled && i < links.size(); i++) {
       isSettled = links.get(i).isResponsive() && !links.get(i).isLagging();
     }
@@ -243,16 +285,24 @@ final class InSyncSet {
             link.getUnresponsiveSinceNanos(), context.getTimeouts().responseTimeout().dividedBy(2));
   }
 
-  private void submitProposal(List<FollowerLink> proposed, List<Integer> repairedIds) {
+  private void submitProposal(Proposal proposed, List<Integer> repairedIds) {
     if (submittedAtNanos == context.getTickNanos()) {
       return;
     }
     submittedAtNanos = context.getTickNanos();
     List<IsrMember> isr = new ArrayList<>();
     isr.add(new IsrMember(context.getNodeId(), context.getMetadataClient().getIncarnation()));
-    proposed.forEach(link -> isr.add(new IsrMember(link.getNodeId(), link.getIncarnation())));
+    proposed
+        .followers()
+        .forEach(link -> isr.add(new IsrMember(link.getNodeId(), link.getIncarnation())));
     IsrChange change =
-        new IsrChange(log.getShardId(), shard.leaderEpoch(), shard.isrVersion(), isr, repairedIds);
+        new IsrChange(
+            log.getShardId(),
+            shard.leaderEpoch(),
+            shard.isrVersion(),
+            isr,
+            repairedIds,
+            proposed.siteRule().siteIds());
     boolean isFirstAttempt = !openProposals.contains(proposed);
     if (isFirstAttempt) {
       openProposals.add(proposed);
@@ -276,19 +326,35 @@ final class InSyncSet {
     return Math.max(quorumSize, ShardInfo.MIN_ISR_SIZE);
   }
 
+  /** Returns the greatest value that satisfies both {@code recordedRule} and the current rule. */
+  private long findJointValue(
+      List<FollowerLink> followers,
+      SiteRule recordedRule,
+      long leaderValue,
+      ToLongFunction<FollowerLink> followerValue) {
+    long value = findQuorumValue(followers, siteRule, leaderValue, followerValue);
+    return recordedRule.isEmpty()
+        ? value
+        : Math.min(value, findQuorumValue(followers, recordedRule, leaderValue, followerValue));
+  }
+
   private long findQuorumValue(
-      List<FollowerLink> followers, long leaderValue, ToLongFunction<FollowerLink> followerValue) {
+      List<FollowerLink> followers,
+      SiteRule rule,
+      long leaderValue,
+      ToLongFunction<FollowerLink> followerValue) {
     int quorumSize = getQuorumSize(followers);
     long best = 0;
     for (int i = -1; i < followers.size(); i++) {
       long candidate = i < 0 ? leaderValue : followerValue.applyAsLong(followers.get(i));
       int count = leaderValue >= candidate ? 1 : 0;
       int candidateId = i < 0 ? context.getNodeId() : followers.get(i).getNodeId();
-      boolean spansSites = i >= 0 && count > 0 && isCommitPartner(followers.get(i));
+      boolean spansSites =
+          i >= 0 && count > 0 && rule.acceptsPair(context.getNodeId(), candidateId);
       for (int j = 0; j < followers.size(); j++) {
         if (followerValue.applyAsLong(followers.get(j)) >= candidate) {
           count++;
-          spansSites |= j != i && siteRule.acceptsPair(candidateId, followers.get(j).getNodeId());
+          spansSites |= j != i && rule.acceptsPair(candidateId, followers.get(j).getNodeId());
         }
       }
       if (count >= quorumSize && spansSites) {

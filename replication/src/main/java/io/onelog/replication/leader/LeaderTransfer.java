@@ -2,6 +2,7 @@ package io.onelog.replication.leader;
 
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.Command;
+import io.onelog.metadata.Quorums;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.replication.context.ReachabilityMonitor;
 import io.onelog.replication.context.ReplicationContext;
@@ -151,13 +152,18 @@ final class LeaderTransfer {
     ReachabilityMonitor reachability = context.getReachability();
     for (FollowerLink link : inSyncSet.getIntactMembers()) {
       if (link.getNodeId() == intendedLeaderId
-          && !link.isNodeCatchingUp()
+          && (!link.isNodeCatchingUp() || isMoveEndUrgent())
           && (link.getDisconnectedNodeCount() <= reachability.getDisconnectedNodeCount()
               || inSyncSet.isLeaderReplaced())
           && context.hasElapsed(Math.max(handoverChangedAtNanos, preferredDemotedAtNanos), delay)) {
         beginHandover(link, delay);
       }
     }
+  }
+
+  /** Until the move ends, the loss of the site with two members would leave too few votes. */
+  private boolean isMoveEndUrgent() {
+    return !inSyncSet.isSiteRuleRecorded() && inSyncSet.isLeaderReplaced();
   }
 
   /**
@@ -236,14 +242,12 @@ final class LeaderTransfer {
 
   private boolean canElectAnother() {
     ClusterMetadata metadata = context.getMetadata();
-    int requiredVotes = inSyncSet.getShard().isr().size() - inSyncSet.getQuorumSize() + 1;
+    ShardInfo shard = inSyncSet.getShard();
+    List<Integer> liveIds =
+        links.stream().map(FollowerLink::getNodeId).filter(metadata::isAlive).toList();
     return context.getMetadataClient().isControllerReachable()
-        && countAlive(metadata, inSyncSet.getIntactMembers()) >= requiredVotes
-        && countAlive(metadata, links) >= ShardInfo.MIN_ISR_SIZE;
-  }
-
-  private static long countAlive(ClusterMetadata metadata, List<FollowerLink> followers) {
-    return followers.stream().filter(link -> metadata.isAlive(link.getNodeId())).count();
+        && Quorums.canElect(shard, liveIds::contains, metadata.getCommitQuorum())
+        && Quorums.canCommit(metadata, shard, liveIds, List.of());
   }
 
   private void submitResignation(int successorId, ReplicationEvent event) {

@@ -36,6 +36,8 @@ public sealed interface QueryResult {
    *
    * @param incompleteShardIds the replicas that are still copying lost segment files
    * @param incompatibleNodes by node id, why its handshake with this node was refused
+   * @param cutLinkDurationsMs by node id, for how long a needed connection has been missing or
+   *     silent
    */
   @TypeId(4)
   record NodeReport(
@@ -50,7 +52,8 @@ public sealed interface QueryResult {
       List<ShardId> incompleteShardIds,
       RetentionReport retention,
       LoadSample load,
-      Map<Integer, String> incompatibleNodes)
+      Map<Integer, String> incompatibleNodes,
+      @Since(ClusterVersion.V4) Map<Integer, Long> cutLinkDurationsMs)
       implements QueryResult {}
 
   /**

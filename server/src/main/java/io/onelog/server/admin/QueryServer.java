@@ -6,6 +6,7 @@ import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.RecordCodec;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.Command;
@@ -57,6 +58,8 @@ public final class QueryServer {
   private final @Nullable RetentionMonitor retention;
   private final LoadSampler loadSampler;
   private final List<Consumer<QueryResult>> reportCallbacks = new ArrayList<>();
+  private final VersionGate versionGate;
+  private @Nullable LinkMonitor linkMonitor;
 
   /**
    * Creates the server.
@@ -71,6 +74,7 @@ public final class QueryServer {
       @Nullable RetentionMonitor retention,
       @Nullable Path dataDirectory) {
     this.loop = environment.loop();
+    this.versionGate = environment.getVersionGate();
     this.metadata = metadata;
     this.clock = clock;
     this.storage = storage;
@@ -82,6 +86,7 @@ public final class QueryServer {
 
   /** Starts answering the queries that {@code messenger} receives. */
   public void register(Messenger messenger) {
+    linkMonitor = new LinkMonitor(loop, messenger, metadata.getClient());
     messenger.register(
         Query.Envelope.class,
         (peer, envelope) ->
@@ -221,7 +226,10 @@ public final class QueryServer {
             sample.incompleteShardIds(),
             retentionReport,
             load,
-            metadata.getIncompatibleNodes());
+            metadata.getIncompatibleNodes(),
+            linkMonitor == null || !versionGate.isActive(ClusterVersion.V4)
+                ? Map.of()
+                : linkMonitor.measureCutLinks());
     reportCallbacks.forEach(callback -> callback.accept(report));
     reportCallbacks.clear();
   }

@@ -79,7 +79,7 @@ public record Health(
     for (Problem finding : retention.listFindings()) {
       (finding.severity() == Status.HEALTHY ? warnings : problems).add(finding);
     }
-    warnings.addAll(RedundancyFindings.listWarnings(snapshot.getMetadata()));
+    warnings.addAll(RedundancyFindings.listWarnings(snapshot.getMetadata(), snapshot.getReports()));
     checkVoterRacks(snapshot.getMetadata(), warnings);
     checkReplicaCount(snapshot.getMetadata(), warnings);
     warnings.addAll(UpgradeFindings.listWarnings(snapshot.getMetadata()));

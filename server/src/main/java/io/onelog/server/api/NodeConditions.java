@@ -3,6 +3,7 @@ package io.onelog.server.api;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.NodeInfo;
+import io.onelog.metadata.NodeLink;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.state.StopCheck;
 import io.onelog.server.admin.Query;
@@ -85,7 +86,8 @@ record NodeConditions(
   List<String> findStopBlockers(int nodeId) {
     List<String> blockers =
         new ArrayList<>(
-            StopCheck.findBlockers(metadata, nodeId, this::canVote, id -> canReplace(id, nodeId)));
+            StopCheck.findBlockers(
+                metadata, nodeId, this::canVote, id -> canReplace(id, nodeId), listCutLinks()));
     if (!blockers.isEmpty()) {
       blockers.addAll(listImpairedNodes());
       nodeIds.stream()
@@ -108,7 +110,12 @@ record NodeConditions(
         nodeId,
         false,
         nodeIds.stream().filter(this::canVote).toList(),
-        nodeIds.stream().filter(id -> canReplace(id, nodeId)).toList());
+        nodeIds.stream().filter(id -> canReplace(id, nodeId)).toList(),
+        listCutLinks());
+  }
+
+  private List<NodeLink> listCutLinks() {
+    return CutLinks.listCutLinks(reports, Duration.ZERO);
   }
 
   /** Describes each node that does not answer, or whose voter lags. */

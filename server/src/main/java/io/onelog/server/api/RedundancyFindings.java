@@ -4,10 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.NodeInfo;
+import io.onelog.metadata.NodeLink;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.placement.NodeSummary;
 import io.onelog.metadata.state.StopCheck;
+import io.onelog.server.admin.QueryResult.NodeReport;
 import io.onelog.server.api.Health.Problem;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -15,22 +18,36 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 
-/** The health warnings about slow nodes, repairs, and single failures that would stop writes. */
+/**
+ * The health warnings about cut links, slow nodes, repairs, and single failures that would stop
+ * writes.
+ */
 final class RedundancyFindings {
+  /** A node that has just started or failed lacks connections for less time. */
+  private static final Duration MIN_CUT_DURATION = Duration.ofSeconds(3);
+
   private RedundancyFindings() {}
 
-  static List<Problem> listWarnings(ClusterMetadata metadata) {
+  static List<Problem> listWarnings(ClusterMetadata metadata, Map<Integer, NodeReport> reports) {
+    List<NodeLink> cutLinks = CutLinks.listCutLinks(reports, MIN_CUT_DURATION);
     List<Problem> warnings = new ArrayList<>();
+    addWarning(
+        warnings,
+        "links_cut",
+        "cannot reach each other",
+        cutLinks.stream()
+            .map(link -> "nodes %d and %d".formatted(link.lowerId(), link.higherId()))
+            .toList());
     addWarning(
         warnings,
         "nodes_critical",
         "writes would stop with the failure of any one of",
-        listCriticalNodes(metadata));
+        listCriticalNodes(metadata, cutLinks));
     addWarning(
         warnings,
         "racks_critical",
         "writes would stop with the failure of any one of",
-        listCriticalRacks(metadata));
+        listCriticalRacks(metadata, cutLinks));
     addWarning(
         warnings,
         "nodes_demoted",
@@ -49,19 +66,20 @@ final class RedundancyFindings {
     return warnings;
   }
 
-  private static List<String> listCriticalNodes(ClusterMetadata metadata) {
+  private static List<String> listCriticalNodes(ClusterMetadata metadata, List<NodeLink> cutLinks) {
     return metadata.getNodes().stream()
         .filter(node -> node.hasRole(NodeRole.STORAGE) || node.hasRole(NodeRole.CONTROLLER))
-        .filter(node -> stopsWrites(metadata, Set.of(node.id())))
+        .filter(node -> stopsWrites(metadata, Set.of(node.id()), cutLinks))
         .map(node -> "node " + node.id())
         .toList();
   }
 
   /** A cluster in one rack is not meant to survive its loss. */
-  private static List<String> listCriticalRacks(ClusterMetadata metadata) {
+  private static List<String> listCriticalRacks(ClusterMetadata metadata, List<NodeLink> cutLinks) {
     Map<String, Set<Integer>> nodeIdsByRack = groupNodesByRack(metadata);
     return nodeIdsByRack.entrySet().stream()
-        .filter(rack -> nodeIdsByRack.size() > 1 && stopsWrites(metadata, rack.getValue()))
+        .filter(
+            rack -> nodeIdsByRack.size() > 1 && stopsWrites(metadata, rack.getValue(), cutLinks))
         .map(rack -> "rack " + rack.getKey())
         .toList();
   }
@@ -77,8 +95,10 @@ final class RedundancyFindings {
   }
 
   /** Without the controller, the failed nodes' shards would elect no leader. */
-  private static boolean stopsWrites(ClusterMetadata metadata, Set<Integer> nodeIds) {
-    return StopCheck.stopsController(metadata, nodeIds) || StopCheck.stopsShard(metadata, nodeIds);
+  private static boolean stopsWrites(
+      ClusterMetadata metadata, Set<Integer> nodeIds, List<NodeLink> cutLinks) {
+    return StopCheck.stopsController(metadata, nodeIds, cutLinks)
+        || StopCheck.stopsShard(metadata, nodeIds, cutLinks);
   }
 
   private static String describeRepair(ClusterMetadata metadata, int nodeId) {

@@ -10,10 +10,12 @@ import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataClient;
+import io.onelog.metadata.Quorums;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.server.Node;
 import io.onelog.transport.netty.NativeEventLoop;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 
@@ -58,7 +60,18 @@ final class NodeMetrics {
         "onelog.cluster.shards.leaderless", (cluster, shard) -> !cluster.isAlive(shard.leaderId()));
     metrics.addShardGauge(
         "onelog.cluster.shards.without.spare.replica",
-        (cluster, shard) -> cluster.listLiveInSyncReplicas(shard).size() <= ShardInfo.MIN_ISR_SIZE);
+        (cluster, shard) -> {
+          List<Integer> memberIds = cluster.listLiveInSyncReplicas(shard);
+          return memberIds.isEmpty()
+              || memberIds.stream()
+                  .anyMatch(
+                      failedId ->
+                          !Quorums.canCommit(
+                              cluster,
+                              shard,
+                              memberIds.stream().filter(id -> !id.equals(failedId)).toList(),
+                              List.of()));
+        });
   }
 
   private void addShardGauge(String name, BiPredicate<ClusterMetadata, ShardInfo> condition) {

@@ -63,12 +63,12 @@ class HealthTest {
       builder.putNode(new NodeInfo(node, 1, true));
     }
     builder.addStream(0, "s", "s/{key}", 1);
-    assertThat(RedundancyFindings.listWarnings(builder.build()))
+    assertThat(RedundancyFindings.listWarnings(builder.build(), Map.of()))
         .extracting(Health.Problem::message)
         .containsExactly("writes would stop with the failure of any one of: rack a");
 
     builder.updateNode(0, node -> node.withAlive(false));
-    assertThat(RedundancyFindings.listWarnings(builder.build()))
+    assertThat(RedundancyFindings.listWarnings(builder.build(), Map.of()))
         .extracting(Health.Problem::message)
         .containsExactly(
             "writes would stop with the failure of any one of: node 1, node 2",

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.HostPort;
 import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.NodeLink;
 import io.onelog.metadata.VoterSet;
 import io.onelog.metadata.testing.ClusterMetadataBuilder;
 import io.onelog.server.admin.QueryResult.NodeReport;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -52,5 +54,26 @@ class NodeConditionsTest {
 
     assertThat(conditions.findStopBlockers(0)).contains(expectedBlocker);
     assertThat(conditions.findStopBlockers(2)).isEmpty();
+  }
+
+  @Test
+  void shouldRefuseStopOfOnlyNodeThatReachesBothOthers() {
+    ClusterMetadata metadata =
+        new ClusterMetadataBuilder().addNodes(3).addInitialStreams(1).build();
+    NodeReport connected = NodeReports.createReportWithCutLinks(Map.of());
+    Map<Integer, NodeReport> reports =
+        Map.of(
+            0, connected, 1, NodeReports.createReportWithCutLinks(Map.of(2, 5000L)), 2, connected);
+    NodeConditions conditions =
+        new NodeConditions(metadata, List.of(0, 1, 2), reports, 0, Set.of());
+
+    assertThat(conditions.findStopBlockers(0)).contains("nodes 1 and 2 cannot reach each other");
+    assertThat(conditions.findStopBlockers(1)).isEmpty();
+    assertThat(conditions.createLeaseRequest(1).cutLinks()).containsExactly(new NodeLink(1, 2));
+    assertThat(RedundancyFindings.listWarnings(metadata, reports))
+        .extracting(Health.Problem::message)
+        .containsExactly(
+            "cannot reach each other: nodes 1 and 2",
+            "writes would stop with the failure of any one of: node 0");
   }
 }

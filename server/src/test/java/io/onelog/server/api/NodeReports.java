@@ -38,6 +38,24 @@ final class NodeReports {
       boolean hasStalledRead,
       boolean isReplaying,
       List<ShardId> incompleteShardIds) {
+    return createReport(
+        voterVersion,
+        holds,
+        writableBytes,
+        hasStalledRead,
+        isReplaying,
+        incompleteShardIds,
+        Map.of());
+  }
+
+  private static QueryResult.NodeReport createReport(
+      long voterVersion,
+      List<RetentionHold> holds,
+      long writableBytes,
+      boolean hasStalledRead,
+      boolean isReplaying,
+      List<ShardId> incompleteShardIds,
+      Map<Integer, Long> cutLinkDurationsMs) {
     LoadSample load =
         new LoadSample(
             "",
@@ -69,6 +87,11 @@ final class NodeReports {
         incompleteShardIds,
         new RetentionReport(holds, List.of(), 1, MIN_FREE_BYTES, null),
         load,
-        Map.of());
+        Map.of(),
+        cutLinkDurationsMs);
+  }
+
+  static QueryResult.NodeReport createReportWithCutLinks(Map<Integer, Long> cutLinkDurationsMs) {
+    return createReport(0, List.of(), 0, false, false, List.of(), cutLinkDurationsMs);
   }
 }
