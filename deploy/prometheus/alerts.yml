@@ -89,7 +89,7 @@ groups:
         expr: increase(onelog_replication_unread_records_deleted_total[10m]) > 0
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} deleted records that a consumer had not read"
+          summary: "{{ $labels.instance }} deleted records that a consumer group or a session had not read"
       - alert: OnelogNodeUnverified
         expr: onelog_metadata_disk_unverified > 0
         for: 2m

@@ -285,6 +285,18 @@ class RetentionTest {
   }
 
   @Test
+  void shouldCountRecordsThatSessionsHaveNotRead() {
+    cluster.writeBatches(100);
+    cluster.setRetentionGuard((_, offset, callback) -> callback.accept(Math.min(offset, 77)));
+
+    configureRetention(SHORT_RETENTION_MS, StreamConfig.UNLIMITED, true);
+
+    assertThat(cluster.getReplica(leaderId).getLogStartOffset()).isEqualTo(1000);
+    assertThat(cluster.getEventCount(leaderId, ReplicationEvent.UNREAD_RECORDS_DELETED))
+        .isEqualTo(923);
+  }
+
+  @Test
   void shouldCountUnreadRecordsOfReleasedGroup() {
     cluster.writeBatches(100);
     commitGroupOffset(123);

@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
  * because one that is cut off may hold a connection that its session shard has forgotten. A refused
  * connection is no confirmation, since a firewall in front of a running node refuses too. For a
  * device, the expiry of the node's {@link GatewayLease} replaces the confirmation. A {@link
- * WriteBarrier} covers the writes whose outcome no node can confirm. Confined to the main loop.
+ * WriteBarrier} covers the writes whose outcome no node can confirm, among them those of removed
+ * nodes, which may still run. Confined to the main loop.
  */
 public final class AccessEnforcer {
   private static final Duration RESEND_INTERVAL = Duration.ofMillis(100);
@@ -62,6 +63,9 @@ public final class AccessEnforcer {
   private final VersionGate versionGate;
   private final boolean isGateway;
   private @Nullable WriteBarrier startBarrier;
+
+  /** The number of removed nodes whose writes are known to have an outcome. */
+  private int fencedNodeCount;
 
   AccessEnforcer(
       EventLoop loop,
@@ -144,10 +148,19 @@ public final class AccessEnforcer {
   }
 
   private WriteBarrier createBarrier(Condition condition) {
-    long incarnation =
-        versionGate.isActive(V4) ? metadata.getMetadata().getIncarnation(metadata.getNodeId()) : 0;
+    boolean isV4 = versionGate.isActive(V4);
+    long incarnation = isV4 ? metadata.getMetadata().getIncarnation(metadata.getNodeId()) : 0;
     return new WriteBarrier(
-        messenger, metadata, loop.getRandom().nextLong(), condition, incarnation);
+        messenger,
+        metadata,
+        loop.getRandom().nextLong(),
+        condition,
+        incarnation,
+        isV4 ? countRemovedNodes() : 0);
+  }
+
+  private int countRemovedNodes() {
+    return metadata.getMetadata().getMembership().removedIds().size();
   }
 
   /** Repeats until the publishes of this node's earlier processes have an outcome. */
@@ -189,6 +202,7 @@ public final class AccessEnforcer {
     private final Request request;
     private final Set<Integer> pendingIds;
     private final long withdrawalNanos;
+    private final int removedNodeCount = countRemovedNodes();
     private final Consumer<List<Integer>> callback;
     private final Cancellable resendTimer;
 
@@ -217,7 +231,8 @@ public final class AccessEnforcer {
 
     void checkProgress() {
       boolean isForDevice = request.clientId() != null;
-      if (isForDevice && pendingIds.isEmpty()) {
+      if (isForDevice && pendingIds.isEmpty() && fencedNodeCount >= removedNodeCount) {
+        barrier = null;
         complete();
       } else if (!pendingIds.stream()
           .allMatch(id -> isForDevice && leaseMonitor.hasLeaseExpired(id, withdrawalNanos))) {
@@ -226,6 +241,7 @@ public final class AccessEnforcer {
         barrier = createBarrier(new Condition(List.copyOf(pendingIds), !isForDevice));
         barrier.sendQueries();
       } else if (barrier.isComplete()) {
+        fencedNodeCount = Math.max(fencedNodeCount, removedNodeCount);
         pendingIds.clear();
         complete();
       }
@@ -235,7 +251,7 @@ public final class AccessEnforcer {
       if (calls.remove(request.requestId()) != null) {
         resendTimer.cancel();
         callback.accept(
-            request.clientId() == null && barrier != null
+            pendingIds.isEmpty() && barrier != null
                 ? barrier.listPendingNodeIds()
                 : List.copyOf(pendingIds));
       }

@@ -30,18 +30,21 @@ final class WriteBarrier {
   private final long requestId;
   private final Condition condition;
   private final long incarnation;
+  private final int removedNodeCount;
   private final NavigableSet<ShardId> sessionShardIds = new TreeSet<>();
   private final NavigableSet<ShardId> streamShardIds = new TreeSet<>();
   private final Map<ShardId, Progress> firstProgressByShardId = new HashMap<>();
 
-  /** Only leaders that know {@code incarnation} of this node report. */
+  /** Only leaders that know {@code incarnation} of this node and that many removals report. */
   WriteBarrier(
       Messenger messenger,
       MetadataView view,
       long requestId,
       Condition condition,
-      long incarnation) {
+      long incarnation,
+      int removedNodeCount) {
     this.incarnation = incarnation;
+    this.removedNodeCount = removedNodeCount;
     this.messenger = messenger;
     this.view = view;
     this.requestId = requestId;
@@ -94,7 +97,8 @@ final class WriteBarrier {
     }
     shardIdsByLeader.forEach(
         (leader, shardIds) ->
-            messenger.send(leader, new Query(requestId, shardIds, condition, incarnation)));
+            messenger.send(
+                leader, new Query(requestId, shardIds, condition, incarnation, removedNodeCount)));
   }
 
   void handleReport(WriteProgressReporter.Report report) {

@@ -34,10 +34,15 @@ final class WriteProgressReporter {
    *
    * @param incarnation the sender's. A leader that knows it refuses the batches of the sender's
    *     earlier processes, which a relay may still hold.
+   * @param removedNodeCount the removals that a leader must know, so that it refuses those nodes
    */
   @TypeId(472)
   public record Query(
-      long requestId, List<ShardId> shardIds, Condition condition, @Since(V4) long incarnation)
+      long requestId,
+      List<ShardId> shardIds,
+      Condition condition,
+      @Since(V4) long incarnation,
+      @Since(V4) int removedNodeCount)
       implements GatewayMessage {}
 
   /** The offsets of a ready leader. {@code endOffset} follows every record that it has accepted. */
@@ -68,7 +73,8 @@ final class WriteProgressReporter {
   }
 
   private void handleQuery(Endpoint peer, Query query) {
-    if (view.getMetadata().getIncarnation(peer.nodeId()) < query.incarnation()) {
+    if (view.getMetadata().getIncarnation(peer.nodeId()) < query.incarnation()
+        || view.getMetadata().getMembership().removedIds().size() < query.removedNodeCount()) {
       return;
     }
     List<Progress> shards = new ArrayList<>();

@@ -7,6 +7,7 @@ import io.onelog.core.HostPort;
 import io.onelog.core.ShardId;
 import io.onelog.core.net.Connection;
 import io.onelog.core.net.ConnectionHandler;
+import io.onelog.metadata.Command;
 import io.onelog.metadata.NodeRole;
 import io.onelog.replication.Replica;
 import io.onelog.server.Node;
@@ -16,6 +17,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
@@ -41,7 +43,7 @@ class ExpiredGatewayLeaseTest implements ConnectionHandler {
   private static final List<String> STORAGE_HOSTS = List.of("node0", "node1", "node2");
   private static final List<String> VOTER_HOSTS = List.of("node3", "node4", "node5");
 
-  private final FixedScenario scenario = new FixedScenario(createShape(), true);
+  private FixedScenario scenario = new FixedScenario(createShape(1), true);
   private final StringBuilder receivedHex = new StringBuilder();
   private boolean isClosed;
   private @Nullable Connection deviceSocket;
@@ -133,6 +135,36 @@ class ExpiredGatewayLeaseTest implements ConnectionHandler {
   }
 
   @Test
+  void shouldReportRevocationPendingWhileRemovedGatewayHasUncommittedPublish() {
+    // The last gateway cannot be removed.
+    scenario = new FixedScenario(createShape(2), true);
+    sendConnect();
+    scenario.simulator.runFor(Duration.ofSeconds(1));
+    Replica replica = getLeaderReplica();
+    List<SimulatedNode> followers = listFollowers();
+    followers.forEach(node -> node.getProcess().pause());
+    sendPublish();
+    scenario.cluster.getNodes().get(GATEWAY_ID).getProcess().pause();
+    scenario.simulator.runFor(Duration.ofSeconds(3));
+    scenario
+        .cluster
+        .getNodes()
+        .get(3)
+        .submitCommand(
+            new Command.RemoveNode(GATEWAY_ID),
+            result -> assertThat(result.isOk()).as("%s", result).isTrue());
+    scenario.simulator.runFor(Duration.ofSeconds(1));
+    assertThat(scenario.cluster.getMetadata().getMembership().isRemoved(GATEWAY_ID)).isTrue();
+    assertThat(replica.getEndOffset()).isEqualTo(replica.getCommitOffset() + 1);
+
+    assertThat(enforceAccess("r")).isNotEmpty();
+
+    followers.forEach(node -> node.getProcess().resume());
+    scenario.simulator.runFor(Duration.ofSeconds(5));
+    assertThat(enforceAccess("r")).isEmpty();
+  }
+
+  @Test
   void shouldReportRulesPendingWhileKafkaBatchIsUncommitted() {
     scenario.runLoad(Duration.ofMillis(100));
     scenario.simulator.runFor(Duration.ofSeconds(1));
@@ -163,10 +195,7 @@ class ExpiredGatewayLeaseTest implements ConnectionHandler {
     sendConnect();
     scenario.simulator.runFor(Duration.ofSeconds(1));
     Replica replica = getLeaderReplica();
-    List<SimulatedNode> followers =
-        scenario.cluster.getNodes(NodeRole.STORAGE).stream()
-            .filter(node -> node.getId() != scenario.getLeader(getShardId()).getId())
-            .toList();
+    List<SimulatedNode> followers = listFollowers();
     followers.forEach(node -> node.getProcess().pause());
     sendPublish();
     gatewayFault.accept(scenario.cluster.getNodes().get(GATEWAY_ID));
@@ -178,6 +207,12 @@ class ExpiredGatewayLeaseTest implements ConnectionHandler {
     followers.forEach(node -> node.getProcess().resume());
     scenario.simulator.runFor(Duration.ofSeconds(60));
     assertThat(enforceAccess("r")).isEmpty();
+  }
+
+  private List<SimulatedNode> listFollowers() {
+    return scenario.cluster.getNodes(NodeRole.STORAGE).stream()
+        .filter(node -> node.getId() != scenario.getLeader(getShardId()).getId())
+        .toList();
   }
 
   private ShardId getShardId() {
@@ -230,14 +265,12 @@ class ExpiredGatewayLeaseTest implements ConnectionHandler {
             });
   }
 
-  private static ClusterShape createShape() {
+  private static ClusterShape createShape(int gatewayCount) {
     List<NodeRole> storage = List.of(NodeRole.STORAGE);
     List<NodeRole> voter = List.of(NodeRole.CONTROLLER);
-    return new ClusterShape(
-        List.of(storage, storage, storage, voter, voter, voter, List.of(NodeRole.GATEWAY)),
-        1,
-        1,
-        0,
-        ClusterShape.createFixedShape().tuning());
+    List<List<NodeRole>> roles =
+        new ArrayList<>(List.of(storage, storage, storage, voter, voter, voter));
+    roles.addAll(Collections.nCopies(gatewayCount, List.of(NodeRole.GATEWAY)));
+    return new ClusterShape(roles, 1, 1, 0, ClusterShape.createFixedShape().tuning());
   }
 }

@@ -198,7 +198,7 @@ final class OffsetCommitHandler {
   }
 
   /** Describes the {@code offsets} that are below the stored ones. Others would flood the log. */
-  private List<String> describeRewinds(
+  List<String> describeRewinds(
       OffsetCommitRequestData body, Map<ShardId, CommittedOffset> offsets) {
     GroupInfo saved = cluster.getClient().getGroups().getGroup(body.groupId());
     if (saved == null) {

@@ -5,10 +5,12 @@ import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.KafkaCloseReason;
 import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.kafka.transaction.TransactionErrors;
+import io.onelog.security.AuditLog;
 import io.onelog.transaction.client.TransactionClient;
 import io.onelog.transaction.protocol.CoordinatorOperation;
 import io.onelog.transaction.protocol.CoordinatorResult;
 import io.onelog.transaction.protocol.ProducerEpoch;
+import java.util.List;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
@@ -70,6 +72,7 @@ final class TxnOffsetCommitHandler {
       return;
     }
     CoordinatedGroup group = coordinator.loadGroup(body.groupId());
+    List<String> rewinds = parser.describeRewinds(commit, parsed.offsets());
     transactions.submitOperation(
         new CoordinatorOperation.StageOffsets(
             body.transactionalId(),
@@ -78,7 +81,28 @@ final class TxnOffsetCommitHandler {
             request.getVersion() >= FIRST_VERSION_THAT_ADDS_GROUP,
             namesMember(commit) ? group.getCommitGeneration(commit) : -1,
             parsed.offsets()),
-        result -> handleResult(request, result, group, responder));
+        result -> {
+          logRewinds(request, body, rewinds, result);
+          handleResult(request, result, group, responder);
+        });
+  }
+
+  /**
+   * Only this request names the author. The transaction may end on another node, or by a timeout.
+   */
+  private static void logRewinds(
+      KafkaRequest request,
+      TxnOffsetCommitRequestData body,
+      List<String> rewinds,
+      CoordinatorResult result) {
+    if (!rewinds.isEmpty()
+        && (result.isOk() || result.status() == CoordinatorResult.Status.UNAVAILABLE)) {
+      AuditLog.logChange(
+          request.getPermissions().getPrincipal().name(),
+          result.isOk() ? "applied" : "may have applied",
+          "a rewind of group '%s': %s, if the transaction of '%s' commits"
+              .formatted(body.groupId(), rewinds, body.transactionalId()));
+    }
   }
 
   private void handleResult(

@@ -419,7 +419,7 @@ public final class ControllerClient implements MetadataClient {
       MetadataDelta metadataDelta = parts.completeDelta(lastDelta);
       received = metadataDelta.applyTo(isSnapshot ? ClusterMetadata.EMPTY : received, controllerId);
       for (NodeInfo changed : metadataDelta.nodes()) {
-        voterTracker.setRegisteredNode(changed.descriptor());
+        voterTracker.setRegisteredNode(changed);
       }
       voterTracker.adoptVoters(clusterId, received.getMembership().voters());
       String refusal = NodeAdmission.findRefusal(received, node);

@@ -75,7 +75,7 @@ final class VoterReconciler {
   void announceVotersToDeadNodes() {
     for (NodeInfo node : stateMachine.getMetadata().getNodes()) {
       if (!node.alive() && stateMachine.getVoters().hasChanged()) {
-        tracker.setRegisteredNode(node.descriptor());
+        tracker.setRegisteredNode(node);
         tracker.announceVoters(node.id());
       }
     }

@@ -4,6 +4,7 @@ import io.onelog.core.HostPort;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.MetadataConfig;
 import io.onelog.metadata.NodeDescriptor;
+import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.VoterSet;
 import io.onelog.metadata.protocol.AddressDeclaration;
@@ -12,6 +13,7 @@ import io.onelog.metadata.protocol.VoterQuery;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Message;
 import io.onelog.transport.Messenger;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -36,6 +38,9 @@ public final class VoterTracker {
 
   /** The nodes that have yet to register the address that an operator has declared. */
   private final Set<Integer> movingNodeIds = new HashSet<>();
+
+  /** By node id, the registration with the greatest incarnation that this process has seen. */
+  private final Map<Integer, NodeInfo> registrations = new HashMap<>();
 
   private VoterSet voters;
   private long clusterId;
@@ -97,7 +102,9 @@ public final class VoterTracker {
   }
 
   /** As {@link #setAddress}. A node without a data directory may change its address undeclared. */
-  public void setRegisteredNode(NodeDescriptor node) {
+  public void setRegisteredNode(NodeInfo registration) {
+    NodeDescriptor node = registration.descriptor();
+    followRegistration(registration);
     if (node.id() == messenger.getLocalEndpoint().nodeId()) {
       isGatewayOnly = node.isGatewayOnly();
     }
@@ -108,6 +115,24 @@ public final class VoterTracker {
     } else if (node.id() != messenger.getLocalEndpoint().nodeId()) {
       addresses.put(node.id(), node.clusterAddress());
       messenger.setMovableAddress(node.id(), node.clusterAddress());
+    }
+  }
+
+  /**
+   * A configured address that a node has registered and then left is outdated. The controller
+   * accepts such a move only after its declaration, which this node may have missed.
+   */
+  private void followRegistration(NodeInfo registration) {
+    int nodeId = registration.id();
+    NodeInfo previous = registrations.get(nodeId);
+    if (previous != null && previous.incarnation() >= registration.incarnation()) {
+      return;
+    }
+    registrations.put(nodeId, registration);
+    if (previous != null
+        && configured.contains(nodeId)
+        && hasAddress(nodeId, previous.descriptor().clusterAddress())) {
+      fixAddress(nodeId, registration.descriptor().clusterAddress());
     }
   }
 

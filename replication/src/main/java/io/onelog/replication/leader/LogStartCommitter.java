@@ -253,9 +253,9 @@ final class LogStartCommitter {
     countedEndOffset = Math.max(countedEndOffset, endOffset);
     context.countEvents(
         ReplicationEvent.UNREAD_RECORDS_DELETED,
-        deletion.groups().stream()
+        Stream.concat(deletion.groups().stream(), deletion.sessions().stream())
             .map(deletion::excludeSkippedOffsets)
-            .mapToLong(group -> group.countDeletedRecords(startOffset, endOffset))
+            .mapToLong(reader -> reader.countDeletedRecords(startOffset, endOffset))
             .max()
             .orElse(0));
     List<UnreadRecords> unread =

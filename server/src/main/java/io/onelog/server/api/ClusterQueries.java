@@ -37,6 +37,7 @@ public final class ClusterQueries {
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
   private static final Duration HANDOVER_DELAY = Duration.ofMillis(300);
+  private static final int MAX_HANDOVER_DELAY_COUNT = 4;
   private static final QueryResult NO_LEADER =
       new QueryResult.Unavailable("the shard has no leader");
 
@@ -59,15 +60,21 @@ public final class ClusterQueries {
 
   /**
    * Collects the reports of all nodes that may be alive, and leaves out those that do not answer.
-   * If a shard refuses writes for no visible reason, it looks again after a handover's duration.
+   * If a shard refuses writes for no visible reason, it looks again for as long as a handover may
+   * take. A restarted node takes its leaderships back in steps, so each look may meet another.
    */
   ClusterSnapshot takeSnapshot() {
     ClusterSnapshot snapshot = collectReports();
-    if (!snapshot.mayShowHandover()) {
-      return snapshot;
+    for (int count = 0;
+        count < (snapshot.hasFullDisk() ? 1 : MAX_HANDOVER_DELAY_COUNT)
+            && snapshot.mayShowHandover();
+        count++) {
+      waitFor(HANDOVER_DELAY);
+      ClusterSnapshot earlier = snapshot;
+      snapshot = collectReports();
+      snapshot.addWritableShardsOf(earlier);
     }
-    waitFor(HANDOVER_DELAY);
-    return collectReports();
+    return snapshot;
   }
 
   private ClusterSnapshot collectReports() {

@@ -35,6 +35,7 @@ final class ClusterSnapshot {
   private final Map<ShardId, SkippedOffsets> localSkippedOffsets;
   private final Map<ReplicaKey, QueryResult.ReplicaReport> replicas = new HashMap<>();
   private final Set<ReplicaKey> incompleteReplicas = new HashSet<>();
+  private final Set<ShardId> earlierWritableShardIds = new HashSet<>();
 
   ClusterSnapshot(
       int localNodeId,
@@ -128,18 +129,47 @@ final class ClusterSnapshot {
         : skippedOffsets.countRecords(startOffset, endOffset);
   }
 
-  /** Returns whether a shard refuses writes although the controller and its ISR have answered. */
+  /** Returns whether a shard may be changing its leader, and has not been seen to accept writes. */
   boolean mayShowHandover() {
     List<ShardId> refusingShards = new ArrayList<>();
     metadata.forEachShard(
         (shardId, shard) -> {
-          QueryResult.ReplicaReport leader = findLeader(shardId);
-          if ((leader == null || !leader.isWritable())
-              && listAnsweringMembers(shard).size() == shard.isr().size()) {
+          if (refusesWithoutReason(shardId, shard) && !earlierWritableShardIds.contains(shardId)) {
             refusingShards.add(shardId);
           }
         });
-    return isControllerReachable && !refusingShards.isEmpty();
+    return !refusingShards.isEmpty();
+  }
+
+  /** Notes the shards that accepted writes in {@code earlier}, a snapshot of the same request. */
+  void addWritableShardsOf(ClusterSnapshot earlier) {
+    earlierWritableShardIds.addAll(earlier.earlierWritableShardIds);
+    earlier.metadata.forEachShard(
+        (shardId, _) -> {
+          if (earlier.isWritable(shardId)) {
+            earlierWritableShardIds.add(shardId);
+          }
+        });
+  }
+
+  /** Returns whether the shard has only just paused its writes, as for a change of its leader. */
+  boolean isInHandover(ShardId shardId, ShardInfo shard) {
+    return earlierWritableShardIds.contains(shardId) && refusesWithoutReason(shardId, shard);
+  }
+
+  boolean hasFullDisk() {
+    return reports.values().stream().anyMatch(report -> report.load().isDiskFull());
+  }
+
+  private boolean refusesWithoutReason(ShardId shardId, ShardInfo shard) {
+    return isControllerReachable
+        && !isWritable(shardId)
+        && listAnsweringMembers(shard).size() == shard.isr().size();
+  }
+
+  private boolean isWritable(ShardId shardId) {
+    QueryResult.ReplicaReport leader = findLeader(shardId);
+    return leader != null && leader.isWritable();
   }
 
   /** Returns the members of the recorded ISR that are intact and complete, and have answered. */

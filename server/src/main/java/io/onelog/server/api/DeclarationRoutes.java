@@ -37,6 +37,8 @@ final class DeclarationRoutes {
     NodeInfo node = snapshot.getMetadata().getNode(nodeId);
     boolean isRegistered = snapshot.isControllerReachable() && node != null && node.alive();
     if (isRegistered && requireNonNull(node).descriptor().clusterAddress().equals(address)) {
+      // A node may have missed the first declaration.
+      declareAddress(nodeId, address);
       return new DeclarationReport(List.of());
     }
     MetadataService service = context.node().getMetadataService();
@@ -48,19 +50,23 @@ final class DeclarationRoutes {
           ApiException.Code.CONFLICT,
           "node %d is running at another address; stop it first".formatted(nodeId));
     }
-    context
-        .mainLoop()
-        .runTask(
-            () -> {
-              service.declareAddress(nodeId, address);
-              return address;
-            });
+    declareAddress(nodeId, address);
     // Without a controller the node cannot register, and further nodes may have to be declared
     // first.
     return new DeclarationReport(
         isRunning && !snapshot.isControllerReachable()
             ? List.of()
             : List.of("node %d has not joined at %s".formatted(nodeId, address)));
+  }
+
+  private void declareAddress(int nodeId, HostPort address) {
+    context
+        .mainLoop()
+        .runTask(
+            () -> {
+              context.node().getMetadataService().declareAddress(nodeId, address);
+              return address;
+            });
   }
 
   private static HostPort parseAddress(@Nullable String text) {

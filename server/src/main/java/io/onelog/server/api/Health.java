@@ -104,7 +104,10 @@ public record Health(
             (shardId, shard) ->
                 names
                     .computeIfAbsent(
-                        ShardView.computeState(snapshot, shardId, shard), _ -> new ArrayList<>())
+                        snapshot.isInHandover(shardId, shard)
+                            ? ShardView.State.OK
+                            : ShardView.computeState(snapshot, shardId, shard),
+                        _ -> new ArrayList<>())
                     .add(snapshot.getStreamName(shardId.streamId()) + "/" + shardId.index()));
     addProblem(
         problems,

@@ -97,6 +97,7 @@ final class StreamRoutes {
         new Command.UpdateStreamConfig(
             stream.id(), stream.config(), settings.applyTo(stream.config())));
     if (addsShards) {
+      request.markChangeStored();
       mainLoop.addShards(new Command.AddShards(stream.name(), shardCount, false, List.of()));
     }
     return createReference(stream.name(), stream.id());

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Kafka's transactional ids. */
 final class TransactionRoutes {
@@ -58,16 +59,42 @@ final class TransactionRoutes {
 
   private TransactionView abortTransaction(ApiRequest request) {
     TransactionalId id = fetchId(request.getAuthorizedName("id", Permission.MANAGE_TRANSACTION));
-    CoordinatorOperation abort =
-        new CoordinatorOperation.AbortTransaction(id.name(), id.transaction().number());
-    if (id.getState() != TransactionState.ONGOING
-        || !callCoordinators((client, callback) -> client.submitOperation(abort, callback))
-            .isOk()) {
+    return describeId(
+        abortOngoing(
+            id,
+            operation ->
+                awaitCoordinators(
+                    (client, callback) -> client.submitOperation(operation, callback))));
+  }
+
+  /**
+   * Returns the state after the abort. Once that has been sent, no failure means "nothing was
+   * done".
+   */
+  static TransactionalId abortOngoing(
+      TransactionalId id, Function<CoordinatorOperation, CoordinatorResult> coordinator) {
+    CoordinatorResult.Status status =
+        id.getState() == TransactionState.ONGOING
+            ? coordinator
+                .apply(
+                    new CoordinatorOperation.AbortTransaction(id.name(), id.transaction().number()))
+                .status()
+            : CoordinatorResult.Status.INVALID_STATE;
+    if (status == CoordinatorResult.Status.UNAVAILABLE) {
+      throw new ApiException(
+          Code.TIMEOUT, "the transaction's coordinator has not answered; the outcome is unknown");
+    }
+    if (status != CoordinatorResult.Status.OK) {
       throw new ApiException(
           Code.CONFLICT,
           "the transaction of '" + id.name() + "' is not ongoing, or has ended meanwhile");
     }
-    return describeId(fetchId(id.name()));
+    List<TransactionalId> ids =
+        coordinator.apply(new CoordinatorOperation.DescribeId(id.name())).ids();
+    return ids.isEmpty()
+        ? id.withTransaction(
+            id.transaction().withState(TransactionState.PREPARE_ABORT), id.updatedAtMs())
+        : ids.getFirst();
   }
 
   private TransactionalId fetchId(String name) {
@@ -90,14 +117,18 @@ final class TransactionRoutes {
 
   private CoordinatorResult callCoordinators(
       BiConsumer<TransactionClient, Consumer<CoordinatorResult>> call) {
-    CoordinatorResult result =
-        context
-            .mainLoop()
-            .awaitResult(callback -> call.accept(context.node().getTransactionClient(), callback));
+    CoordinatorResult result = awaitCoordinators(call);
     if (result.status() == CoordinatorResult.Status.UNAVAILABLE) {
       throw new ApiException(
           Code.UNAVAILABLE, "a transaction coordinator has not answered; see `onelog health`");
     }
     return result;
+  }
+
+  private CoordinatorResult awaitCoordinators(
+      BiConsumer<TransactionClient, Consumer<CoordinatorResult>> call) {
+    return context
+        .mainLoop()
+        .awaitResult(callback -> call.accept(context.node().getTransactionClient(), callback));
   }
 }

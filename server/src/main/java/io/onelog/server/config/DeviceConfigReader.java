@@ -49,7 +49,8 @@ final class DeviceConfigReader {
   }
 
   private static @Nullable JwtConfig readJwtConfig(Settings settings, Path baseDirectory) {
-    Optional<Path> keysFile = settings.take("mqtt.jwt.keys", baseDirectory::resolve);
+    Optional<Path> keysFile =
+        settings.take("mqtt.jwt.keys", ValueParsers.createPathParser(baseDirectory));
     String issuer = settings.take("mqtt.jwt.issuer", text -> text).orElse("");
     String audience = settings.take("mqtt.jwt.audience", text -> text).orElse("");
     if (keysFile.isEmpty() && issuer.isEmpty() && audience.isEmpty()) {

@@ -13,7 +13,9 @@ final class SecurityConfigReader {
         takeBoolean(settings, "mqtt.authentication", isEnabled),
         takeBoolean(settings, "kafka.authentication", isEnabled),
         takeBoolean(settings, "http.authentication", isEnabled),
-        settings.take("security.admin_password_file", baseDirectory::resolve).orElse(null),
+        settings
+            .take("security.admin_password_file", ValueParsers.createPathParser(baseDirectory))
+            .orElse(null),
         takeBoolean(settings, "security.reset_admin_password", false),
         DeviceConfigReader.readConfig(settings, baseDirectory));
   }

@@ -31,9 +31,9 @@ public record TlsConfig(
   private record Files(Optional<Path> certificate, Optional<Path> key, Optional<Path> ca) {
     static Files read(Settings settings, String table, Path baseDirectory) {
       return new Files(
-          settings.take(table + ".certificate", baseDirectory::resolve),
-          settings.take(table + ".key", baseDirectory::resolve),
-          settings.take(table + ".ca", baseDirectory::resolve));
+          settings.take(table + ".certificate", ValueParsers.createPathParser(baseDirectory)),
+          settings.take(table + ".key", ValueParsers.createPathParser(baseDirectory)),
+          settings.take(table + ".ca", ValueParsers.createPathParser(baseDirectory)));
     }
 
     Files inheritFrom(Files shared) {
@@ -113,7 +113,9 @@ public record TlsConfig(
             settings,
             baseDirectory,
             Files.read(settings, "tls", baseDirectory),
-            settings.take("tls.ticket_secret", baseDirectory::resolve).orElse(null));
+            settings
+                .take("tls.ticket_secret", ValueParsers.createPathParser(baseDirectory))
+                .orElse(null));
     Duration reloadInterval =
         settings
             .take("tls.reload_interval", ValueParsers::parseDuration)

@@ -1,5 +1,6 @@
 package io.onelog.server.config;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -62,6 +63,17 @@ final class ValueParsers {
       throw new IllegalArgumentException("expected a duration in us, ms, s, m, h or d, such as 7d");
     }
     return Duration.of(Long.parseLong(quantity.group(1)), unit);
+  }
+
+  /** Relative paths start at {@code baseDirectory}, which a blank one would silently name. */
+  static Function<String, Path> createPathParser(Path baseDirectory) {
+    return text -> {
+      if (text.isBlank()) {
+        throw new IllegalArgumentException(
+            "expected a path; \".\" is the directory of the configuration file");
+      }
+      return baseDirectory.resolve(text);
+    };
   }
 
   static boolean parseBoolean(String text) {

@@ -45,6 +45,7 @@ final class NodeReports {
         hasStalledRead,
         isReplaying,
         incompleteShardIds,
+        List.of(),
         Map.of());
   }
 
@@ -55,6 +56,7 @@ final class NodeReports {
       boolean hasStalledRead,
       boolean isReplaying,
       List<ShardId> incompleteShardIds,
+      List<QueryResult.ReplicaReport> replicas,
       Map<Integer, Long> cutLinkDurationsMs) {
     LoadSample load =
         new LoadSample(
@@ -83,7 +85,7 @@ final class NodeReports {
         voterVersion,
         DiskStatus.EMPTY,
         RecordCodec.of(ClockReport.class).decode(new byte[64]),
-        List.of(),
+        replicas,
         incompleteShardIds,
         new RetentionReport(holds, List.of(), 1, MIN_FREE_BYTES, null),
         load,
@@ -92,6 +94,10 @@ final class NodeReports {
   }
 
   static QueryResult.NodeReport createReportWithCutLinks(Map<Integer, Long> cutLinkDurationsMs) {
-    return createReport(0, List.of(), 0, false, false, List.of(), cutLinkDurationsMs);
+    return createReport(0, List.of(), 0, false, false, List.of(), List.of(), cutLinkDurationsMs);
+  }
+
+  static QueryResult.NodeReport createReportWithReplicas(List<QueryResult.ReplicaReport> replicas) {
+    return createReport(0, List.of(), 0, false, false, List.of(), replicas, Map.of());
   }
 }

@@ -77,6 +77,13 @@ class NodeConfigReaderTest {
   }
 
   @Test
+  void shouldRefuseEmptyDataDirectory() {
+    assertThatThrownBy(() -> readConfig(MINIMAL.replace("\"data\"", "\"\""), Map.of()))
+        .hasMessageContaining("data_dir")
+        .hasMessageContaining("expected a path");
+  }
+
+  @Test
   void shouldReadCommitQuorum() throws IOException {
     NodeConfig config = readConfig(MINIMAL + "cluster.commit_quorum = 3", Map.of());
     assertThat(config.modules().metadata().clusterSettings().commitQuorum()).isEqualTo(3);

@@ -70,6 +70,30 @@ class ProbesIT {
   }
 
   @Test
+  void shouldTakeLeaseAtAddressOnWhichMainProcessListens() throws Exception {
+    String configFile = gateway.getConfigFile().toString();
+    long processId =
+        ProcessHandle.current()
+            .descendants()
+            .filter(process -> process.info().commandLine().orElse("").contains(configFile))
+            .findFirst()
+            .orElseThrow()
+            .pid();
+    ProcessBuilder builder = createHook("https://127.0.0.9:" + gateway.getHttpAddress().port());
+    builder.environment().put("MAINPID", Long.toString(processId));
+
+    Process hook = builder.start();
+    try {
+      assertThat(hook.waitFor(LocalCluster.TIMEOUT)).isTrue();
+      assertThat(hook.getErrorStream()).isEmpty();
+    } finally {
+      hook.destroy();
+      new Api(gateway.getHttpAddress())
+          .sendRequest("DELETE /v1/nodes/" + gateway.getId() + "/stop-lease", "");
+    }
+  }
+
+  @Test
   void shouldEndStopDelayOnlyWhenDnsShowsThatReleaseIsUninstalled() throws Exception {
     CLUSTER.getNode(2).kill();
     await()
@@ -112,14 +136,16 @@ class ProbesIT {
   }
 
   private Process startPreStopHook(ClusterNode node) throws IOException {
+    return createHook("http://" + node.getHttpAddress()).start();
+  }
+
+  private ProcessBuilder createHook(String url) {
     Path script =
         Path.of(System.getProperty("onelog.launcher"))
             .getParent()
             .resolveSibling("deploy/helm/onelog/files/wait-until-stoppable.sh");
-    ProcessBuilder hook =
-        new ProcessBuilder(
-            "bash", script.toString(), "http://" + node.getHttpAddress(), RELEASE_SERVICE);
+    ProcessBuilder hook = new ProcessBuilder("bash", script.toString(), url, RELEASE_SERVICE);
     hook.environment().put("PATH", mockDirectory + ":" + System.getenv("PATH"));
-    return hook.start();
+    return hook;
   }
 }

@@ -76,12 +76,39 @@ class OffsetRewindIT {
         CLUSTER.awaitRecovery();
       }
     }
+    assertThat(readLogs())
+        .contains("applied a rewind of group 'java-admin': [readings-0 from 10 to 9,");
+  }
+
+  @Test
+  void shouldLogRewindInTransaction() throws Exception {
+    TopicPartition partition = PARTITIONS.getFirst();
+    try (KafkaConsumer<String, String> consumer = clients.createConsumer("billing");
+        KafkaProducer<String, String> producer =
+            KafkaClients.createTransactionalProducer(CLUSTER.getBootstrapServers(), "billing-1")) {
+      consumer.commitSync(Map.of(partition, new OffsetAndMetadata(100)));
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.sendOffsetsToTransaction(
+          Map.of(partition, new OffsetAndMetadata(7)), consumer.groupMetadata());
+      producer.commitTransaction();
+    }
+
+    await()
+        .atMost(LocalCluster.TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(readLogs())
+                    .contains("applied a rewind of group 'billing': [readings-0 from 100 to 7]"));
+  }
+
+  private static String readLogs() throws IOException {
     StringBuilder logs = new StringBuilder();
     for (ClusterNode node : CLUSTER.getStorageNodes()) {
       logs.append(
           Files.readString(CLUSTER.getDirectory().resolve("node-" + node.getId() + ".log")));
     }
-    assertThat(logs).contains("applied a rewind of group 'java-admin': [readings-0 from 10 to 9,");
+    return logs.toString();
   }
 
   private static Program startClient(String command, String groupId) throws IOException {

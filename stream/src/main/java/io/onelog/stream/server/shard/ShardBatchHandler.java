@@ -89,7 +89,7 @@ final class ShardBatchHandler {
         Math.max(isNewEpoch ? 0 : writers.getEndSequence(row), batch.getCompletedSequence());
     if (!isNewEpoch && writers.getEpoch(row) > batch.getWriterEpoch()) {
       context.refuseShardBatch(response, batch, ShardBatchRefusal.STALE_WRITER);
-    } else if (response.getPeer().isRelay() && !isWriterAlive(batch)) {
+    } else if (response.getPeer().isRelay() ? !isWriterAlive(batch) : isWriterRemoved(batch)) {
       context.refuseShardBatch(response, batch, ShardBatchRefusal.STALE_WRITER);
     } else if (batch.getFirstSequence() > endSequence
         || (!isNewEpoch && batch.getCompletedSequence() < writers.getConfirmedSequence(row))) {
@@ -114,6 +114,12 @@ final class ShardBatchHandler {
   private boolean isWriterAlive(ShardBatch batch) {
     NodeInfo node = context.view().getMetadata().getNode(batch.getWriterNodeId());
     return node != null && node.alive() && node.incarnation() <= batch.getWriterEpoch();
+  }
+
+  /** A removed gateway may still run, and no withdrawal of access waits for its lease. */
+  private boolean isWriterRemoved(ShardBatch batch) {
+    return !batch.isFromSessionShard()
+        && context.view().getMetadata().getMembership().isRemoved(batch.getWriterNodeId());
   }
 
   /** Returns whether shard batches must wait for a step of the stream's growth. */
