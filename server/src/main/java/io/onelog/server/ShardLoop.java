@@ -15,6 +15,7 @@ import io.onelog.server.config.ModuleConfigs;
 import io.onelog.session.server.SessionService;
 import io.onelog.storage.LogStore;
 import io.onelog.stream.record.Decompressor;
+import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.server.StreamService;
 import io.onelog.tiering.keys.KeyIndexConfig;
 import io.onelog.tiering.keys.KeyIndexFiles;
@@ -84,7 +85,8 @@ record ShardLoop(
   ShardLoopAccess startQueryAccess(KeyIndexConfig config, KeyIndexFiles files) {
     KeyIndexer indexer =
         new KeyIndexer(environment, config, files, replication, metadata, KafkaDecompressor::new);
-    return new ShardLoopAccess(getLoop(), replication, streams, indexer);
+    return new ShardLoopAccess(
+        getLoop(), replication, streams, indexer, new RecordReader(new KafkaDecompressor()));
   }
 
   EventLoop getLoop() {

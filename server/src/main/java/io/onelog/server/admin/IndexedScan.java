@@ -61,12 +61,17 @@ final class IndexedScan {
   /** Every selected record below it is in the page. */
   private long nextOffset;
 
+  /**
+   * The matches of {@link #reads}. Beyond {@link #MAX_READ_BYTES}, only the first read adds any.
+   */
+  private long bufferedBytes;
+
   private long searchedEndOffset;
   private boolean hasProgressed;
   private boolean hasLookedUpTime;
   private boolean isFinished;
 
-  /** Creates the scan up to {@code endOffset}. {@code reader} is in use until the shard ends. */
+  /** Creates the scan up to {@code endOffset}. */
   IndexedScan(
       ShardLoopAccess owner,
       Replica replica,
@@ -151,7 +156,8 @@ final class IndexedScan {
         return;
       }
       reads.removeFirst();
-      hasProgressed = true;
+      bufferedBytes -= head.matchedBytes;
+      hasProgressed |= head.resumeOffset > head.span.startOffset();
       if (head.resumeOffset < head.span.endOffset()) {
         CandidateSpans.Span rest =
             new CandidateSpans.Span(
@@ -237,9 +243,11 @@ final class IndexedScan {
       reader.wrap(entry.sliceRecords(), resumeOffset);
       while (reader.next() && reader.getOffset() < span.endOffset()) {
         isStoppedEarly =
-            scannedBytes >= MAX_SCANNED_BYTES_PER_READ || matchedBytes >= MAX_READ_BYTES;
+            scannedBytes >= MAX_SCANNED_BYTES_PER_READ
+                || matchedBytes >= MAX_READ_BYTES
+                || (bufferedBytes >= MAX_READ_BYTES && !isFirstRead());
         if (isStoppedEarly) {
-          return false;
+          break;
         }
         resumeOffset = reader.getOffset() + 1;
         scannedBytes += reader.getBody().getLength();
@@ -247,16 +255,22 @@ final class IndexedScan {
             selector.selectRecord(reader, replica.getShardId().index());
         if (record != null) {
           matchedBytes += reader.getBody().getLength();
+          bufferedBytes += reader.getBody().getLength();
           matches.add(new Match(record, reader.getBody().getLength()));
         }
       }
-      return entry.getEndOffset() < span.endOffset();
+      reader.releaseBuffer();
+      return !isStoppedEarly && entry.getEndOffset() < span.endOffset();
+    }
+
+    private boolean isFirstRead() {
+      return reads.isEmpty() || span.startOffset() <= reads.getFirst().span.startOffset();
     }
 
     @Override
     public void onReadCompleted(long readEndOffset) {
       resumeOffset = isStoppedEarly ? resumeOffset : Math.max(resumeOffset, readEndOffset);
-      finishRead(resumeOffset == span.startOffset());
+      finishRead(!isStoppedEarly && resumeOffset == span.startOffset());
     }
 
     @Override

@@ -3,7 +3,6 @@ package io.onelog.server.admin;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.ShardId;
-import io.onelog.kafka.compression.KafkaDecompressor;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.ReadListener;
 import io.onelog.replication.Replica;
@@ -54,7 +53,6 @@ final class RecordScan implements ReadListener, IndexedScan.Page {
   private final Consumer<QueryResult> callback;
   private final RecordSelector selector;
   private final long deadlineNanos;
-  private final RecordReader reader = new RecordReader(new KafkaDecompressor());
   private final Iterator<Integer> remainingShards;
   private final Map<Integer, ReadPosition> nextOffsets = new TreeMap<>();
   private final List<QueryResult.StoredRecord> records = new ArrayList<>();
@@ -70,6 +68,7 @@ final class RecordScan implements ReadListener, IndexedScan.Page {
 
   // The shard that is being read.
   private int shardIndex;
+  private @Nullable RecordReader loopReader;
   private long nextOffset;
   private long commitOffset;
   private boolean isStoppedEarly;
@@ -101,6 +100,7 @@ final class RecordScan implements ReadListener, IndexedScan.Page {
   }
 
   private void readShard(ShardLoopAccess owner) {
+    loopReader = owner.reader();
     Replica replica = owner.replicas().getReplica(new ShardId(stream.id(), shardIndex));
     if (replica != null && replica.isLeader() && !hasFailedConfirmation) {
       replica.confirmLeadership(
@@ -137,7 +137,7 @@ final class RecordScan implements ReadListener, IndexedScan.Page {
     if (needsSearch) {
       searchStartOffset(source, position);
     } else if (indexQuery != null && requested >= 0 && !isOverdue()) {
-      new IndexedScan(owner, replica, selector, indexQuery, reader, commitOffset, this)
+      new IndexedScan(owner, replica, selector, indexQuery, owner.reader(), commitOffset, this)
           .startScan(requested);
     } else if (indexQuery != null && requested >= 0) {
       finishShard(requested, false);
@@ -163,7 +163,7 @@ final class RecordScan implements ReadListener, IndexedScan.Page {
     boolean mayRead =
         searchedBytes < TailOffsetSearch.MAX_SCANNED_BYTES
             && searchReadCount < MAX_SEARCH_READ_COUNT;
-    new TailOffsetSearch(source, reader, onResult, this::onReadFailed)
+    new TailOffsetSearch(source, requireNonNull(loopReader), onResult, this::onReadFailed)
         .startSearch(requested, mayRead);
   }
 
@@ -181,10 +181,11 @@ final class RecordScan implements ReadListener, IndexedScan.Page {
   @Override
   public boolean visitEntry(Entry entry) {
     readBytes += entry.getLength();
-    reader.wrap(entry.sliceRecords(), nextOffset);
+    RecordReader reader = requireNonNull(loopReader).wrap(entry.sliceRecords(), nextOffset);
     while (reader.next()) {
       isStoppedEarly = isResultFull();
       if (isStoppedEarly) {
+        reader.releaseBuffer();
         return false;
       }
       nextOffset = reader.getOffset() + 1;

@@ -6,6 +6,7 @@ import io.onelog.replication.Replica;
 import io.onelog.replication.VisibleRecords;
 import io.onelog.replication.node.ReplicationService;
 import io.onelog.storage.SegmentSummary;
+import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.server.BatchProducer;
 import io.onelog.stream.server.shard.ShardTransactions;
 import io.onelog.stream.server.transaction.OpenTransaction;
@@ -14,9 +15,18 @@ import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** The parts of one shard loop that queries use. They are confined to {@code loop}. */
+/**
+ * The parts of one shard loop that queries use. They are confined to {@code loop}.
+ *
+ * @param reader shared by all scans, so that they hold one decompressed batch together. A scan uses
+ *     it within one task, and then releases its buffer.
+ */
 public record ShardLoopAccess(
-    EventLoop loop, ReplicationService replicas, BatchProducer producer, KeyIndexer keyIndexer) {
+    EventLoop loop,
+    ReplicationService replicas,
+    BatchProducer producer,
+    KeyIndexer keyIndexer,
+    RecordReader reader) {
   /** Returns the replica of {@code shardId} if it is a ready leader, otherwise null. */
   @Nullable Replica findLeader(ShardId shardId) {
     Replica replica = replicas.getReplica(shardId);

@@ -119,6 +119,7 @@ final class TailOffsetSearch implements ReadListener {
               || windowRecordCount > remainingCount
               || scannedBytes - scannedBytesBeforeRead >= MAX_SCANNED_BYTES_PER_READ;
       if (isStoppedEarly) {
+        reader.releaseBuffer();
         return false;
       }
     }

@@ -104,8 +104,7 @@ public final class ReadRoutes {
   }
 
   void addRoutes(Routes routes) {
-    routes.addUnloggedRoute(
-        "POST",
+    routes.addQueryRoute(
         "/v1/streams/{name}/read",
         Permission.AUTHENTICATED,
         context.confirmAbsence(this::readPage));

@@ -182,7 +182,7 @@ final class HttpConnection implements ConnectionAdmission.Connection {
     boolean answerRequest() throws IOException {
       timeouts.startRequestTimer();
       if (head.decoderResult().isFailure()) {
-        writeResponse(dispatcher.handleRequest(this), false);
+        dispatcher.handleRequest(this, response -> writeResponse(response, false));
         return false;
       }
       hasUnreadBody =
@@ -190,14 +190,16 @@ final class HttpConnection implements ConnectionAdmission.Connection {
       if (!hasUnreadBody) {
         finishRequest(OutputStream.nullOutputStream());
       }
-      ApiResponse response = dispatcher.handleRequest(this);
-      boolean isKeepAlive = !hasUnreadBody && HttpUtil.isKeepAlive(head);
-      writeResponse(response, isKeepAlive);
+      dispatcher.handleRequest(this, response -> writeResponse(response, isKeepAlive()));
       if (hasUnreadBody) {
         // Closing with unread input resets the connection, which may discard the response.
         reader.copyBody(OutputStream.nullOutputStream());
       }
-      return isKeepAlive;
+      return isKeepAlive();
+    }
+
+    private boolean isKeepAlive() {
+      return !hasUnreadBody && HttpUtil.isKeepAlive(head);
     }
 
     private void finishRequest(OutputStream body) throws IOException {

@@ -22,6 +22,15 @@ final class RequestDispatcher {
   private static final Logger LOGGER = LoggerFactory.getLogger(RequestDispatcher.class);
   private static final Duration UPLOAD_GRACE_PERIOD = Duration.ofSeconds(2);
 
+  private static final Duration SEND_GRACE_PERIOD = Duration.ofSeconds(10);
+  private static final int HEAP_BYTES_PER_RESPONSE_BYTE = 16;
+
+  /** Sends a response, and blocks until the socket has taken it. */
+  @FunctionalInterface
+  interface ResponseWriter {
+    void writeResponse(ApiResponse response) throws IOException;
+  }
+
   private final HttpConfig config;
   private final Routes routes;
   private final HttpAuthenticator authenticator;
@@ -30,6 +39,9 @@ final class RequestDispatcher {
   private final MeterRegistry metrics;
   private final RequestBodyBudget bodyBudget;
   private final RequestBodyBudget administratorBodyBudget;
+  private final ResponseBudget responseBudget =
+      new ResponseBudget(
+          Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_RESPONSE_BYTE, SEND_GRACE_PERIOD);
   private final Set<Routes.Route> failedRoutes = ConcurrentHashMap.newKeySet();
 
   RequestDispatcher(
@@ -50,19 +62,20 @@ final class RequestDispatcher {
         new RequestBodyBudget(config.maxBodyBytes(), UPLOAD_GRACE_PERIOD);
   }
 
-  /** Returns the response, also for a refused request. Throws if the body cannot be read. */
-  ApiResponse handleRequest(HttpExchange exchange) throws IOException {
+  /** Writes the response, also for a refused request. Throws if the connection fails. */
+  void handleRequest(HttpExchange exchange, ResponseWriter writer) throws IOException {
     try {
-      return dispatchRequest(exchange);
+      dispatchRequest(exchange, writer);
     } catch (ApiException e) {
       countError(e.getCode().name().toLowerCase(Locale.ROOT));
-      return ApiResponse.createJson(
-          e.getCode().getHttpStatus(),
-          new ApiException.Body(e.getCode(), String.valueOf(e.getMessage())));
+      writer.writeResponse(
+          ApiResponse.createJson(
+              e.getCode().getHttpStatus(),
+              new ApiException.Body(e.getCode(), String.valueOf(e.getMessage()))));
     }
   }
 
-  private ApiResponse dispatchRequest(HttpExchange exchange) throws IOException {
+  private void dispatchRequest(HttpExchange exchange, ResponseWriter writer) throws IOException {
     HttpRequest head = exchange.getHead();
     if (head.decoderResult().isFailure()) {
       throw new ApiException(Code.INVALID_REQUEST, "the request line or a header is malformed");
@@ -78,28 +91,57 @@ final class RequestDispatcher {
       caller = authenticateRequest(exchange);
       ApiRequest.checkPermission(caller, route.permission(), "");
     }
-    int bodyBytes = getBodyLength(head.headers(), route);
-    try (RequestBodyBudget.Reservation reservation = reserveBody(caller, bodyBytes, exchange)) {
-      // A client that is still sending its body would not read a redirect.
-      byte[] body = exchange.readBody(bodyBytes);
-      if (!reservation.completeUpload()) {
-        throw new IOException("the upload was aborted for another user's request");
+    ResponseBudget.Reservation responseRoom = null;
+    try {
+      ApiResponse response;
+      int bodyBytes = getBodyLength(head.headers(), route);
+      try (RequestBodyBudget.Reservation reservation = reserveBody(caller, bodyBytes, exchange)) {
+        // A client that is still sending its body would not read a redirect.
+        byte[] body = exchange.readBody(bodyBytes);
+        if (!reservation.completeUpload()) {
+          throw new IOException("the upload was aborted for another user's request");
+        }
+        String origin = routes.findRedirectOrigin(route);
+        if (origin == null) {
+          responseRoom = route.isBudgeted() ? reserveResponse(caller, route, exchange) : null;
+          response =
+              callHandler(
+                  route,
+                  uri.getRawPath(),
+                  new ApiRequest(
+                      caller,
+                      exchange.getClientHost(),
+                      match.pathParameters(),
+                      RequestParser.parseQuery(uri),
+                      body));
+        } else {
+          response =
+              ApiResponse.createRedirect(
+                  origin
+                      + uri.getRawPath()
+                      + (uri.getRawQuery() == null ? "" : "?" + uri.getRawQuery()));
+        }
       }
-      String origin = routes.findRedirectOrigin(route);
-      if (origin != null) {
-        return ApiResponse.createRedirect(
-            origin + uri.getRawPath() + (uri.getRawQuery() == null ? "" : "?" + uri.getRawQuery()));
+      if (responseRoom != null) {
+        responseRoom.startSending(response.body().length);
       }
-      return callHandler(
-          route,
-          uri.getRawPath(),
-          new ApiRequest(
-              caller,
-              exchange.getClientHost(),
-              match.pathParameters(),
-              RequestParser.parseQuery(uri),
-              body));
+      writer.writeResponse(response);
+    } finally {
+      if (responseRoom != null) {
+        responseRoom.close();
+      }
     }
+  }
+
+  private ResponseBudget.Reservation reserveResponse(
+      Caller caller, Routes.Route route, HttpExchange exchange) {
+    ResponseBudget.Reservation reservation =
+        responseBudget.awaitReservation(
+            caller.getName(), route, exchange::abort, config.handlerTimeout());
+    if (reservation == null) {
+      throw new ApiException(Code.UNAVAILABLE, "too many listings and reads are in progress");
+    }
+    return reservation;
   }
 
   /** Other users cannot exhaust the budget of administrators, so those need not wait. */

@@ -26,6 +26,7 @@ public final class Routes {
       List<String> segments,
       Permission permission,
       boolean isLogged,
+      boolean isBudgeted,
       Handler handler) {}
 
   record Match(Route route, Map<String, String> pathParameters) {}
@@ -52,31 +53,44 @@ public final class Routes {
 
   /**
    * Adds a route. Routes are matched in the order of addition. Unless {@code method} is GET, each
-   * request goes to the {@link ChangeLog}.
+   * request goes to the {@link ChangeLog}. A GET that needs a login is charged to the {@link
+   * ResponseBudget}.
    *
    * @param method GET, which must change nothing, POST, PUT or DELETE
    * @param pathPattern a path such as {@code /v1/streams/{name}}, in which each parameter matches
    *     one non-empty, percent-decoded segment
    */
   public void addRoute(String method, String pathPattern, Permission permission, Handler handler) {
-    addRoute(method, pathPattern, permission, !method.equals("GET"), handler);
+    boolean isGet = method.equals("GET");
+    addRoute(
+        method, pathPattern, permission, !isGet, isGet && permission != Permission.NONE, handler);
   }
 
   /** Adds a route that administers nothing, whatever its {@code method}. */
   public void addUnloggedRoute(
       String method, String pathPattern, Permission permission, Handler handler) {
-    addRoute(method, pathPattern, permission, false, handler);
+    addRoute(method, pathPattern, permission, false, false, handler);
+  }
+
+  /** Adds a POST route that is otherwise treated as a GET. */
+  public void addQueryRoute(String pathPattern, Permission permission, Handler handler) {
+    addRoute("POST", pathPattern, permission, false, true, handler);
   }
 
   private void addRoute(
-      String method, String pathPattern, Permission permission, boolean isLogged, Handler handler) {
+      String method,
+      String pathPattern,
+      Permission permission,
+      boolean isLogged,
+      boolean isBudgeted,
+      Handler handler) {
     List<String> segments = List.of(pathPattern.split("/", -1));
     checkInvariant(
         routes.stream().noneMatch(r -> r.method().equals(method) && r.segments().equals(segments)),
         "duplicate route %s %s",
         method,
         pathPattern);
-    routes.add(new Route(method, segments, permission, isLogged, handler));
+    routes.add(new Route(method, segments, permission, isLogged, isBudgeted, handler));
   }
 
   /** Returns the route for the decoded path {@code segments}, or throws {@link ApiException}. */

@@ -88,7 +88,7 @@ class CertificateLoginTest {
             logins,
             new CrossSiteGuard(false, "localhost"),
             new SimpleMeterRegistry())
-        .handleRequest(exchange);
+        .handleRequest(exchange, _ -> {});
     return tokens.getFirst();
   }
 }

@@ -52,6 +52,9 @@ public final class RecordReader {
   /** A copy of the input of {@link #decompressed}, if that is complete and large. */
   private @Nullable CompressedRecords cachedInput;
 
+  /** Whether {@link #decompressed} has held a large batch, even an invalid or an earlier one. */
+  private boolean isBufferLarge;
+
   private long firstOffset;
 
   /** The current batch's records. They are read by index, which is faster than by position. */
@@ -134,6 +137,9 @@ public final class RecordReader {
     if (cachedInput != null) {
       released = new SoftReference<>(new ReleasedBuffer(cachedInput, decompressed));
       cachedInput = null;
+    }
+    if (isBufferLarge) {
+      isBufferLarge = false;
       decompressed = new WireWriter(0);
       records = decompressed.getView();
       List.of(key, value, body, headerName, headerValue).forEach(Slice::setNull);
@@ -245,6 +251,7 @@ public final class RecordReader {
       released = null;
       cachedInput = reusable.input();
       decompressed = reusable.output();
+      isBufferLarge = true;
     }
     if (requested.equals(cachedInput)) {
       totalDecompressedBytes += decompressed.getSize();
@@ -264,21 +271,41 @@ public final class RecordReader {
     decompressed.clear();
     try (InputStream stream = decompressor.openStream(compression, compressed)) {
       while (decompressed.getSize() <= maxDecompressedBytes) {
-        ByteBuffer target = decompressed.reserve(DECOMPRESSION_CHUNK_BYTES);
-        int readBytes = stream.read(target.array(), target.position(), target.remaining());
+        int readBytes = readChunk(stream);
         if (readBytes < 0) {
           return decompressed.getView();
         }
-        target.position(target.position() + readBytes);
         totalDecompressedBytes += readBytes;
+        isBufferLarge |= decompressed.getSize() >= MIN_CACHED_BYTES;
       }
     } catch (IOException | RuntimeException e) {
+      releaseBuffer();
       throw new InvalidBatchException(
           ProduceError.CORRUPT_MESSAGE, "records are not valid " + compression + " data", e);
     }
+    releaseBuffer();
     throw new InvalidBatchException(
         ProduceError.MESSAGE_TOO_LARGE,
         "batch exceeds maxDecompressedBytes=" + maxDecompressedBytes);
+  }
+
+  /**
+   * Returns the number of bytes read, or -1 at the end. A full buffer doubles only for a byte that
+   * exists, so a batch within a limit that is a power of two needs no more than that limit.
+   */
+  private int readChunk(InputStream stream) throws IOException {
+    ByteBuffer target = decompressed.reserve(0);
+    if (target.hasRemaining()) {
+      int readBytes = stream.read(target.array(), target.position(), target.remaining());
+      target.position(target.position() + Math.max(0, readBytes));
+      return readBytes;
+    }
+    int nextByte = stream.read();
+    if (nextByte < 0) {
+      return -1;
+    }
+    decompressed.reserve(DECOMPRESSION_CHUNK_BYTES).put((byte) nextByte);
+    return 1;
   }
 
   private void readRecord() {

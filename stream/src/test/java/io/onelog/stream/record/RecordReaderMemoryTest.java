@@ -43,6 +43,16 @@ class RecordReaderMemoryTest {
     assertThat(decompressionCount).isEqualTo(2);
   }
 
+  @Test
+  void shouldNotDoubleBufferForBatchThatFits() {
+    ByteBuffer fitting =
+        createBatch(Compression.ZSTD, new SimpleRecord(new byte[VALUE_BYTES - 100]));
+
+    ByteBuffer records = reader.getUncompressedRecords(new RecordBatch().wrap(fitting, 0));
+
+    assertThat(records.array().length).isEqualTo(VALUE_BYTES);
+  }
+
   /** A scan for subscribers can yield only between records. */
   @Test
   void shouldDecompressOnlyPartOfLargeBatchForItsFirstRecord() {

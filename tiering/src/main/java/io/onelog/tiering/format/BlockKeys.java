@@ -20,13 +20,20 @@ public final class BlockKeys {
   private long minTimestamp = Long.MAX_VALUE;
   private long maxTimestamp = Entry.NO_TIMESTAMP;
 
-  /** Adds {@code entry}, which follows all others, and reads its records with {@code reader}. */
+  /**
+   * Adds {@code entry}, which follows all others, and reads its records with {@code reader}. A
+   * compressed batch may block, so no loop may pass one.
+   */
   public void addEntry(Entry entry, RecordReader reader) {
     entryBytes += entry.getLength();
     lastEpoch = entry.getEpoch();
     lastIndex = entry.getIndex();
     endOffset = entry.getEndOffset();
-    reader.wrap(entry.sliceRecords());
+    DecompressionPermits.runTask(entry, () -> addRecords(reader.wrap(entry.sliceRecords())));
+    maxTimestamp = Math.max(maxTimestamp, entry.getMaxTimestamp());
+  }
+
+  private void addRecords(RecordReader reader) {
     while (reader.next()) {
       minTimestamp = Math.min(minTimestamp, reader.getTimestamp());
       maxTimestamp = Math.max(maxTimestamp, reader.getTimestamp());
@@ -34,7 +41,6 @@ public final class BlockKeys {
         addKeyHash(KeyIndex.hashKey(reader.getKey()));
       }
     }
-    maxTimestamp = Math.max(maxTimestamp, entry.getMaxTimestamp());
   }
 
   /** Adds the entries of {@code next}, which follow all others. */

@@ -13,11 +13,11 @@ import io.onelog.replication.VisibleRecords;
 import io.onelog.replication.log.EntryCursor;
 import io.onelog.storage.Entry;
 import io.onelog.storage.IoClass;
-import io.onelog.stream.record.Compression;
 import io.onelog.stream.record.Decompressor;
 import io.onelog.stream.record.RecordBatch;
 import io.onelog.stream.record.RecordReader;
 import io.onelog.tiering.format.BlockKeys;
+import io.onelog.tiering.format.DecompressionPermits;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,7 +42,6 @@ final class KeyExtractor {
   private final int blockBytes;
   private final RecordReader loopReader;
   private final RecordReader threadReader;
-  private final RecordBatch batch = new RecordBatch();
 
   @SuppressWarnings("UnusedVariable") // Keeps the loads of prefetchKeys.
   private int prefetchSum;
@@ -140,14 +139,8 @@ final class KeyExtractor {
     prefetchSum = sum;
   }
 
-  private boolean isCheap(Entry entry) {
-    ByteBuffer batches = entry.sliceRecords();
-    boolean isCheap = entry.getRecordCount() <= MAX_IN_PLACE_RECORD_COUNT;
-    for (int position = 0;
-        isCheap && position < batches.limit();
-        position += batch.getSizeBytes()) {
-      isCheap = batch.wrap(batches, position).getCompression() == Compression.NONE;
-    }
-    return isCheap;
+  private static boolean isCheap(Entry entry) {
+    return entry.getRecordCount() <= MAX_IN_PLACE_RECORD_COUNT
+        && !DecompressionPermits.hasCompressedBatch(entry);
   }
 }

@@ -18,9 +18,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds commands in the {@link CommandCache} or else in their logs. It has one read in flight,
- * which leaves the others to deliveries.
+ * which leaves the others to deliveries. Correlation data may have 64 KiB per command, so a lookup
+ * keeps it only if asked, and then ends early at a bound.
  */
 public final class CommandLookup {
+  /** Exceeds the correlation data of any one command. */
+  private static final int MAX_CORRELATION_BYTES = 256 << 10;
+
   private final SessionShardContext context;
   private final CommandCache cache;
   private final BooleanSupplier isNeeded;
@@ -28,6 +32,8 @@ public final class CommandLookup {
   private final NavigableMap<ShardId, NavigableSet<Long>> unreadOffsets = new TreeMap<>();
   private Runnable onDone = () -> {};
   private long readStartNanos;
+  private boolean keepsCorrelationData;
+  private long correlationBytes;
 
   public CommandLookup(SessionShardContext context, CommandCache cache, BooleanSupplier isNeeded) {
     this.context = context;
@@ -35,12 +41,22 @@ public final class CommandLookup {
     this.isNeeded = isNeeded;
   }
 
+  /** Call it before {@link #addKey}, and test {@link #isComplete} after the reads. */
+  void keepCorrelationData() {
+    keepsCorrelationData = true;
+  }
+
+  /** Returns false if the correlation data has ended the reads, so that commands are missing. */
+  boolean isComplete() {
+    return unreadOffsets.isEmpty();
+  }
+
   public void addKey(CommandCache.Key key) {
     SourceMessage command = cache.findCommand(key.source(), key.offset());
     if (command == null) {
       unreadOffsets.computeIfAbsent(key.source(), _ -> new TreeSet<>()).add(key.offset());
     } else {
-      commands.put(key, command);
+      keepCommand(key, command);
     }
   }
 
@@ -69,8 +85,15 @@ public final class CommandLookup {
     readNextPage();
   }
 
+  private void keepCommand(CommandCache.Key key, SourceMessage command) {
+    byte[] data = command.message().properties().correlationData();
+    boolean keepsData = keepsCorrelationData && data != null;
+    correlationBytes += keepsData ? requireNonNull(data).length : 0;
+    commands.put(key, keepsData || data == null ? command : command.withoutContent());
+  }
+
   private void readNextPage() {
-    if (unreadOffsets.isEmpty()) {
+    if (unreadOffsets.isEmpty() || correlationBytes > MAX_CORRELATION_BYTES) {
       onDone.run();
       return;
     }
@@ -90,7 +113,7 @@ public final class CommandLookup {
                 // transaction.
                 if (message.uncommitted() == null) {
                   cache.putCommand(source, message);
-                  commands.put(key, CommandCache.removeContent(message));
+                  keepCommand(key, CommandCache.removeContent(message));
                 } else {
                   commands.put(key, message);
                 }

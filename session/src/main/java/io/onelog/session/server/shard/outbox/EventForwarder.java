@@ -72,6 +72,9 @@ final class EventForwarder {
   private final BudgetedJob job;
   private final AlignedTimer commitTimer;
 
+  /** Falls while the commands of a batch have too much correlation data for one lookup. */
+  private int maxElementCount = Integer.MAX_VALUE;
+
   // Indexes in the queue.
   private long forwardedIndex;
   private long sentIndex;
@@ -211,9 +214,11 @@ final class EventForwarder {
       return false;
     }
     ShardId target = new ShardId(streamId, sessionShardIndex % stream.getShardCount());
-    List<EventQueue.Element> elements =
+    List<EventQueue.Element> unsent =
         queue.readElements(sentIndex, committedIndex, MAX_BATCH_BYTES);
+    List<EventQueue.Element> elements = unsent.subList(0, Math.min(unsent.size(), maxElementCount));
     CommandLookup lookup = new CommandLookup(context, services.commands(), () -> !log.isClosed());
+    lookup.keepCorrelationData();
     for (EventQueue.Element element : elements) {
       OutboxEvent.CommandReference command = EventEncoder.findCommand(element.event());
       if (command != null && command.details() == null) {
@@ -221,7 +226,16 @@ final class EventForwarder {
       }
     }
     isReading = true;
-    lookup.startReads(() -> sendEvents(target, elements, lookup));
+    lookup.startReads(
+        () -> {
+          if (lookup.isComplete()) {
+            maxElementCount = Math.clamp(2L * maxElementCount, 1, Integer.MAX_VALUE);
+            sendEvents(target, elements, lookup);
+          } else {
+            maxElementCount = Math.max(1, elements.size() / 4);
+            finishReading();
+          }
+        });
     return true;
   }
 
