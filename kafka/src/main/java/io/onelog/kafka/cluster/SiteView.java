@@ -91,23 +91,6 @@ public final class SiteView {
         : servingIds.get(Math.floorMod(hash, servingIds.size()));
   }
 
-  /**
-   * Returns the leader from which a lagging consumer may fetch {@code shard} itself, or {@link
-   * ShardInfo#NO_NODE} if a serving node has an in-sync replica or the leader is unsuitable.
-   */
-  public int findDirectLeaderId(ShardInfo shard) {
-    for (int nodeId : shard.replicas()) {
-      if (isServing(nodeId) && shard.isIntactIsrMember(nodeId)) {
-        return ShardInfo.NO_NODE;
-      }
-    }
-    return shard.hasLeader()
-            && findBroker(shard.leaderId()) != null
-            && !isAvoided(image, shard.leaderId())
-        ? shard.leaderId()
-        : ShardInfo.NO_NODE;
-  }
-
   /** Replaces the leader in {@code hint} with the node that stands in for it. */
   public ShardAccess.@Nullable LeaderHint translateHint(
       ShardId shardId, ShardAccess.LeaderHint hint) {

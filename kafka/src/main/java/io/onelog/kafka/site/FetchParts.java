@@ -4,7 +4,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
-import java.util.function.ToIntBiFunction;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
@@ -22,12 +21,6 @@ final class FetchParts {
       Set.of(
           Errors.NOT_LEADER_OR_FOLLOWER, Errors.OFFSET_NOT_AVAILABLE, Errors.KAFKA_STORAGE_ERROR);
 
-  /**
-   * A consumer with more unread records in a partition is lagging. One that keeps up has those of
-   * one round trip.
-   */
-  private static final int MAX_FORWARDED_LAG_RECORDS = 5_000;
-
   private record PartitionKey(String topicName, Uuid topicId, int index) {}
 
   private final Map<PartitionKey, PartitionData> results = new HashMap<>();
@@ -38,12 +31,6 @@ final class FetchParts {
     FetchRequestData copy = body.duplicate().setRackId("");
     RequestSplitter.retainPartitions(copy.topics(), FetchTopic::partitions, filter);
     return copy;
-  }
-
-  static boolean allMatch(FetchRequestData body, BiPredicate<FetchTopic, FetchPartition> filter) {
-    return body.topics().stream()
-        .allMatch(
-            topic -> topic.partitions().stream().allMatch(query -> filter.test(topic, query)));
   }
 
   static int countPartitions(FetchRequestData body) {
@@ -88,21 +75,6 @@ final class FetchParts {
                         result ->
                             result.setCurrentLeader(new FetchResponseData.LeaderIdAndEpoch())));
     addResults(response);
-  }
-
-  /** The records stay in the response, so a client that ignores the preference makes progress. */
-  void redirectLaggingPartitions(
-      FetchRequestData body, ToIntBiFunction<FetchTopic, FetchPartition> replicaFinder) {
-    for (FetchTopic topic : body.topics()) {
-      for (FetchPartition query : topic.partitions()) {
-        PartitionData result = results.get(createKey(topic, query));
-        if (result != null
-            && result.errorCode() == Errors.NONE.code()
-            && result.highWatermark() - query.fetchOffset() > MAX_FORWARDED_LAG_RECORDS) {
-          result.setPreferredReadReplica(replicaFinder.applyAsInt(topic, query));
-        }
-      }
-    }
   }
 
   private void addResults(FetchResponseData response) {

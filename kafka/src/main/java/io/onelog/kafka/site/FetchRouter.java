@@ -13,23 +13,12 @@ import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Serves the Fetch requests of site ports on one I/O loop. The local in-sync replicas serve their
  * partitions. The leaders serve the others, and whatever a local replica could not answer.
- *
- * <p>Forwarding doubles a node's traffic just when its site has lost a node. So a consumer that
- * falls behind in a forwarded partition is sent to its leader (KIP-392), until the site has a
- * replica again. See journal/2861-lagging-consumers-read-from-leaders.md.
  */
 public final class FetchRouter implements RequestRouter {
-  /**
-   * Version 11 has the field, but librdkafka 2.0, which sends it, stays at a preferred replica that
-   * refuses it for as long as the named leader is the same.
-   */
-  private static final int MIN_REDIRECTED_VERSION = 13;
-
   private final TopicDirectory directory;
   private final SiteAffinity affinity;
   private final SiteRouter mainLoopRouter;
@@ -48,14 +37,9 @@ public final class FetchRouter implements RequestRouter {
         || affinity.isIsolated()) {
       localHandler.accept(body);
     } else if (affinity.isMisdirected(request)) {
-      if (FetchParts.allMatch(
-          fetch,
-          (topic, query) -> findDirectLeaderId(request, topic, query) == affinity.getNodeId())) {
-        localHandler.accept(fetch);
-      } else {
-        request.respond(FetchParts.createRefusal(fetch));
-      }
-    } else if (FetchParts.allMatch(fetch, this::isLocal)) {
+      request.respond(FetchParts.createRefusal(fetch));
+    } else if (fetch.topics().stream()
+        .allMatch(topic -> topic.partitions().stream().allMatch(query -> isLocal(topic, query)))) {
       request.interceptResponse(
           response -> completeLocalFetch(request, fetch, (FetchResponseData) response));
       localHandler.accept(fetch);
@@ -66,23 +50,11 @@ public final class FetchRouter implements RequestRouter {
 
   /** This node also supplies the errors for an unknown partition and for another leader epoch. */
   private boolean isLocal(FetchTopic topic, FetchPartition query) {
-    ShardInfo shard = findShard(topic, query);
+    StreamInfo stream = directory.findStream(topic);
+    ShardInfo shard = stream == null ? null : stream.getShard(query.partition());
     return shard == null
         || shard.isIntactIsrMember(affinity.getNodeId())
         || (query.currentLeaderEpoch() >= 0 && query.currentLeaderEpoch() != shard.leaderEpoch());
-  }
-
-  private @Nullable ShardInfo findShard(FetchTopic topic, FetchPartition query) {
-    StreamInfo stream = directory.findStream(topic);
-    return stream == null ? null : stream.getShard(query.partition());
-  }
-
-  private int findDirectLeaderId(KafkaRequest request, FetchTopic topic, FetchPartition query) {
-    String site = request.getClientState().getSite();
-    ShardInfo shard = findShard(topic, query);
-    return site == null || shard == null || request.getVersion() < MIN_REDIRECTED_VERSION
-        ? ShardInfo.NO_NODE
-        : directory.getSiteView(site).findDirectLeaderId(shard);
   }
 
   private void completeLocalFetch(
@@ -123,15 +95,7 @@ public final class FetchRouter implements RequestRouter {
           });
       localHandler.accept(local);
     }
-    forwardFetch(
-        request,
-        remote,
-        parts,
-        () -> {
-          parts.redirectLaggingPartitions(
-              remote, (topic, query) -> findDirectLeaderId(request, topic, query));
-          completion.seal();
-        });
+    forwardFetch(request, remote, parts, completion::seal);
   }
 
   private void repeatAtLeaders(

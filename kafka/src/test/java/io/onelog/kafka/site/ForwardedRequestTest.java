@@ -73,32 +73,16 @@ class ForwardedRequestTest {
   }
 
   @Test
-  void shouldSendOnlyLaggingConsumerToLeaderUntilSiteHasReplica() {
+  void shouldKeepLaggingConsumerInItsSite() {
     WireClient client = replaceFirstNode();
     for (int count = 0; count < 6; count++) {
       produce(client, 0, createBatch(Collections.nCopies(1_000, "v").toArray(String[]::new)));
     }
-    int leaderId = cluster.getShard(0).leaderId();
-    WireClient leader = cluster.connect(leaderId, KafkaCluster.getSite(0));
 
     PartitionData lagging = fetchById(client, 0);
 
-    assertThat(lagging.preferredReadReplica()).isEqualTo(leaderId);
+    assertThat(lagging.preferredReadReplica()).isEqualTo(-1);
     assertThat(Requests.getValues(lagging)).hasSize(6_000);
-    assertThat(Requests.fetch(client, 0).preferredReadReplica()).as("older version").isEqualTo(-1);
-    assertThat(fetchById(client, 5_000).preferredReadReplica()).isEqualTo(-1);
-    assertThat(Requests.getValues(fetchById(leader, 5_000))).hasSize(1_000);
-    assertError(
-        fetchById(cluster.connect(3 - leaderId, KafkaCluster.getSite(0)), 0).errorCode(),
-        Errors.NOT_LEADER_OR_FOLLOWER);
-
-    cluster.getNodes().startNode(0);
-    cluster
-        .getSimulator()
-        .runUntil(() -> cluster.getShard(0).isIntactIsrMember(0), KafkaCluster.TIMEOUT);
-    cluster.runFor(Duration.ofMillis(100));
-
-    assertError(fetchById(leader, 5_000).errorCode(), Errors.NOT_LEADER_OR_FOLLOWER);
   }
 
   @Test
