@@ -216,7 +216,9 @@ final class StreamRules {
       return CommandResult.createFailure(
           Status.ALREADY_EXISTS, "stream '" + command.name() + "' already exists");
     }
-    if (state.rulesVersion >= 6 && command.name().equals(SESSION_STREAM_NAME)) {
+    if ((state.rulesVersion >= 6 && command.name().equals(SESSION_STREAM_NAME))
+        || (state.getClusterVersion().isAtLeast(ClusterVersion.V4)
+            && command.name().equals(TransactionRules.STREAM_NAME))) {
       return CommandResult.createFailure(
           Status.INVALID_NAME, "name '" + command.name() + "' is reserved for the internal stream");
     }

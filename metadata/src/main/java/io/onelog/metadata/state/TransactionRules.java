@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 final class TransactionRules {
   private static final int SHARD_COUNT = 12;
 
+  static final String STREAM_NAME = "__transactions";
+
   private TransactionRules() {}
 
   static CommandResult createStream(ControllerState state) {
@@ -52,7 +54,7 @@ final class TransactionRules {
         new StreamInfo(
             StreamKind.TRANSACTIONS_ID,
             new UUID(state.clusterId, StreamKind.TRANSACTIONS_ID),
-            "__transactions",
+            STREAM_NAME,
             new StreamConfig(
                 TopicTemplate.parse("$transactions/{key}"),
                 StreamConfig.UNLIMITED,

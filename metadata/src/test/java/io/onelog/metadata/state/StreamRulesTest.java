@@ -7,6 +7,7 @@ import io.onelog.metadata.Command;
 import io.onelog.metadata.Command.CreateStream;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.CommandResult.Status;
+import io.onelog.metadata.NodeBuild;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
@@ -46,6 +47,17 @@ class StreamRulesTest extends StateMachineTestBase {
             name, shardCount, CONFIG.withTemplate(TopicTemplate.parse(template)), true);
     assertThat(executeCommand(0, command).status()).isEqualTo(expected);
     assertThat(stateMachine.getMetadata().getStreams()).hasSize(4);
+  }
+
+  @Test
+  void shouldReserveNameOfTransactionStream() {
+    List<Integer> nodeIds = List.of(0, 1, 2);
+    nodeIds.forEach(id -> applyRecord(createRegistration(id, 1, new NodeBuild("new", 4, 0))));
+    executeCommand(0, new Command.FinalizeUpgrade(4));
+    nodeIds.forEach(id -> executeCommand(id, new Command.ReportVersionPrepared(4)));
+
+    assertThat(executeCommand(0, new CreateStream("__transactions", 1, CONFIG, false)).status())
+        .isEqualTo(CommandResult.Status.INVALID_NAME);
   }
 
   @ParameterizedTest
