@@ -60,7 +60,7 @@ public final class RuleCommand {
         arity = "1",
         paramLabel = "OPERATION",
         split = ",",
-        description = "describe, read, write or manage.")
+        description = "describe, read, write, manage or all.")
     private List<AccessOperation> operations = new ArrayList<>();
 
     @Parameters(

@@ -97,6 +97,7 @@ public final class Guards {
       AccessOperation operation, Resource resource) {
     boolean isGroup = resource == Resource.GROUP;
     return switch (operation) {
+      case ALL -> List.of();
       case READ -> List.of(AclOperation.READ);
       case WRITE -> List.of(AclOperation.WRITE);
       case DESCRIBE ->

@@ -1,7 +1,5 @@
 package io.onelog.kafka.admin;
 
-import static java.util.Objects.requireNonNull;
-
 import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.ErrorCounter;
@@ -68,14 +66,8 @@ record AclHandler(ClusterView cluster, LocalNode node, ErrorCounter errors) {
   private static final AdminResult UNKNOWN_CODE =
       new AdminResult(Errors.INVALID_REQUEST, "the filter has an unknown type or operation");
 
-  /** One of the ACLs of {@code rule}. {@code allBinding} is the ACL All that includes it. */
-  private record StoredAcl(AccessRule rule, AclBinding binding, @Nullable AclBinding allBinding) {
-    boolean matchesFilter(AclBindingFilter filter) {
-      AclBinding compared =
-          filter.entryFilter().operation() == AclOperation.ALL ? allBinding : binding;
-      return compared != null && filter.matches(compared);
-    }
-  }
+  /** One of the ACLs of {@code rule}. */
+  private record StoredAcl(AccessRule rule, AclBinding binding) {}
 
   void registerApis(ApiRegistry registry) {
     registerApi(registry, DescribeAclsRequestData.class, ApiKeys.DESCRIBE_ACLS, this::describeAcls);
@@ -104,15 +96,9 @@ record AclHandler(ClusterView cluster, LocalNode node, ErrorCounter errors) {
   }
 
   private List<StoredAcl> listStoredAcls() {
-    Set<AccessRule> rules = new LinkedHashSet<>(cluster.getMetadata().getAccessControl().rules());
     List<StoredAcl> acls = new ArrayList<>();
-    for (AccessRule rule : rules) {
-      List<AclBinding> bindings = AclMapping.listBindings(rule);
-      AclBinding allBinding =
-          !bindings.isEmpty() && AclMapping.isPartOfAll(rule, rules)
-              ? AclMapping.replaceOperation(bindings.getFirst(), AclOperation.ALL)
-              : null;
-      bindings.forEach(binding -> acls.add(new StoredAcl(rule, binding, allBinding)));
+    for (AccessRule rule : new LinkedHashSet<>(cluster.getMetadata().getAccessControl().rules())) {
+      AclMapping.listBindings(rule).forEach(binding -> acls.add(new StoredAcl(rule, binding)));
     }
     return acls;
   }
@@ -133,11 +119,11 @@ record AclHandler(ClusterView cluster, LocalNode node, ErrorCounter errors) {
       AdminRefusals.refuseRequest(request, body, UNKNOWN_CODE, errors);
       return;
     }
-    boolean asksForAll = filter.entryFilter().operation() == AclOperation.ALL;
+
     Map<ResourcePattern, DescribeAclsResource> resources = new LinkedHashMap<>();
     listStoredAcls().stream()
-        .filter(acl -> acl.matchesFilter(filter))
-        .map(acl -> asksForAll ? requireNonNull(acl.allBinding()) : acl.binding())
+        .filter(acl -> filter.matches(acl.binding()))
+        .map(StoredAcl::binding)
         .distinct()
         .forEach(
             binding ->
@@ -178,7 +164,7 @@ record AclHandler(ClusterView cluster, LocalNode node, ErrorCounter errors) {
       try {
         List<AccessRule> rules = AclMapping.listRules(CreateAclsRequest.aclBinding(creation));
         for (AccessRule rule : rules) {
-          if (!existing.contains(rule) && !isWhollyRequested(rule, creation, requested)) {
+          if (!existing.contains(rule) && !isWhollyRequested(rule, requested)) {
             throw new IllegalArgumentException(AclMapping.describeSplit(rule));
           }
         }
@@ -201,12 +187,10 @@ record AclHandler(ClusterView cluster, LocalNode node, ErrorCounter errors) {
         });
   }
 
-  private static boolean isWhollyRequested(
-      AccessRule rule, AclCreation creation, Set<AclCreation> requested) {
-    return requested.contains(creation.duplicate().setOperation(AclOperation.ALL.code()))
-        || AclMapping.listBindings(rule).stream()
-            .map(CreateAclsRequest::aclCreation)
-            .allMatch(requested::contains);
+  private static boolean isWhollyRequested(AccessRule rule, Set<AclCreation> requested) {
+    return AclMapping.listBindings(rule).stream()
+        .map(CreateAclsRequest::aclCreation)
+        .allMatch(requested::contains);
   }
 
   private void setResult(AclCreationResult result, AdminResult outcome) {
@@ -261,7 +245,9 @@ record AclHandler(ClusterView cluster, LocalNode node, ErrorCounter errors) {
     for (var item : body.filters()) {
       AclBindingFilter filter = parseFilter(item);
       matches.add(
-          acls.stream().filter(acl -> !filter.isUnknown() && acl.matchesFilter(filter)).toList());
+          acls.stream()
+              .filter(acl -> !filter.isUnknown() && filter.matches(acl.binding()))
+              .toList());
       matchCount += matches.getLast().size();
       if (matchCount > MAX_MATCH_COUNT) {
         return null;

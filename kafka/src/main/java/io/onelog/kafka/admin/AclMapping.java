@@ -11,7 +11,6 @@ import io.onelog.metadata.access.Subject;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
@@ -19,6 +18,7 @@ import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Translates between access rules and Kafka's ACLs. A rule stands for a fixed set of ACLs, which
@@ -41,13 +41,16 @@ final class AclMapping {
 
   private AclMapping() {}
 
-  /** Returns the ACLs that {@code rule} stands for: none if it has a key, or is not about Kafka. */
+  /**
+   * Returns the ACLs that {@code rule} stands for: none if it has a key or a placeholder without
+   * one value, or is not about Kafka.
+   */
   static List<AclBinding> listBindings(AccessRule rule) {
     ResourceType type = RESOURCE_TYPES.get(rule.resource());
-    if (type == null || !rule.key().equals(KeyPattern.ANY_TEXT)) {
+    String name = type == ResourceType.CLUSTER ? CLUSTER_NAME : resolveName(rule);
+    if (type == null || name == null || !rule.key().equals(KeyPattern.ANY_TEXT)) {
       return List.of();
     }
-    String name = type == ResourceType.CLUSTER ? CLUSTER_NAME : rule.name();
     ResourcePattern pattern =
         name.length() > 1 && name.endsWith(NamePattern.ANY_TEXT)
             ? new ResourcePattern(type, name.substring(0, name.length() - 1), PatternType.PREFIXED)
@@ -77,12 +80,9 @@ final class AclMapping {
     Resource resource = findResource(binding.pattern().resourceType());
     String name = translateName(binding.pattern());
     List<AccessOperation> operations =
-        entry.operation() == AclOperation.ALL
-            ? listOperationsOfAll(resource)
-            : Arrays.stream(AccessOperation.values())
-                .filter(
-                    operation -> listOperations(resource, operation).contains(entry.operation()))
-                .toList();
+        Arrays.stream(AccessOperation.values())
+            .filter(operation -> listOperations(resource, operation).contains(entry.operation()))
+            .toList();
     if (operations.isEmpty()) {
       throw new IllegalArgumentException(
           "no rule means %s on a %s%s"
@@ -94,22 +94,19 @@ final class AclMapping {
         .toList();
   }
 
-  /** Returns whether {@code rule} and others in {@code rules} together stand for the ACL All. */
-  static boolean isPartOfAll(AccessRule rule, Set<AccessRule> rules) {
-    List<AccessOperation> operations = listOperationsOfAll(rule.resource());
-    return operations.contains(rule.operation())
-        && operations.stream()
-            .map(
-                operation ->
-                    new AccessRule(rule.subject(), operation, rule.resource(), rule.name()))
-            .allMatch(rules::contains);
-  }
-
-  static AclBinding replaceOperation(AclBinding binding, AclOperation operation) {
-    AccessControlEntry entry = binding.entry();
-    return new AclBinding(
-        binding.pattern(),
-        new AccessControlEntry(entry.principal(), entry.host(), operation, entry.permissionType()));
+  private static @Nullable String resolveName(AccessRule rule) {
+    NamePattern pattern = NamePattern.parse(rule.name());
+    return switch (pattern.placeholder()) {
+      case NONE -> rule.name();
+      case CLIENT_ID -> null;
+      case PRINCIPAL ->
+          rule.subject().kind() == Subject.Kind.ROLE
+              ? null
+              : pattern.prefix()
+                  + rule.subject().name()
+                  + pattern.suffix()
+                  + (pattern.isOpenEnded() ? NamePattern.ANY_TEXT : "");
+    };
   }
 
   static String describeSplit(AccessRule rule) {
@@ -125,6 +122,7 @@ final class AclMapping {
       case DESCRIBE -> List.of(AclOperation.DESCRIBE);
       case READ -> List.of(AclOperation.READ);
       case WRITE -> List.of(AclOperation.WRITE);
+      case ALL -> List.of(AclOperation.ALL);
       case MANAGE ->
           switch (resource) {
             case STREAM ->
@@ -137,15 +135,6 @@ final class AclMapping {
             case CLUSTER -> List.of(AclOperation.ALTER);
             default -> List.of();
           };
-    };
-  }
-
-  private static List<AccessOperation> listOperationsOfAll(Resource resource) {
-    return switch (resource) {
-      case STREAM -> List.of(AccessOperation.READ, AccessOperation.WRITE, AccessOperation.MANAGE);
-      case GROUP -> List.of(AccessOperation.READ, AccessOperation.MANAGE);
-      case TRANSACTION -> List.of(AccessOperation.WRITE);
-      default -> List.of();
     };
   }
 

@@ -19,7 +19,9 @@ import io.onelog.kafka.testing.KafkaCluster;
 import io.onelog.kafka.testing.Requests;
 import io.onelog.kafka.testing.WireClient;
 import io.onelog.metadata.access.AccessControl;
+import io.onelog.metadata.access.AccessOperation;
 import io.onelog.metadata.access.AccessRule;
+import io.onelog.metadata.access.Resource;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -159,12 +161,42 @@ class AclTest {
     createAcls(all, createTopicAcl("other", READ));
 
     assertThat(describeAcls(all.toFilter())).containsExactly(all);
-    assertThat(describeAcls(USER_FILTER)).hasSize(7);
+    assertThat(describeAcls(USER_FILTER)).hasSize(2);
     assertThat(deleteAcls(createTopicAcl("other", ALL).toFilter()).getFirst().matchingAcls())
         .isEmpty();
     deleteAcls(all.toFilter());
 
     assertThat(listAddedRules()).containsExactly("user:alice read stream:other");
+  }
+
+  @Test
+  void shouldDeleteAllIndependentlyOfOverlappingAcl() {
+    AclBinding read = createTopicAcl("readings", READ);
+    AclBinding all = createTopicAcl("readings", ALL);
+    createAcls(read, all);
+
+    deleteAcls(all.toFilter());
+    assertThat(describeAcls(USER_FILTER)).containsExactly(read);
+
+    createAcls(all);
+    deleteAcls(read.toFilter());
+    assertThat(describeAcls(USER_FILTER)).containsExactly(all);
+    Requests.appendValues(secured.logIn(USER), "allowed");
+
+    deleteAcls(all.toFilter());
+    assertThat(listAddedRules()).isEmpty();
+  }
+
+  @Test
+  void shouldMatchRuleWithPlaceholderByItsUsersName() {
+    secured.addRules(Resource.STREAM, "{principal}-*", AccessOperation.WRITE);
+    AclBindingFilter filter =
+        new AclBindingFilter(
+            new ResourcePatternFilter(ResourceType.TOPIC, USER + "-x", PatternType.MATCH),
+            USER_FILTER.entryFilter());
+
+    assertThat(deleteAcls(filter).getFirst().matchingAcls()).hasSize(1);
+    assertThat(listAddedRules()).isEmpty();
   }
 
   @Test

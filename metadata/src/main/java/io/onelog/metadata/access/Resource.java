@@ -34,6 +34,7 @@ public enum Resource {
       case DESCRIBE, MANAGE -> this != METRICS;
       case READ -> this == STREAM || this == GROUP || this == METRICS;
       case WRITE -> this == STREAM || this == CLIENT || this == TRANSACTION;
+      case ALL -> this == STREAM || this == GROUP || this == TRANSACTION;
     };
   }
 
