@@ -70,6 +70,9 @@ final class InboundPublisher implements PublishListener {
   /** Some pending write may have been routed without knowledge of the streams from this id on. */
   private int firstUnknownStreamId;
 
+  /** Some pending write may have been routed when only this many streams had been deleted. */
+  private int knownDeletionCount;
+
   /** Set once the connection starts no further exchange. */
   private @Nullable SkippedPublishes skipped;
 
@@ -227,11 +230,15 @@ final class InboundPublisher implements PublishListener {
             && context.publishClient.isCatchAll(shard))) {
       return awaitMetadata();
     }
+    int deletionCount = context.publishClient.getDeletedStreamCount();
     if (!hasWritesInFlight()) {
       firstUnknownStreamId = nextStreamId;
+      knownDeletionCount = deletionCount;
     }
     // A publish to a new stream must not overtake one that the catch-all stream then refuses.
-    if (shard.streamId() >= firstUnknownStreamId) {
+    // Nor must one to the catch-all stream overtake one that a deleted stream refuses.
+    if (shard.streamId() >= firstUnknownStreamId
+        || (deletionCount != knownDeletionCount && context.publishClient.isCatchAll(shard))) {
       return WaitReason.EARLIER_WRITES;
     }
     return context.capacityWaiters.checkOrAwaitCapacity(shard, packetBytes, connection)

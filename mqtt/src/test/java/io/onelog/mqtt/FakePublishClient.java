@@ -47,6 +47,8 @@ final class FakePublishClient implements PublishClient {
   /** The newest stream, which has every topic. */
   boolean isCatchAll;
 
+  int deletedStreamCount;
+
   int streamId = 1;
 
   Runnable onNextPublish = () -> {};
@@ -151,6 +153,11 @@ final class FakePublishClient implements PublishClient {
   @Override
   public boolean isCatchAll(ShardId shard) {
     return isCatchAll;
+  }
+
+  @Override
+  public int getDeletedStreamCount() {
+    return deletedStreamCount;
   }
 
   @Override

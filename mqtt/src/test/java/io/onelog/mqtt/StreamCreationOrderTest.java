@@ -5,6 +5,7 @@ import static io.onelog.mqtt.codec.ProtocolVersion.MQTT_5;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.stream.client.PublishOutcome;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -35,6 +36,19 @@ class StreamCreationOrderTest {
     fixture.settleNetwork();
 
     assertThat(publisher.getTopics()).containsExactly("a/1", "a/2", "a/3");
+  }
+
+  @Test
+  void shouldNotOvertakeWriteToDeletedStream() {
+    client.publish("a/1", 1, 1);
+    publisher.deletedStreamCount++;
+    publisher.isCatchAll = true;
+    client.publish("a/2", 1, 2);
+
+    publisher.writes.getFirst().complete(PublishOutcome.STREAM_DELETED);
+    fixture.settleNetwork();
+
+    assertThat(publisher.getTopics()).containsExactly("a/1");
   }
 
   private void publishAcrossCreation(int firstQos) {

@@ -259,6 +259,11 @@ public final class InMemoryStreams {
     }
 
     @Override
+    public int getDeletedStreamCount() {
+      throw new UnsupportedOperationException("only a gateway calls getDeletedStreamCount");
+    }
+
+    @Override
     public int getNextStreamId() {
       throw new UnsupportedOperationException("only a gateway calls getNextStreamId");
     }

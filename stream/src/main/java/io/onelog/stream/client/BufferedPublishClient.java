@@ -171,6 +171,11 @@ final class BufferedPublishClient implements PublishClient {
   }
 
   @Override
+  public int getDeletedStreamCount() {
+    return view.getMetadata().getDeletedStreamCount();
+  }
+
+  @Override
   public int getNextStreamId() {
     return view.getMetadata().getNextStreamId();
   }

@@ -97,6 +97,9 @@ public interface PublishClient {
   /** Returns the lowest stream id that is newer than the metadata of {@link #resolve}. */
   int getNextStreamId();
 
+  /** Returns the number of stream deletions in the metadata of {@link #resolve}. */
+  int getDeletedStreamCount();
+
   boolean isCatchAll(ShardId shard);
 
   /**
