@@ -116,7 +116,7 @@ public final class StreamCommand {
     @Option(
         names = "--shards",
         paramLabel = "N",
-        description = "The shard count. Only a stream without MQTT topics can get more later.")
+        description = "The shard count. A stream that devices use can grow only to a multiple.")
     private @Nullable Integer shardCount;
 
     @Option(

@@ -9,6 +9,7 @@ import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.state.ConfigUpdateCheck;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -169,8 +170,9 @@ public final class AlterConfigsHandler {
       callback.accept(AdminResult.createInvalidConfig(e));
       return;
     }
-    if (validateOnly) {
-      callback.accept(AdminResult.OK);
+    CommandResult validation = ConfigUpdateCheck.validateUpdate(stream, config);
+    if (validateOnly || !validation.isOk()) {
+      callback.accept(AdminResult.fromCommand(validation));
       return;
     }
     cluster

@@ -118,7 +118,20 @@ final class StreamRules {
       return CommandResult.createFailure(
           Status.CONFLICT, "the settings of stream '" + stream.name() + "' have changed");
     }
-    if (!command.config().template().equals(stream.config().template())) {
+    CommandResult validation =
+        state.getClusterVersion().isAtLeast(ClusterVersion.V4)
+            ? ConfigUpdateCheck.validateUpdate(stream, command.config())
+            : validateConfigUpdate(stream, command.config());
+    if (validation.isOk()) {
+      state.putStream(
+          stream.withConfig(
+              command.config().withEdgeNodePartitioning(stream.config().partitionsByEdgeNode())));
+    }
+    return validation;
+  }
+
+  static CommandResult validateConfigUpdate(StreamInfo stream, StreamConfig config) {
+    if (!config.template().equals(stream.config().template())) {
       return CommandResult.createFailure(
           Status.INVALID_CONFIG,
           "the template '"
@@ -127,13 +140,7 @@ final class StreamRules {
               + stream.name()
               + "' cannot be changed");
     }
-    CommandResult validation = validateRetention(command.config());
-    if (validation.isOk()) {
-      state.putStream(
-          stream.withConfig(
-              command.config().withEdgeNodePartitioning(stream.config().partitionsByEdgeNode())));
-    }
-    return validation;
+    return validateRetention(config);
   }
 
   /** Balancing would otherwise undo the assignment. */

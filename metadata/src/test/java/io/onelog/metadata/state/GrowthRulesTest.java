@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
 import io.onelog.metadata.BaseOffset;
+import io.onelog.metadata.CleanupConfig;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
@@ -14,6 +15,7 @@ import io.onelog.metadata.ReadIntent;
 import io.onelog.metadata.RecordEnds;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.ShardRouting;
+import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.protocol.MetadataDelta;
 import java.util.List;
@@ -148,6 +150,21 @@ class GrowthRulesTest extends StateMachineTestBase {
     assertThat(mustWait(waitingOffset, false)).isTrue();
     commitOffset(SHARD, 8);
     assertThat(mustWait(waitingOffset, false)).isFalse();
+  }
+
+  @Test
+  void shouldRefuseCompactionAfterSplit() {
+    prepareCluster(4);
+    decideRequest(6, true, false);
+    StreamConfig config = getStream().config();
+    StreamConfig compacted =
+        config.withCleanup(config.cleanup().withPolicy(CleanupConfig.Policy.COMPACT));
+
+    CommandResult result =
+        executeCommand(0, new Command.UpdateStreamConfig(SHARD.streamId(), config, compacted));
+
+    assertThat(result.status()).isEqualTo(Status.UNSAFE);
+    assertThat(getStream().config()).isEqualTo(config);
   }
 
   /** Finalizes the upgrade, and records that no session shard reads a stream. */

@@ -5,10 +5,13 @@ import static io.onelog.server.http.Permission.DESCRIBE_CLUSTER;
 import static java.util.Objects.requireNonNullElse;
 
 import io.onelog.core.codec.ClusterVersion;
+import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.Command;
+import io.onelog.metadata.GrowthRequest;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
+import io.onelog.metadata.state.ConfigUpdateCheck;
 import io.onelog.server.admin.Query;
 import io.onelog.server.admin.QueryResult;
 import io.onelog.server.http.ApiException;
@@ -88,19 +91,50 @@ final class StreamRoutes {
     StreamSettings settings = request.readBody(StreamSettings.class);
     request.setChangeDescription(settings.toString());
     int shardCount = requireNonNullElse(settings.shardCount(), stream.getShardCount());
-    boolean addsShards = shardCount != stream.getShardCount();
-    if (addsShards) {
-      // Validated first, so that a refused request changes nothing.
-      mainLoop.addShards(new Command.AddShards(stream.name(), shardCount, true, List.of()));
-    }
-    mainLoop.submitCommand(
-        new Command.UpdateStreamConfig(
-            stream.id(), stream.config(), settings.applyTo(stream.config())));
-    if (addsShards) {
-      request.markChangeStored();
-      mainLoop.addShards(new Command.AddShards(stream.name(), shardCount, false, List.of()));
+    StreamConfig config = settings.applyTo(stream.config());
+    ApiException.requireSuccess(ConfigUpdateCheck.validateUpdate(stream, config));
+    if (shardCount == stream.getShardCount()) {
+      mainLoop.submitCommand(new Command.UpdateStreamConfig(stream.id(), stream.config(), config));
+    } else {
+      growAndUpdate(request, stream, shardCount, config);
     }
     return createReference(stream.name(), stream.id());
+  }
+
+  /**
+   * A refused request changes nothing. The growth goes first, because its outcome depends on the
+   * stream's clients at that moment, while {@code config} is known to be valid.
+   */
+  private void growAndUpdate(
+      ApiRequest request, StreamInfo stream, int shardCount, StreamConfig config) {
+    mainLoop.addShards(new Command.AddShards(stream.name(), shardCount, true, List.of()));
+    ClusterMetadata metadata = mainLoop.getMetadata();
+    GrowthRequest validated = StreamNames.requireStream(metadata, stream.name()).growthRequest();
+    boolean isSplit =
+        validated != null
+            && (validated.hasDeviceState()
+                || metadata.getReaders().mayHaveSubscribers(stream.id(), metadata));
+    ApiException.requireSuccess(ConfigUpdateCheck.validateCompaction(stream, config, isSplit));
+    boolean changesConfig = !config.equals(stream.config());
+    try {
+      mainLoop.addShards(new Command.AddShards(stream.name(), shardCount, false, List.of()));
+    } catch (ApiException e) {
+      throw changesConfig
+          ? new ApiException(e.getCode(), e.getMessage() + "; the other settings are unchanged")
+          : e;
+    }
+    if (changesConfig) {
+      request.markChangeStored();
+      try {
+        mainLoop.submitCommand(
+            new Command.UpdateStreamConfig(stream.id(), stream.config(), config));
+      } catch (ApiException e) {
+        throw new ApiException(
+            e.getCode(),
+            "the stream has grown to shardCount=%d, but for the other settings: %s"
+                .formatted(shardCount, e.getMessage()));
+      }
+    }
   }
 
   private Object deleteStream(ApiRequest request) {

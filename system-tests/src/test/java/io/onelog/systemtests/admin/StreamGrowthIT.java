@@ -169,6 +169,25 @@ class StreamGrowthIT {
     }
   }
 
+  @Test
+  void shouldChangeNothingIfSplitAndCompactionAreRequestedTogether() throws Exception {
+    try (Admin admin = kafka.createAdmin();
+        Device device = MqttLibrary.PAHO_3.createDevice()) {
+      admin.createTopics(List.of(new NewTopic("pumps", 1, (short) 3))).all().get();
+      device.connect(CLUSTER.getNode(0));
+      device.publish("$streams/pumps/first", 1, "first");
+
+      assertThatThrownBy(() -> runCommand("stream alter pumps --shards 2 --cleanup compact"))
+          .hasMessageContaining("compacted");
+
+      assertThat(countPartitions("pumps")).isOne();
+      // The split of a compacted stream would be refused.
+      runCommand("stream alter pumps --shards 2");
+      assertThatThrownBy(() -> runCommand("stream alter pumps --cleanup compact"))
+          .hasMessageContaining("compacted");
+    }
+  }
+
   /** Returns a key that the split of a single shard into two moves. */
   private static String findMovedKey() {
     return IntStream.range(0, 100)
