@@ -1,6 +1,9 @@
 package io.onelog.metadata;
 
 import io.onelog.core.ShardId;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntToLongFunction;
 
 /**
  * Keeps each key's order for the consumer groups that read a stream when it is split.
@@ -10,6 +13,24 @@ import io.onelog.core.ShardId;
  * committed the parent's last record from before the hand-off.
  */
 public final class GroupOrder {
+  /** What a fetch in a child waits for, in ascending strictness. */
+  public enum Wait {
+    NONE,
+    /**
+     * An ancestor has deleted the record at the group's offset, and still has later ones. The
+     * client's {@code auto.offset.reset} decides whether it reads those.
+     */
+    OFFSET_RESET,
+    /** An ancestor has a record that the group will read, or has yet to hand off. */
+    PARENT_RECORDS
+  }
+
+  /**
+   * The offsets directly below a child's first record that no group gets. A consumer of the last N
+   * records fetches at the end minus N, and must not be taken for a group.
+   */
+  public static final int TAIL_OFFSET_COUNT = 100;
+
   private GroupOrder() {}
 
   /** Returns the waiting offset of the group with {@code groupNumber}, which counts from 0. */
@@ -25,36 +46,119 @@ public final class GroupOrder {
         && stream.getRouting().findParent(shardIndex) != null;
   }
 
-  /** Returns whether {@code offset} is the waiting offset of a group that must still wait. */
+  /**
+   * Returns the earliest offset that clients are told while the shard has deleted no record. It is
+   * below every stored waiting offset, because clients reset a committed offset that precedes it,
+   * and is itself no waiting offset. An offset counts until its group replaces it: the wait may end
+   * between a client's OffsetFetch and its ListOffsets.
+   */
+  public static long findEarliestOffset(GroupDirectory groups, StreamInfo stream, int shardIndex) {
+    ShardId shardId = new ShardId(stream.id(), shardIndex);
+    long earliestOffset = stream.getBaseOffset(shardIndex).offset();
+    for (GroupInfo group : groups.listReaders(stream)) {
+      long offset = group.getFirstUnreadOffset(shardId);
+      if (isReservedOffset(stream, shardIndex, offset)) {
+        earliestOffset = Math.min(earliestOffset, offset - 1);
+      }
+    }
+    return earliestOffset;
+  }
+
+  /**
+   * Returns what to store for a commit of {@code offset} by {@code groupId}. The copy of another
+   * group's waiting offset becomes a waiting offset of this group, and any other reserved offset
+   * becomes the base. Each of them precedes the shard's first record.
+   */
+  public static long translateCommittedOffset(
+      GroupDirectory groups, StreamInfo stream, int shardIndex, String groupId, long offset) {
+    if (!isReservedOffset(stream, shardIndex, offset)) {
+      return offset;
+    }
+    ShardId shardId = new ShardId(stream.id(), shardIndex);
+    GroupInfo group = groups.getGroup(groupId);
+    long storedOffset = group == null ? 0 : group.getFirstUnreadOffset(shardId);
+    if (storedOffset == offset) {
+      return offset;
+    }
+    if (listOwners(groups, stream, shardId, offset).isEmpty()) {
+      return stream.getBaseOffset(shardIndex).offset();
+    }
+    // A consumer may be positioned at the earliest offset, so that one is skipped.
+    return isReservedOffset(stream, shardIndex, storedOffset)
+        ? storedOffset
+        : Math.max(0, findEarliestOffset(groups, stream, shardIndex) - 1);
+  }
+
+  /** As {@link #findWait}, if no ancestor has deleted a record. */
   public static boolean mustWait(
       GroupDirectory groups,
       StreamInfo stream,
       int shardIndex,
       long offset,
       boolean isReadCommitted) {
-    ShardId shardId = new ShardId(stream.id(), shardIndex);
-    return isReservedOffset(stream, shardIndex, offset)
-        && groups.getGroups().stream()
-            .anyMatch(
-                group ->
-                    group.getFirstUnreadOffset(shardId) == offset
-                        && isBehindParent(group, stream, shardIndex, isReadCommitted));
+    return findWait(groups, stream, shardIndex, offset, isReadCommitted, _ -> 0) != Wait.NONE;
+  }
+
+  /**
+   * Returns what a fetch at {@code offset} waits for. Groups share a waiting offset only after
+   * concurrent copies, or a copy that an earlier release has stored. The fetch is then taken for
+   * that of a group with members, and of those the one that waits least.
+   *
+   * @param logStartOffsets a lower bound of each ancestor's log start, by shard index
+   */
+  public static Wait findWait(
+      GroupDirectory groups,
+      StreamInfo stream,
+      int shardIndex,
+      long offset,
+      boolean isReadCommitted,
+      IntToLongFunction logStartOffsets) {
+    if (!isReservedOffset(stream, shardIndex, offset)) {
+      return Wait.NONE;
+    }
+    List<GroupInfo> owners =
+        listOwners(groups, stream, new ShardId(stream.id(), shardIndex), offset);
+    boolean hasMembers = owners.stream().anyMatch(GroupInfo::hasMembers);
+    return owners.stream()
+        .filter(group -> group.hasMembers() == hasMembers)
+        .map(group -> findGroupWait(group, stream, shardIndex, isReadCommitted, logStartOffsets))
+        .min(Comparator.naturalOrder())
+        .orElse(Wait.NONE);
+  }
+
+  private static List<GroupInfo> listOwners(
+      GroupDirectory groups, StreamInfo stream, ShardId shardId, long waitingOffset) {
+    return groups.listReaders(stream).stream()
+        .filter(group -> group.getFirstUnreadOffset(shardId) == waitingOffset)
+        .toList();
   }
 
   /** A group without an offset in the parent may never commit one, and so does not wait. */
-  private static boolean isBehindParent(
-      GroupInfo group, StreamInfo stream, int shardIndex, boolean isReadCommitted) {
+  private static Wait findGroupWait(
+      GroupInfo group,
+      StreamInfo stream,
+      int shardIndex,
+      boolean isReadCommitted,
+      IntToLongFunction logStartOffsets) {
+    Wait wait = Wait.NONE;
     for (ShardRouting.Parent parent : stream.getRouting().listAncestors(shardIndex)) {
+      if (parent.handoffOffset() == GrowthStep.PENDING) {
+        return Wait.PARENT_RECORDS;
+      }
       CommittedOffset committed = group.offsets().get(new ShardId(stream.id(), parent.index()));
-      long baseOffset = stream.getBaseOffset(parent.index()).offset();
-      if (parent.handoffOffset() == GrowthStep.PENDING
-          || (committed != null
-              && committed.offset() >= 0
-              && Math.max(committed.offset(), baseOffset)
-                  < parent.getRecordEndOffset(isReadCommitted))) {
-        return true;
+      if (committed == null || committed.offset() < 0) {
+        continue;
+      }
+      long position = Math.max(committed.offset(), stream.getBaseOffset(parent.index()).offset());
+      long endOffset = parent.getRecordEndOffset(isReadCommitted);
+      if (position < endOffset) {
+        long logStartOffset = logStartOffsets.applyAsLong(parent.index());
+        if (logStartOffset <= position) {
+          return Wait.PARENT_RECORDS;
+        }
+        wait = logStartOffset < endOffset ? Wait.OFFSET_RESET : wait;
       }
     }
-    return false;
+    return wait;
   }
 }

@@ -5,6 +5,7 @@ import io.onelog.core.loop.EventLoop;
 import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.GroupOrder;
+import io.onelog.metadata.GrowthStep;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.NodeInfo;
@@ -112,6 +113,16 @@ public final class ClusterView extends TopicDirectory {
         && (!isRegistered()
             || GroupOrder.mustWait(
                 client.getGroups(), stream, shardId.index(), offset, isReadCommitted));
+  }
+
+  /**
+   * See {@link GroupOrder#findEarliestOffset}. Before this boot has registered, any reserved offset
+   * may be a group's.
+   */
+  public long findEarliestOffset(StreamInfo stream, int shardIndex) {
+    return isRegistered()
+        ? GroupOrder.findEarliestOffset(client.getGroups(), stream, shardIndex)
+        : stream.getBaseOffset(shardIndex).offset() - GrowthStep.RESERVED_OFFSET_COUNT;
   }
 
   public void checkControllerContact() {

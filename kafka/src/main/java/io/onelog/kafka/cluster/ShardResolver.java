@@ -10,6 +10,7 @@ import io.onelog.kafka.cluster.ShardAccess.ReadRole;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.ReadableReplicas;
 import io.onelog.replication.Replica;
 import org.apache.kafka.common.protocol.Errors;
@@ -63,7 +64,12 @@ public final class ShardResolver {
     Replica replica = replicas.getReadableReplica(shardId);
     boolean isFallbackLeader = replica != null && isFallbackLeader(shard, replica);
     if (clientEpoch >= 0 && clientEpoch < shard.leaderEpoch()) {
-      return denyAccess(Errors.FENCED_LEADER_EPOCH, shard, !shard.hasLeader() && !isFallbackLeader);
+      Denied denied =
+          denyAccess(Errors.FENCED_LEADER_EPOCH, shard, !shard.hasLeader() && !isFallbackLeader);
+      // With a hint the Java consumer asks for no metadata, and so misses a split's children.
+      return isParent(shardId)
+          ? new Denied(denied.error(), null, denied.isElectionPending())
+          : denied;
     }
     if (replica != null && (isFallbackLeader || replica.isLeader())) {
       return new Granted(replica, isFallbackLeader ? ReadRole.FALLBACK_LEADER : ReadRole.LEADER);
@@ -177,6 +183,11 @@ public final class ShardResolver {
     // Lost connections show at once, while the controller's silence shows only after a timeout.
     return !replica.isLeaderReachable()
         && (!cluster.getClient().isControllerReachable() || !replica.hasConnectedPeer());
+  }
+
+  private boolean isParent(ShardId shardId) {
+    StreamInfo stream = cluster.getMetadata().getStream(shardId.streamId());
+    return stream != null && stream.getRouting().isParent(shardId.index());
   }
 
   private Denied denyAccess(Errors error, ShardInfo shard, boolean isElectionPending) {

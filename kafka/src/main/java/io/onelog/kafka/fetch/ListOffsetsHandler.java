@@ -11,6 +11,7 @@ import io.onelog.kafka.compression.KafkaDecompressor;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.kafka.protocol.KafkaRequest;
+import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.Replica;
 import io.onelog.replication.VisibleRecords;
 import io.onelog.stream.record.RecordReader;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
@@ -27,6 +29,7 @@ import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartit
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves ListOffsets. An answer that depends on where the log ends is given only after a follower
@@ -68,7 +71,44 @@ public final class ListOffsetsHandler {
         ListOffsetsRequestData.class, 7, ApiKeys.LIST_OFFSETS, this::handleListOffsets);
   }
 
+  /** A child's earliest offset must cover a waiting offset that another node has just stored. */
   private void handleListOffsets(KafkaRequest request, ListOffsetsRequestData body) {
+    boolean needsGroups =
+        body.topics().stream()
+            .anyMatch(
+                topic ->
+                    topic.partitions().stream()
+                        .anyMatch(query -> findSplitStream(topic, query) != null));
+    if (needsGroups && cluster.getClient().isControllerReachable()) {
+      cluster.synchronizeMetadata(_ -> listOffsets(request, body));
+    } else {
+      listOffsets(request, body);
+    }
+  }
+
+  /** Returns null unless {@code query} asks for the earliest offset of a split's child. */
+  private @Nullable StreamInfo findSplitStream(ListOffsetsTopic topic, ListOffsetsPartition query) {
+    StreamInfo stream =
+        query.timestamp() == EARLIEST_TIMESTAMP
+            ? cluster.getMetadata().getStreamByName(topic.name())
+            : null;
+    return stream == null || stream.getRouting().findParent(query.partitionIndex()) == null
+        ? null
+        : stream;
+  }
+
+  /** Returns the mapping from the partition's log start to the earliest offset for clients. */
+  private LongUnaryOperator createStartMapper(ListOffsetsTopic topic, ListOffsetsPartition query) {
+    StreamInfo stream = findSplitStream(topic, query);
+    if (stream == null) {
+      return LongUnaryOperator.identity();
+    }
+    long baseOffset = stream.getBaseOffset(query.partitionIndex()).offset();
+    long earliestOffset = cluster.findEarliestOffset(stream, query.partitionIndex());
+    return startOffset -> startOffset <= baseOffset ? earliestOffset : startOffset;
+  }
+
+  private void listOffsets(KafkaRequest request, ListOffsetsRequestData body) {
     ListOffsetsResponseData response = new ListOffsetsResponseData();
     ShardTasks<LoopState> tasks = new ShardTasks<>(shardLoops);
     Set<ShardId> seenShards = new HashSet<>();
@@ -86,10 +126,12 @@ public final class ListOffsetsHandler {
         } else if (!seenShards.add(shardId)) {
           result.setErrorCode(errors.recordError(Errors.INVALID_REQUEST));
         } else {
+          LongUnaryOperator startMapper = createStartMapper(topic, query);
           tasks.addTask(
               shardId,
               (state, onDone) -> {
-                Lookup lookup = new Lookup(state, request, isReadCommitted, result, onDone);
+                Lookup lookup =
+                    new Lookup(state, request, isReadCommitted, startMapper, result, onDone);
                 switch (state.shards().resolveShard(shardId, query.currentLeaderEpoch())) {
                   case ShardAccess.Denied denied -> lookup.fail(denied.error());
                   case ShardAccess.Granted granted -> lookup.start(granted, query.timestamp());
@@ -108,6 +150,7 @@ public final class ListOffsetsHandler {
     private final KafkaRequest request;
     private final LoopState state;
     private final boolean isReadCommitted;
+    private final LongUnaryOperator startMapper;
     private final Runnable onDone;
     private final ListOffsetsPartitionResponse result;
     private int deletionPollCount;
@@ -116,10 +159,12 @@ public final class ListOffsetsHandler {
         LoopState state,
         KafkaRequest request,
         boolean isReadCommitted,
+        LongUnaryOperator startMapper,
         ListOffsetsPartitionResponse result,
         Runnable onDone) {
       this.state = state;
       this.isReadCommitted = isReadCommitted;
+      this.startMapper = startMapper;
       this.request = request;
       this.result = result;
       this.onDone = onDone;
@@ -133,7 +178,10 @@ public final class ListOffsetsHandler {
         // The replay may still raise the log start, or find compacted records below it.
         fail(Errors.LEADER_NOT_AVAILABLE);
       } else if (timestamp == EARLIEST_TIMESTAMP) {
-        succeed(access.getRecords().getStartOffset(), -1, ShardResolver.NO_EPOCH);
+        succeed(
+            startMapper.applyAsLong(access.getRecords().getStartOffset()),
+            -1,
+            ShardResolver.NO_EPOCH);
       } else if (timestamp == LATEST_TIMESTAMP) {
         confirmLeadership(
             access, () -> succeed(getEndOffset(access), -1, replica.getLeaderEpoch()));

@@ -244,7 +244,7 @@ final class PartitionRead implements StreamedRecords {
                 ? granted.getRecords()
                 : VisibleRecords.ofIsolated(
                     granted.replica(), new ReadIsolation.Stable(aborted::addTransaction));
-        if (reader.shards().getCluster().mustWaitForParent(shardId, startOffset, aborted != null)) {
+        if (reader.parentWaits().mustWait(shardId, startOffset, aborted != null)) {
           confirmation = checkConfirmation(reader.confirmations(), granted);
           status = Status.WAITING;
           return;

@@ -15,6 +15,7 @@ record ShardReader(
     LogEndConfirmations confirmations,
     FetchWaiters waiters,
     SharedReads sharedReads,
+    ParentWaits parentWaits,
     AtomicLong queuedBytes) {
   static ShardReader create(ShardResolver shards) {
     EventLoop loop = shards.getEnvironment().loop();
@@ -22,12 +23,14 @@ record ShardReader(
     shards.getReplicas().addCommitListener(waiters::wakeCommitted);
     // Deferred until the replicas have seen the same image.
     shards.getCluster().getClient().addListener(_ -> loop.execute(waiters::wakeAll));
+    LeaderQueries leaderQueries = new LeaderQueries(shards);
     return new ShardReader(
         loop,
         shards,
-        new LogEndConfirmations(loop, new LeaderQueries(shards)),
+        new LogEndConfirmations(loop, leaderQueries),
         waiters,
         new SharedReads(loop),
+        new ParentWaits(shards.getCluster(), leaderQueries, waiters),
         new AtomicLong());
   }
 }

@@ -204,6 +204,11 @@ final class ClassicGroup implements CoordinatedGroup {
     return state == STABLE ? Errors.NONE : Errors.REBALANCE_IN_PROGRESS;
   }
 
+  /** See {@link SplitDetector#pollLeaderDisconnect}. */
+  boolean pollDisconnect(String memberId) {
+    return state == STABLE && memberId.equals(leaderId) && splits.pollLeaderDisconnect();
+  }
+
   @Override
   public Errors leave(String memberId, @Nullable String instanceId) {
     if (members.redeemId(memberId)) {

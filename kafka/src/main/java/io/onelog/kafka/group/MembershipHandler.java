@@ -2,6 +2,7 @@ package io.onelog.kafka.group;
 
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.ErrorCounter;
+import io.onelog.kafka.protocol.KafkaCloseReason;
 import io.onelog.kafka.protocol.KafkaRequest;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.HeartbeatRequestData;
@@ -120,10 +121,17 @@ final class MembershipHandler {
 
     Errors error = coordinator.checkHeartbeat(body.groupId(), body.memberId());
     if (error == Errors.NONE) {
-      error =
-          coordinator.loadGroup(body.groupId()) instanceof ClassicGroup group
-              ? group.heartbeat(body)
-              : Errors.UNKNOWN_MEMBER_ID;
+      if (coordinator.loadGroup(body.groupId()) instanceof ClassicGroup group) {
+        error = group.heartbeat(body);
+        if (error == Errors.NONE && group.pollDisconnect(body.memberId())) {
+          request.closeConnection(
+              KafkaCloseReason.STALE_GROUP_LEADER,
+              "the assignment of groupId=" + body.groupId() + " lacks the children of a split");
+          return;
+        }
+      } else {
+        error = Errors.UNKNOWN_MEMBER_ID;
+      }
     }
     coordinator.confirmError(
         body.groupId(), error, confirmed -> answerHeartbeat(request, body, confirmed));

@@ -15,6 +15,7 @@ import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.CommitOrigin;
 import io.onelog.metadata.CommittedOffset;
 import io.onelog.metadata.GroupInfo;
+import io.onelog.metadata.GroupOrder;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.security.AuditLog;
 import java.util.ArrayList;
@@ -108,7 +109,10 @@ final class OffsetCommitHandler {
           offsets.put(
               shardId,
               new CommittedOffset(
-                  partition.committedOffset(), partition.committedLeaderEpoch(), metadata, origin));
+                  translateOffset(body.groupId(), shardId, partition.committedOffset()),
+                  partition.committedLeaderEpoch(),
+                  metadata,
+                  origin));
         }
       }
     }
@@ -118,6 +122,15 @@ final class OffsetCommitHandler {
           validPartitions.forEach(result -> result.setErrorCode(errors.recordError(error)));
           return response;
         });
+  }
+
+  /** See {@link GroupOrder#translateCommittedOffset}. */
+  private long translateOffset(String groupId, ShardId shardId, long offset) {
+    StreamInfo stream = cluster.getMetadata().getStream(shardId.streamId());
+    return stream == null
+        ? offset
+        : GroupOrder.translateCommittedOffset(
+            cluster.getClient().getGroups(), stream, shardId.index(), groupId, offset);
   }
 
   /**

@@ -9,6 +9,8 @@ public enum KafkaCloseReason {
   FAILED_UNACKNOWLEDGED_PRODUCE,
   EMPTY_PRODUCE,
   SUPERSEDED_COMMIT,
+  /** A group's leader has assigned from metadata that lacks the children of a split. */
+  STALE_GROUP_LEADER,
   ABANDONED_REQUEST,
   /** A request other than ApiVersions and SASL came before authentication. */
   UNAUTHENTICATED_REQUEST,

@@ -267,7 +267,8 @@ final class GrowthRules {
    */
   private static void addGroupOffsets(
       ControllerState state, StreamInfo stream, int previousCount, boolean isSplit) {
-    int groupNumber = 0;
+    int groupNumber =
+        state.getClusterVersion().isAtLeast(ClusterVersion.V4) ? GroupOrder.TAIL_OFFSET_COUNT : 0;
     for (GroupInfo group : state.getGroups().listReaders(stream)) {
       Map<ShardId, CommittedOffset> offsets = new LinkedHashMap<>();
       for (int index = previousCount; index < stream.getShardCount(); index++) {

@@ -247,14 +247,25 @@ public final class ScriptedKafkaClient {
     return FetchResponse.recordsSize(fetchPartition(partition, offset, isolation)) > 0;
   }
 
+  /** Returns the answer to a Fetch of offset 0 that names {@code leaderEpoch}. */
+  public FetchResponseData.PartitionData fetchInEpoch(TopicPartition partition, int leaderEpoch) {
+    return fetchPartition(partition, 0, IsolationLevel.READ_UNCOMMITTED, leaderEpoch);
+  }
+
   private FetchResponseData.PartitionData fetchPartition(TopicPartition partition, long offset) {
     return fetchPartition(partition, offset, IsolationLevel.READ_UNCOMMITTED);
   }
 
   private FetchResponseData.PartitionData fetchPartition(
       TopicPartition partition, long offset, IsolationLevel isolation) {
+    return fetchPartition(partition, offset, isolation, -1);
+  }
+
+  private FetchResponseData.PartitionData fetchPartition(
+      TopicPartition partition, long offset, IsolationLevel isolation, int leaderEpoch) {
     var query =
         new FetchRequestData.FetchPartition()
+            .setCurrentLeaderEpoch(leaderEpoch)
             .setPartition(partition.partition())
             .setFetchOffset(offset)
             .setPartitionMaxBytes(1 << 20);
@@ -329,17 +340,24 @@ public final class ScriptedKafkaClient {
   }
 
   public long readStartOffset(String topic) {
-    return listOffset(topic, ListOffsetsRequest.EARLIEST_TIMESTAMP);
+    return readStartOffset(new TopicPartition(topic, 0));
+  }
+
+  public long readStartOffset(TopicPartition partition) {
+    return listOffset(partition, ListOffsetsRequest.EARLIEST_TIMESTAMP);
   }
 
   public long readEndOffset(String topic) {
-    return listOffset(topic, ListOffsetsRequest.LATEST_TIMESTAMP);
+    return listOffset(new TopicPartition(topic, 0), ListOffsetsRequest.LATEST_TIMESTAMP);
   }
 
   public void commitOffset(String topic, long offset) {
+    commitOffset(new TopicPartition(topic, 0), offset);
+  }
+
+  public void commitOffset(TopicPartition partition, long offset) {
     OffsetCommitResponseData response =
-        callCoordinator(
-            groupRequests.createCommit("", -1, Map.of(new TopicPartition(topic, 0), offset)), 9);
+        callCoordinator(groupRequests.createCommit("", -1, Map.of(partition, offset)), 9);
     assertSuccess(response.topics().getFirst().partitions().getFirst().errorCode());
   }
 
@@ -390,6 +408,22 @@ public final class ScriptedKafkaClient {
     assertSuccess(response.errorCode());
   }
 
+  /** Returns whether the coordinator answers a heartbeat, instead of closing the connection. */
+  public boolean isHeartbeatAnswered(JoinGroupResponseData joined) {
+    FindCoordinatorResponseData coordinator =
+        call(findBrokerId(), new FindCoordinatorRequestData().setKey(GROUP_ID), 3);
+    return tryCall(
+            coordinator.nodeId(),
+            groupRequests.createHeartbeat(joined.memberId(), joined.generationId()),
+            4)
+        .isPresent();
+  }
+
+  /** Joins the classic group again as the member of {@code joined}. */
+  public JoinGroupResponseData rejoinGroup(JoinGroupResponseData joined) {
+    return callCoordinator(groupRequests.createJoin(joined.memberId()), 9);
+  }
+
   /** Sends a KIP-848 heartbeat of a member that owns nothing. */
   public ConsumerGroupHeartbeatResponseData sendConsumerHeartbeat(int memberEpoch) {
     return callCoordinator(
@@ -404,14 +438,17 @@ public final class ScriptedKafkaClient {
     return cluster.getMetadata().getLeaderId(cluster.getShardId(partition));
   }
 
-  private long listOffset(String topic, long timestamp) {
-    var topicData = new ListOffsetsRequestData.ListOffsetsTopic().setName(topic);
+  private long listOffset(TopicPartition queried, long timestamp) {
+    var topicData = new ListOffsetsRequestData.ListOffsetsTopic().setName(queried.topic());
     topicData
         .partitions()
-        .add(new ListOffsetsRequestData.ListOffsetsPartition().setTimestamp(timestamp));
+        .add(
+            new ListOffsetsRequestData.ListOffsetsPartition()
+                .setPartitionIndex(queried.partition())
+                .setTimestamp(timestamp));
     ListOffsetsResponseData response =
         call(
-            getLeaderId(topic),
+            getLeaderId(queried),
             new ListOffsetsRequestData().setReplicaId(-1).setTopics(List.of(topicData)),
             7);
     var partition = response.topics().getFirst().partitions().getFirst();

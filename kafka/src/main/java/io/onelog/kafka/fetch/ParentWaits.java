@@ -1,0 +1,120 @@
+package io.onelog.kafka.fetch;
+
+import io.onelog.core.ShardId;
+import io.onelog.kafka.cluster.ClusterView;
+import io.onelog.metadata.GroupOrder;
+import io.onelog.metadata.StreamInfo;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Applies {@link GroupOrder} to the fetches of one shard loop. While a fetch waits, it polls the
+ * log start of the child's ancestors, so that no group waits for deleted records.
+ */
+final class ParentWaits {
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+  /** State that no fetch has used for this long is dropped. */
+  private static final long IDLE_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /**
+   * Limits {@link GroupOrder.Wait#OFFSET_RESET}. A client that resets to the earliest offset
+   * commits a valid one meanwhile, and one that resets to the latest may never commit.
+   */
+  private static final long RESET_TIMEOUT_NANOS = Duration.ofSeconds(20).toNanos();
+
+  private record Position(ShardId shardId, long offset) {}
+
+  private static final class ResetWait {
+    final long startNanos;
+    long usedNanos;
+
+    ResetWait(long startNanos) {
+      this.startNanos = startNanos;
+    }
+  }
+
+  private static final class Ancestor {
+    long logStartOffset;
+    long usedNanos;
+    boolean isQueried;
+  }
+
+  private final ClusterView cluster;
+  private final LeaderQueries leaderQueries;
+  private final FetchWaiters waiters;
+  private final Map<ShardId, Ancestor> ancestors = new HashMap<>();
+  private final Map<Position, ResetWait> resetWaits = new HashMap<>();
+  private boolean isPollScheduled;
+
+  ParentWaits(ClusterView cluster, LeaderQueries leaderQueries, FetchWaiters waiters) {
+    this.cluster = cluster;
+    this.leaderQueries = leaderQueries;
+    this.waiters = waiters;
+  }
+
+  /** Returns whether a fetch at {@code offset} must get no record yet. */
+  boolean mustWait(ShardId shardId, long offset, boolean isReadCommitted) {
+    StreamInfo stream = cluster.getMetadata().getStream(shardId.streamId());
+    if (stream == null || !GroupOrder.isReservedOffset(stream, shardId.index(), offset)) {
+      return false;
+    }
+    if (!cluster.isRegistered()) {
+      return true;
+    }
+    GroupOrder.Wait wait =
+        GroupOrder.findWait(
+            cluster.getClient().getGroups(),
+            stream,
+            shardId.index(),
+            offset,
+            isReadCommitted,
+            index -> pollLogStartOffset(new ShardId(stream.id(), index)));
+    if (wait != GroupOrder.Wait.OFFSET_RESET) {
+      return wait == GroupOrder.Wait.PARENT_RECORDS;
+    }
+    long nowNanos = cluster.getLoop().getMonotonicNanos();
+    ResetWait reset =
+        resetWaits.computeIfAbsent(new Position(shardId, offset), _ -> new ResetWait(nowNanos));
+    reset.usedNanos = nowNanos;
+    return nowNanos - reset.startNanos < RESET_TIMEOUT_NANOS;
+  }
+
+  /** Returns the last reported log start or 0, and asks again once per {@link #POLL_INTERVAL}. */
+  private long pollLogStartOffset(ShardId shardId) {
+    Ancestor ancestor = ancestors.computeIfAbsent(shardId, _ -> new Ancestor());
+    ancestor.usedNanos = cluster.getLoop().getMonotonicNanos();
+    if (!ancestor.isQueried) {
+      ancestor.isQueried = true;
+      leaderQueries.queryLogRange(
+          shardId,
+          range -> {
+            if (range != null) {
+              ancestor.logStartOffset = range.startOffset();
+            }
+          });
+      schedulePoll();
+    }
+    return ancestor.logStartOffset;
+  }
+
+  private void schedulePoll() {
+    if (!isPollScheduled) {
+      isPollScheduled = true;
+      cluster.getLoop().schedule(POLL_INTERVAL, this::wakeFetches);
+    }
+  }
+
+  private void wakeFetches() {
+    isPollScheduled = false;
+    long idleNanos = cluster.getLoop().getMonotonicNanos() - IDLE_TIMEOUT_NANOS;
+    ancestors.values().removeIf(ancestor -> ancestor.usedNanos < idleNanos);
+    resetWaits.values().removeIf(reset -> reset.usedNanos < idleNanos);
+    ancestors.values().forEach(ancestor -> ancestor.isQueried = false);
+    if (!ancestors.isEmpty()) {
+      schedulePoll();
+      waiters.wakeAll();
+    }
+  }
+}

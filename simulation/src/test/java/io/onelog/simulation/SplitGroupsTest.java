@@ -1,0 +1,205 @@
+package io.onelog.simulation;
+
+import static io.onelog.simulation.SplitScenario.CHILD;
+import static io.onelog.simulation.SplitScenario.MOVED_TOPIC;
+import static io.onelog.simulation.SplitScenario.PARENT;
+import static io.onelog.simulation.SplitScenario.STREAM_NAME;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.metadata.Command;
+import io.onelog.metadata.CommittedOffset;
+import io.onelog.metadata.GrowthStep;
+import io.onelog.simulation.client.kafka.ScriptedKafkaClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What consumer groups see of a split whose parent has three records. */
+class SplitGroupsTest {
+  private static final long BASE_OFFSET = GrowthStep.RESERVED_OFFSET_COUNT;
+  private static final int RECORD_COUNT = 3;
+  private static final String OTHER_GROUP_ID = "other";
+
+  private final ScriptedScenario scenario = new ScriptedScenario();
+  private final ScriptedKafkaClient kafka = scenario.kafka;
+
+  @BeforeEach
+  void createParent() {
+    kafka.createTopic(STREAM_NAME, 0, Map.of());
+    scenario.simulation.recover();
+    for (int count = 0; count < RECORD_COUNT; count++) {
+      scenario.publishMessage(MOVED_TOPIC, "old", false);
+    }
+  }
+
+  @Test
+  void shouldReportEarliestOffsetBelowCommittedOneUntilGroupReplacesIt() {
+    kafka.commitOffset(PARENT, 0);
+    splitStream();
+    long waitingOffset = kafka.readCommittedOffset(CHILD);
+    long earliestOffset = kafka.readStartOffset(CHILD);
+
+    assertThat(earliestOffset).isLessThanOrEqualTo(waitingOffset);
+    assertThat(canFetchChild(waitingOffset)).isFalse();
+    assertThat(canFetchChild(earliestOffset)).as("a consumer from the start").isTrue();
+    assertThat(canFetchChild(BASE_OFFSET - 1)).as("a consumer of the last records").isTrue();
+
+    kafka.commitOffset(PARENT, RECORD_COUNT);
+    assertThat(kafka.readStartOffset(CHILD)).isLessThanOrEqualTo(waitingOffset);
+    kafka.commitOffset(CHILD, BASE_OFFSET + 1);
+    assertThat(kafka.readStartOffset(CHILD)).isEqualTo(BASE_OFFSET);
+  }
+
+  @Test
+  void shouldEndWaitAtResetToEarliestOffset() {
+    kafka.commitOffset(PARENT, 0);
+    splitStream();
+
+    kafka.commitOffset(CHILD, kafka.readStartOffset(CHILD));
+
+    assertThat(kafka.readCommittedOffset(CHILD)).isEqualTo(BASE_OFFSET);
+  }
+
+  @Test
+  void shouldHoldCopyOfGroupByItsOwnProgress() {
+    commitInOtherGroup(PARENT, 0);
+    kafka.commitOffset(PARENT, 0);
+    splitStream();
+    long copiedOffset = kafka.readCommittedOffset(CHILD);
+    commitInOtherGroup(CHILD, copiedOffset);
+    kafka.deleteGroup();
+
+    kafka.commitOffset(PARENT, 0);
+    kafka.commitOffset(CHILD, copiedOffset);
+    long waitingOffset = kafka.readCommittedOffset(CHILD);
+
+    assertThat(kafka.readStartOffset(CHILD)).isLessThanOrEqualTo(waitingOffset);
+    assertThat(canFetchChild(waitingOffset)).isFalse();
+    kafka.commitOffset(PARENT, RECORD_COUNT);
+    assertThat(canFetchChild(waitingOffset)).isTrue();
+    assertThat(canFetchChild(copiedOffset)).isFalse();
+  }
+
+  @Test
+  void shouldNotHoldGroupForStoppedOneWithEqualStoredOffset() {
+    kafka.commitOffset(PARENT, 0);
+    splitStream();
+    long waitingOffset = kafka.readCommittedOffset(CHILD);
+    commitInOtherGroup(PARENT, 0);
+    commitInOtherGroup(CHILD, waitingOffset);
+
+    kafka.commitOffset(PARENT, RECORD_COUNT);
+
+    assertThat(canFetchChild(waitingOffset)).isTrue();
+  }
+
+  @Test
+  void shouldNotHoldGroupForDeletedRecords() {
+    kafka.commitOffset(PARENT, 0);
+    splitStream();
+    long waitingOffset = kafka.readCommittedOffset(CHILD);
+
+    kafka.deleteRecords(STREAM_NAME, RECORD_COUNT);
+
+    assertThat(canFetchChildWithin(waitingOffset, Duration.ofSeconds(3))).isTrue();
+  }
+
+  @Test
+  void shouldHoldGroupWithDeletedOffsetOnlyUntilItsClientHasHadTimeToCommit() {
+    kafka.commitOffset(PARENT, 0);
+    splitStream();
+    long waitingOffset = kafka.readCommittedOffset(CHILD);
+
+    kafka.deleteRecords(STREAM_NAME, 1);
+
+    assertThat(canFetchChildWithin(waitingOffset, Duration.ofSeconds(15))).isFalse();
+    assertThat(canFetchChildWithin(waitingOffset, Duration.ofSeconds(10))).isTrue();
+    kafka.commitOffset(PARENT, 1);
+    assertThat(canFetchChildWithin(waitingOffset, Duration.ofSeconds(25))).isFalse();
+  }
+
+  @Test
+  void shouldGiveNoLeaderHintThatReplacesMetadataRefresh() {
+    int leaderEpoch =
+        scenario.cluster.getMetadata().getShard(scenario.cluster.getShardId(PARENT)).leaderEpoch();
+    splitStream();
+
+    FetchResponseData.PartitionData result = kafka.fetchInEpoch(PARENT, leaderEpoch);
+
+    assertThat(result.errorCode()).isEqualTo(Errors.FENCED_LEADER_EPOCH.code());
+    assertThat(result.currentLeader().leaderId()).isEqualTo(-1);
+  }
+
+  @Test
+  void shouldDisconnectLeaderAndRebalanceAgainWhileChildrenAreUnassigned() {
+    kafka.commitOffset(PARENT, 0);
+    JoinGroupResponseData joined = kafka.joinGroup();
+    kafka.syncGroup(joined, List.of(PARENT));
+    kafka.addPartitions(STREAM_NAME, 2);
+    awaitRebalance(joined);
+    joined = kafka.rejoinGroup(joined);
+    kafka.syncGroup(joined, List.of(PARENT));
+    scenario.simulator.runFor(Duration.ofSeconds(1));
+
+    assertThat(kafka.isHeartbeatAnswered(joined)).isFalse();
+    awaitRebalance(joined);
+
+    joined = kafka.rejoinGroup(joined);
+    kafka.syncGroup(joined, List.of(PARENT, CHILD));
+    for (int count = 0; count < 5; count++) {
+      scenario.simulator.runFor(Duration.ofSeconds(1));
+      assertThat(kafka.sendHeartbeat(joined)).isEqualTo(Errors.NONE);
+    }
+  }
+
+  private void awaitRebalance(JoinGroupResponseData joined) {
+    for (int count = 0; count < 5 && kafka.sendHeartbeat(joined) == Errors.NONE; count++) {
+      scenario.simulator.runFor(Duration.ofSeconds(1));
+    }
+    assertThat(kafka.sendHeartbeat(joined)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+  }
+
+  private void splitStream() {
+    kafka.addPartitions(STREAM_NAME, 2);
+    scenario.simulation.recover();
+    scenario.publishMessage(MOVED_TOPIC, "new", false);
+  }
+
+  /** Bypasses the Kafka handler, as an earlier release's commit does. */
+  private void commitInOtherGroup(TopicPartition partition, long offset) {
+    Command commit =
+        new Command.CommitOffsets(
+            OTHER_GROUP_ID,
+            -1,
+            Map.of(scenario.cluster.getShardId(partition), new CommittedOffset(offset, -1, "")));
+    scenario
+        .cluster
+        .getNodes()
+        .getFirst()
+        .submitCommand(commit, result -> assertThat(result.isOk()).isTrue());
+    scenario.simulator.runFor(Duration.ofSeconds(1));
+  }
+
+  private boolean canFetchChild(long offset) {
+    return canFetchChildWithin(offset, Duration.ofSeconds(1));
+  }
+
+  private boolean canFetchChildWithin(long offset, Duration timeout) {
+    long deadlineNanos = scenario.simulator.getNowNanos() + timeout.toNanos();
+    scenario.simulator.runFor(Duration.ofMillis(100));
+    while (scenario.simulator.getNowNanos() < deadlineNanos) {
+      if (kafka.canFetchRecord(CHILD, offset, IsolationLevel.READ_UNCOMMITTED)) {
+        return true;
+      }
+      kafka.closeConnections();
+    }
+    return false;
+  }
+}
