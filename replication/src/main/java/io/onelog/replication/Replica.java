@@ -27,6 +27,9 @@ public interface Replica extends RecordSource {
   /** Returns the gate that decides which formats new entries and snapshots may use. */
   VersionGate getVersionGate();
 
+  /** Returns the guard that this node's retention asks. */
+  RetentionGuard getRetentionGuard();
+
   ShardStateMachine getStateMachine();
 
   /**

@@ -16,6 +16,7 @@ import io.onelog.replication.ReadListener;
 import io.onelog.replication.Replica;
 import io.onelog.replication.Replica.EpochEnd;
 import io.onelog.replication.ResultCallback;
+import io.onelog.replication.RetentionGuard;
 import io.onelog.replication.ShardStateMachine;
 import io.onelog.replication.SkippedOffsets;
 import io.onelog.replication.context.ReplicationContext;
@@ -112,6 +113,11 @@ final class ShardReplica implements Replica {
   @Override
   public void acceptSpanLoss(List<EntrySpan> spans, List<Integer> lostNodeIds) {
     log.getRepairer().acceptSpanLoss(spans, lostNodeIds);
+  }
+
+  @Override
+  public RetentionGuard getRetentionGuard() {
+    return services.retentionGuard();
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.onelog.replication.ReadListener;
 import io.onelog.replication.Replica;
 import io.onelog.replication.Replica.EpochEnd;
 import io.onelog.replication.ResultCallback;
+import io.onelog.replication.RetentionGuard;
 import io.onelog.replication.ShardStateMachine;
 import io.onelog.storage.Entry;
 import io.onelog.storage.IoClass;
@@ -84,6 +85,11 @@ final class InMemoryReplica implements Replica {
           }
           owner.notifyCommitListeners(this);
         });
+  }
+
+  @Override
+  public RetentionGuard getRetentionGuard() {
+    return RetentionGuard.NONE;
   }
 
   @Override

@@ -3,7 +3,9 @@ package io.onelog.session.server.routing;
 import io.onelog.core.ShardId;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataView;
+import io.onelog.metadata.ShardRouting;
 import io.onelog.metadata.StreamDeletion;
+import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.StreamKind;
 import io.onelog.session.server.protocol.MessagePage;
 import io.onelog.session.server.protocol.Selection;
@@ -54,10 +56,30 @@ public final class SupersededMessageFilter {
     for (SourceMessage message : page.messages()) {
       ShardId shard = resolver.resolve(publication.setMessage(message.message()));
       if (shard != null && StreamKind.isCreatedAfter(shard.streamId(), scan.source().streamId())) {
-        topicsByShard.computeIfAbsent(shard, _ -> new ArrayList<>()).add(message.message().topic());
+        topicsByShard
+            .computeIfAbsent(findOwnerAtPosition(scan, shard), _ -> new ArrayList<>())
+            .add(message.message().topic());
       }
     }
     probeNextShard(scan, page, topicsByShard, new ArrayList<>());
+  }
+
+  /**
+   * Returns the shard that had the keys of {@code shard} at the position of {@code scan}. A child
+   * knows that its inherited changes precede the hand-off, but not whether they precede the scan.
+   */
+  private ShardId findOwnerAtPosition(Scan scan, ShardId shard) {
+    StreamInfo stream = metadataView.getMetadata().getStream(shard.streamId());
+    ShardId owner = shard;
+    if (stream != null && !stream.growthSteps().isEmpty()) {
+      for (ShardRouting.Parent parent : stream.getRouting().listAncestors(shard.index())) {
+        ShardId ancestor = new ShardId(stream.id(), parent.index());
+        if (scan.getPosition().applyAsLong(ancestor) < parent.handoffOffset()) {
+          owner = ancestor;
+        }
+      }
+    }
+    return owner;
   }
 
   private void probeNextShard(

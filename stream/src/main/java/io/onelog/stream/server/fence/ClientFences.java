@@ -158,6 +158,23 @@ public final class ClientFences implements StatePart {
     newer.addToSnapshot(snapshot, addFloors(snapshot, sessionShardIndexes, NEWER_FLOOR, log), log);
   }
 
+  /** Adds changes that refuse all that these fences do, and leave only floors. */
+  public void addFloorsToSnapshot(SnapshotEncoder snapshot, WireWriter log) {
+    long[] sessionShardIndexes = floorsBySessionShard.copyKeys();
+    Arrays.sort(sessionShardIndexes);
+    for (int column : new int[] {FLOOR, OLDER_FLOOR, NEWER_FLOOR}) {
+      addFloors(snapshot, sessionShardIndexes, column, log);
+    }
+    snapshot.addItem(() -> StateChanges.startChange(FENCES_COLLECTED, 0, log));
+    snapshot.addItem(() -> StateChanges.startChange(FENCES_COLLECTED, 0, log));
+  }
+
+  /** Collects both generations in this replica only, which then refuses no less than the others. */
+  public void replaceByFloors() {
+    applyCollection();
+    applyCollection();
+  }
+
   private void raiseFloor(int row, int column, long epoch) {
     floorsBySessionShard.setValue(
         row, column, Math.max(floorsBySessionShard.getValue(row, column), epoch));

@@ -50,6 +50,11 @@ public final class GrowthPart implements StatePart {
     changes.logAndApply(changes.startChange(PRODUCER_SEEN, 0), log);
   }
 
+  /** Returns whether the shard has stored a chunk from a parent. */
+  public boolean isChild() {
+    return chunkCount > 0;
+  }
+
   public boolean isNextChunk(HandoffChunk chunk) {
     return chunk.attempt() == attempt
         ? chunk.index() == chunkCount

@@ -23,7 +23,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /**
- * Encodes what a parent's children inherit, in rounds of one chunk per child: all client fences,
+ * Encodes what a parent's children inherit, in rounds of one chunk per child: the client fences,
  * and the retained messages and tombstones of each child's keys. It captures the state when it is
  * created.
  */
@@ -42,17 +42,27 @@ public final class HandoffEncoder {
   /** An inherited message has no record, and is named by one of the child's reserved offsets. */
   private long nextOffset;
 
-  /** {@code retainedTable} must have no uncommitted record. */
+  /**
+   * {@code retainedTable} must have no uncommitted record.
+   *
+   * @param maxFenceCount above it, the children get floors instead. A fence names no key, so every
+   *     child would need a copy of each.
+   */
   public HandoffEncoder(
       VersionGate versionGate,
       KeyRouter router,
       ClientFences clientFences,
+      int maxFenceCount,
       RetainedTable retainedTable,
       ReferencedWills wills) {
     this.wills = wills;
     this.versionGate = versionGate;
     this.router = router;
-    clientFences.addToSnapshot(fences, commonChanges);
+    if (clientFences.getFenceCount() <= maxFenceCount) {
+      clientFences.addToSnapshot(fences, commonChanges);
+    } else {
+      clientFences.addFloorsToSnapshot(fences, commonChanges);
+    }
     retainedChanges = retainedTable.listChanges().iterator();
   }
 

@@ -9,6 +9,7 @@ import io.onelog.stream.server.fence.ClientFences;
 import io.onelog.stream.server.fence.ClientFences.Verdict;
 import java.time.Duration;
 import java.util.function.LongToIntFunction;
+import java.util.function.Supplier;
 
 /**
  * A leader's use of {@link ClientFences}: it checks publishes, and decides when to collect. That
@@ -40,6 +41,7 @@ final class ConnectionOrderGuard {
   private final LongToIntFunction maxCountByAgeNanos;
   private long lastShardBatchNanos;
   private long generationAgeNanos;
+  private long lastCollectionNanos;
 
   ConnectionOrderGuard(StreamShardState state, LongToIntFunction maxCountByAgeNanos) {
     this.state = state;
@@ -61,10 +63,30 @@ final class ConnectionOrderGuard {
     int budgetFactor = generationAgeNanos < MIN_GENERATION_NANOS ? 2 : 1;
     return account.hasRoom(ClientFences.FENCE_BYTES, budgetFactor * (int) Math.min(percent, 100))
         ? MAX_GENERATION_FENCE_COUNT
-        : Math.clamp(
-            account.getEqualPartBytes() / 2 / ClientFences.FENCE_BYTES,
-            MIN_GENERATION_FENCE_COUNT,
-            MAX_GENERATION_FENCE_COUNT);
+        : computeEqualPartCount(account);
+  }
+
+  /** Returns the number of fences in half of a shard's equal part of the budget. */
+  static int computeEqualPartCount(StateBudget.Account account) {
+    return Math.clamp(
+        account.getEqualPartBytes() / 2 / ClientFences.FENCE_BYTES,
+        MIN_GENERATION_FENCE_COUNT,
+        MAX_GENERATION_FENCE_COUNT);
+  }
+
+  /**
+   * Logs a collection unless that might close healthy connections, and returns whether it did. The
+   * age of the fences is taken from the clock, because the shard may get no writes.
+   */
+  boolean tryCollectGeneration(long nowNanos, Supplier<WireWriter> log) {
+    ClientFences fences = state.getClientFences();
+    if (fences.getFenceCount() > fences.getNewerFenceCount()
+        && nowNanos - lastCollectionNanos < MIN_GENERATION_NANOS) {
+      return false;
+    }
+    collectGeneration(log.get());
+    lastCollectionNanos = nowNanos;
+    return true;
   }
 
   /** Called once per shard batch. Logs a collection if the newer generation has reached its age. */
@@ -153,6 +175,7 @@ final class ConnectionOrderGuard {
 
   private void collectGeneration(WireWriter log) {
     generationAgeNanos = 0;
+    lastCollectionNanos = lastShardBatchNanos;
     state.getClientFences().collectGeneration(log);
   }
 }

@@ -100,7 +100,7 @@ final class GrowthDriver {
     new TreeMap<>(activeShards).forEach(this::startHandoffIfDue);
     if (activeShards.values().stream().noneMatch(ShardGrowth::isHandingOff)) {
       activeShards.values().stream()
-          .filter(growth -> growth.getHandoff() != null && growth.getHandoff().isReady())
+          .filter(ShardGrowth::prepareHandoff)
           .findFirst()
           .ifPresent(ShardGrowth::pauseForHandoff);
     }

@@ -1,26 +1,32 @@
 package io.onelog.stream.server.shard;
 
+import io.onelog.core.ShardId;
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.loop.Cancellable;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.GrowthStep;
 import io.onelog.metadata.ShardRouting;
 import io.onelog.replication.Replica;
+import io.onelog.replication.RetentionGuard;
 import io.onelog.stream.mapping.KeyRouter;
 import io.onelog.stream.server.retained.RetainedChange;
 import io.onelog.stream.server.retained.RetainedTable;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Frees a parent's copies of the retained messages that its children have inherited. They leave the
- * quota at once, but stay until the log start has passed the hand-off: a subscription that started
- * before it holds the log start, and may still scan them.
+ * quota at once, but stay while a subscription from before the hand-off may still scan them: until
+ * the session shards report none, or the log start, which such a subscription holds, has passed it.
  */
 final class MovedMessageRemover {
   private static final Duration PAGE_INTERVAL = Duration.ofMillis(10);
   private static final Duration PASS_INTERVAL = Duration.ofMinutes(1);
+  private static final Duration FIRST_QUERY_INTERVAL = Duration.ofSeconds(2);
   private static final int MAX_PAGE_TOPICS = 1024;
   private static final int MAX_PAGE_CHARS = 64 << 10;
 
@@ -30,6 +36,9 @@ final class MovedMessageRemover {
   private final EntryAppender appender;
   private @Nullable Cancellable timer;
   private int modulus;
+
+  /** The finished pass whose messages await their last reader. */
+  private @Nullable Pass awaitingPass;
 
   MovedMessageRemover(
       EventLoop loop, Replica replica, StreamShardState state, EntryAppender appender) {
@@ -46,11 +55,12 @@ final class MovedMessageRemover {
     if (handoffOffset != GrowthStep.PENDING && modulus != routing.getModulus(shardIndex)) {
       modulus = routing.getModulus(shardIndex);
       close();
-      schedulePage(new Pass(router, handoffOffset), "", PAGE_INTERVAL);
+      schedulePage(new Pass(router, handoffOffset, false), "", PAGE_INTERVAL);
     }
   }
 
   void close() {
+    awaitingPass = null;
     if (timer != null) {
       timer.cancel();
     }
@@ -59,13 +69,22 @@ final class MovedMessageRemover {
   private final class Pass {
     final KeyRouter router;
     final long handoffOffset;
+    final int childIndex;
     final boolean isRemoval;
     boolean hasFoundMessage;
 
-    Pass(KeyRouter router, long handoffOffset) {
+    Pass(KeyRouter router, long handoffOffset, boolean hasNoReader) {
       this.router = router;
       this.handoffOffset = handoffOffset;
-      isRemoval = replica.getLogStartOffset() > handoffOffset;
+      int shardIndex = replica.getShardId().index();
+      childIndex =
+          router.getRouting().steps().stream()
+              .filter(step -> step.isSplit() && shardIndex < step.previousCount())
+              .filter(step -> !step.isPending(shardIndex))
+              .mapToInt(step -> shardIndex + step.previousCount())
+              .max()
+              .orElseThrow();
+      isRemoval = hasNoReader || replica.getLogStartOffset() > handoffOffset;
     }
   }
 
@@ -78,7 +97,8 @@ final class MovedMessageRemover {
     List<String> topics = table.listTopicsAfter(afterTopic, MAX_PAGE_TOPICS);
     if (topics.isEmpty()) {
       if (pass.hasFoundMessage && !pass.isRemoval) {
-        awaitLogStart(pass);
+        awaitingPass = pass;
+        awaitReaders(pass, FIRST_QUERY_INTERVAL);
       }
       return;
     }
@@ -108,12 +128,48 @@ final class MovedMessageRemover {
     schedulePage(pass, topics.get(count - 1), PAGE_INTERVAL);
   }
 
-  private void awaitLogStart(Pass finished) {
-    Pass next = new Pass(finished.router, finished.handoffOffset);
-    if (next.isRemoval) {
-      schedulePage(next, "", PAGE_INTERVAL);
-    } else {
-      timer = loop.schedule(PASS_INTERVAL, () -> awaitLogStart(finished));
+  /** {@code interval} doubles up to {@link #PASS_INTERVAL}, since a query visits many sessions. */
+  private void awaitReaders(Pass finished, Duration interval) {
+    if (replica.getLogStartOffset() > finished.handoffOffset) {
+      startRemoval(finished);
+      return;
+    }
+    Duration next = Collections.min(List.of(interval.multipliedBy(2), PASS_INTERVAL));
+    timer = loop.schedule(interval, () -> awaitReaders(finished, next));
+    // Session shards of earlier builds do not report a scan that starts at the hand-off offset.
+    if (replica.getVersionGate().isActive(ClusterVersion.V4)) {
+      queryReaders(finished);
+    }
+  }
+
+  /**
+   * A session shard holds a child from offset 0 until it knows of the split, and starts no scan of
+   * the moved messages afterwards. So the child is asked for first.
+   */
+  private void queryReaders(Pass finished) {
+    ShardId parent = replica.getShardId();
+    ShardId child = new ShardId(parent.streamId(), finished.childIndex);
+    RetentionGuard guard = replica.getRetentionGuard();
+    LongConsumer onParentAnswer =
+        unreadOffset -> {
+          if (unreadOffset >= finished.handoffOffset) {
+            startRemoval(finished);
+          }
+        };
+    guard.limitLogStart(
+        child,
+        1,
+        unreadOffset -> {
+          if (unreadOffset > 0 && finished.equals(awaitingPass)) {
+            guard.limitLogStart(parent, finished.handoffOffset, onParentAnswer);
+          }
+        });
+  }
+
+  private void startRemoval(Pass finished) {
+    if (finished.equals(awaitingPass)) {
+      close();
+      schedulePage(new Pass(finished.router, finished.handoffOffset, true), "", PAGE_INTERVAL);
     }
   }
 }

@@ -58,6 +58,7 @@ final class ParentHandoff {
   private Phase phase = Phase.PROBING;
   private @Nullable HandoffEncoder encoder;
   private int chunkIndex;
+  private int maxFenceCount;
   private long endOffset;
   private long lastEntryIndex;
   private long pauseStartNanos;
@@ -119,10 +120,15 @@ final class ParentHandoff {
         && context.loop().getMonotonicNanos() - progressNanos >= timeout.toNanos();
   }
 
-  /** Every accepted publish must have been appended. */
-  void pausePublishes() {
+  /**
+   * Every accepted publish must have been appended.
+   *
+   * @param childFenceCount the most client fences that a child can hold
+   */
+  void pausePublishes(int childFenceCount) {
     checkInvariant(phase == Phase.READY, "hand-off cannot pause in phase=%s", phase);
     phase = Phase.DRAINING;
+    maxFenceCount = childFenceCount;
     endOffset = replica.getEndOffset();
     lastEntryIndex = replica.getLastIndex();
     pauseStartNanos = context.loop().getMonotonicNanos();
@@ -139,6 +145,7 @@ final class ParentHandoff {
               replica.getVersionGate(),
               router,
               state.getClientFences(),
+              maxFenceCount,
               state.getRetainedTable(),
               wills);
       startRound();

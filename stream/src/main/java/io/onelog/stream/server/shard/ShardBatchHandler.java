@@ -61,7 +61,8 @@ final class ShardBatchHandler {
       RetainedQuota retainedQuota,
       ShardBudgets.Accounts accounts,
       RetainedTransfers transfers,
-      ShardGrowth growth) {
+      ShardGrowth growth,
+      ConnectionOrderGuard orderGuard) {
     this.growth = growth;
     this.transfers = transfers;
     this.packetIds = accounts.packetIds();
@@ -70,12 +71,7 @@ final class ShardBatchHandler {
     this.replica = replica;
     this.state = state;
     this.appender = appender;
-    this.orderGuard =
-        new ConnectionOrderGuard(
-            state,
-            ageNanos ->
-                ConnectionOrderGuard.computeMaxGenerationCount(
-                    accounts.clientFences(), state.getClientFences(), ageNanos));
+    this.orderGuard = orderGuard;
   }
 
   /** Executes {@code batch}, or refuses it. Its result goes to {@code response}. */

@@ -7,6 +7,7 @@ import io.onelog.metadata.Command;
 import io.onelog.metadata.GrowthRequest;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.replication.Replica;
 import io.onelog.stream.mapping.KeyRouter;
 import io.onelog.stream.protocol.HandoffChunk;
@@ -29,6 +30,8 @@ final class ShardGrowth {
   private final Replica replica;
   private final StreamShardState state;
   private final EntryAppender appender;
+  private final ConnectionOrderGuard orderGuard;
+  private final StateBudget.Account fenceAccount;
   private final int shardIndex;
   private final MovedMessageRemover movedMessages;
   private final RecordEndReporter recordEnds;
@@ -39,6 +42,7 @@ final class ShardGrowth {
   private @Nullable GrowthRequest openRequest;
   private @Nullable ParentHandoff handoff;
   private int attemptCount;
+  private int fenceCollectionCount;
   private boolean hasDelayedWrite;
 
   private record ChunkWaiter(Runnable sendReply) implements CommitWaiter {
@@ -54,7 +58,14 @@ final class ShardGrowth {
   }
 
   ShardGrowth(
-      StreamShardContext context, Replica replica, StreamShardState state, EntryAppender appender) {
+      StreamShardContext context,
+      Replica replica,
+      StreamShardState state,
+      EntryAppender appender,
+      ConnectionOrderGuard orderGuard,
+      StateBudget.Account fenceAccount) {
+    this.orderGuard = orderGuard;
+    this.fenceAccount = fenceAccount;
     this.context = context;
     this.replica = replica;
     this.state = state;
@@ -173,6 +184,7 @@ final class ShardGrowth {
       if (handoff != null) {
         handoff.logPause("has stalled, and starts again");
       }
+      fenceCollectionCount = 0;
       handoff = new ParentHandoff(context, controller, replica, state, router, ++attemptCount);
     }
   }
@@ -181,9 +193,33 @@ final class ShardGrowth {
     return handoff;
   }
 
+  /**
+   * Returns whether the hand-off can pause publishes now. If the children cannot each hold all
+   * fences, both generations are collected first, which leaves those of the last seconds.
+   */
+  boolean prepareHandoff() {
+    if (handoff == null || !handoff.isReady()) {
+      return false;
+    }
+    if (hasExcessFences()
+        && orderGuard.tryCollectGeneration(
+            context.loop().getMonotonicNanos(), () -> appender.getOpenEntry().changes())) {
+      fenceCollectionCount++;
+      appender.flush();
+    }
+    return !hasExcessFences();
+  }
+
+  private boolean hasExcessFences() {
+    return fenceCollectionCount < 2
+        && state.getClientFences().getFenceCount()
+            > ConnectionOrderGuard.computeEqualPartCount(fenceAccount);
+  }
+
   void pauseForHandoff() {
     appender.flush();
-    requireNonNull(handoff).pausePublishes();
+    requireNonNull(handoff)
+        .pausePublishes(ConnectionOrderGuard.computeEqualPartCount(fenceAccount));
   }
 
   void onCommit() {

@@ -335,13 +335,14 @@ public final class ShardServer {
       List<String> topics =
           query.topics().stream().filter(shard.getRetainedTable()::hasChangedTopic).toList();
       // A subscription that started before a change holds the log start at or below it.
+      // Inherited changes lie below a child's base, where its log starts whatever is held.
+      long startOffset =
+          replica.getLogStartOffset() > view.getMetadata().getBaseOffset(query.shard())
+              ? replica.getLogStartOffset()
+              : 0;
       List<String> obsoleteTopics =
           topics.stream()
-              .filter(
-                  topic ->
-                      shard
-                          .getRetainedTable()
-                          .hasChangedTopicBelow(topic, replica.getLogStartOffset()))
+              .filter(topic -> shard.getRetainedTable().hasChangedTopicBelow(topic, startOffset))
               .toList();
       if (!topics.isEmpty()) {
         context

@@ -39,7 +39,7 @@ final class StreamRetention implements RetentionPolicy, LossRecovery {
     this.replica = replica;
     this.state = state;
     this.appender = appender;
-    this.config = config;
+    this.config = () -> protectTombstones(config.get());
   }
 
   void setCompactionIndex(long index) {
@@ -47,11 +47,22 @@ final class StreamRetention implements RetentionPolicy, LossRecovery {
   }
 
   @Override
-  public long compactLog(StreamConfig stream) {
+  public long compactLog(StreamConfig settings) {
+    StreamConfig stream = protectTombstones(settings);
     EntryAppender current = appender.get();
     return current == null
         ? state.get().getCompaction().getCoveredEndOffset(stream)
         : context.compactor().compactLog(replica, createChunkAppender(current), stream);
+  }
+
+  /**
+   * Earlier releases let a split stream become compacted. A child's tombstone then never expires,
+   * because the parent keeps the key's old record.
+   */
+  private StreamConfig protectTombstones(StreamConfig stream) {
+    return stream.cleanup().isCompacted() && state.get().getGrowth().isChild()
+        ? stream.withCleanup(stream.cleanup().withTombstoneRetentionMs(Long.MAX_VALUE))
+        : stream;
   }
 
   private ChunkAppender createChunkAppender(EntryAppender current) {

@@ -16,6 +16,7 @@ import io.onelog.storage.Entry;
 import io.onelog.stream.server.compaction.CompactedChunkIndex;
 import io.onelog.stream.server.compaction.CompactedRecords;
 import io.onelog.stream.server.compaction.CompactionState;
+import io.onelog.stream.server.fence.ClientFences;
 import io.onelog.stream.server.retained.RetainedChange;
 import io.onelog.stream.server.retained.RetainedQuota;
 import io.onelog.stream.server.retained.RetainedRemover;
@@ -37,6 +38,11 @@ final class StreamShard
         RetainedRemover,
         DeletionOffsetSource,
         SubscriptionBarrier {
+  /** Twice what leaders admit in a burst. */
+  private static final int MAX_FENCE_BUDGET_PERCENT = 400;
+
+  private static final int MIN_DROPPED_FENCE_COUNT = 1_024;
+
   private final StreamShardContext context;
   private final Replica replica;
   private final TopicTemplate template;
@@ -247,12 +253,20 @@ final class StreamShard
         new MarkerAppender(context, replica, state, appender, this::getConfig, clock);
     TransactionGate gate =
         new TransactionGate(context, replica.getShardId(), state.getTransactions(), markers);
-    ShardGrowth growth = new ShardGrowth(context, replica, state, appender);
+    ClientFences fences = state.getClientFences();
+    ConnectionOrderGuard orderGuard =
+        new ConnectionOrderGuard(
+            state,
+            ageNanos ->
+                ConnectionOrderGuard.computeMaxGenerationCount(
+                    accounts.clientFences(), fences, ageNanos));
+    ShardGrowth growth =
+        new ShardGrowth(context, replica, state, appender, orderGuard, accounts.clientFences());
     leadership =
         new Leadership(
             appender,
             new ShardBatchHandler(
-                context, replica, state, appender, quota, accounts, transfers, growth),
+                context, replica, state, appender, quota, accounts, transfers, growth, orderGuard),
             new ProducerBatchHandler(
                 context,
                 replica,
@@ -376,8 +390,19 @@ final class StreamShard
                 ? state.getRetainedPart().getSizeBytes()
                 : leadership.retainedQuota().getChargedBytes());
     accounts.packetIds().setUsedBytes(state.getSessions().getSizeBytes());
+    dropExcessInheritedFences();
     accounts.clientFences().setUsedBytes(state.getClientFences().getSizeBytes());
     accounts.producers().setUsedBytes(state.getProducerBytes());
+  }
+
+  /** Earlier releases logged all of a parent's fences in each child, which may exceed the heap. */
+  private void dropExcessInheritedFences() {
+    ClientFences fences = state.getClientFences();
+    if (fences.getFenceCount() > MIN_DROPPED_FENCE_COUNT
+        && state.getGrowth().isChild()
+        && !accounts.clientFences().hasRoom(0, MAX_FENCE_BUDGET_PERCENT)) {
+      fences.replaceByFloors();
+    }
   }
 
   /** Returns the stream's current settings, or its last ones if it has been deleted. */

@@ -67,12 +67,11 @@ final class SplitOrder {
     ShardId source = new ShardId(streamId, parent.index());
     long queuedOffset = FilterQueues.findFirstQueuedOffset(session, source);
     BacklogCursor cursor = pauser.findRunningCursor(session, source);
-    // A cursor that waits for a queued record cannot advance, so no queue may wait for it.
-    boolean hasReadableBacklog =
+    boolean hasOlderBacklog =
         cursor != null
-            && cursor.offset() < queuedOffset
             && (cursor.offset() < parent.handoffOffset()
                 || cursor.getNextScanOffset() <= parent.handoffOffset());
-    return hasReadableBacklog || (includesQueues && queuedOffset < parent.handoffOffset());
+    return TakeoverOrder.hasUnreadMessages(
+        hasOlderBacklog ? cursor : null, queuedOffset, parent.handoffOffset(), includesQueues);
   }
 }

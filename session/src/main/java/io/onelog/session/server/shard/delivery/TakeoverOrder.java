@@ -11,6 +11,7 @@ import io.onelog.session.server.state.SessionOperation;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a topic's order when a new stream takes it from the catch-all stream: a session gets no
@@ -98,8 +99,11 @@ final class TakeoverOrder {
           bounds == null
               || source.streamId() >= bounds.firstInheritingStreamIds()[index]
               || !context.router().isUnavailable(older);
-      if (hasReadableBacklog(session, older, endOffset, includesScans)
-          || (includesQueues && FilterQueues.findFirstQueuedOffset(session, older) < endOffset)) {
+      if (hasUnreadMessages(
+          findOlderCursor(session, older, endOffset, includesScans),
+          FilterQueues.findFirstQueuedOffset(session, older),
+          endOffset,
+          includesQueues)) {
         requestBarrier(catchAll.getStreamId());
         return true;
       }
@@ -107,13 +111,31 @@ final class TakeoverOrder {
     return false;
   }
 
-  /** A cursor that waits for a queued record cannot advance, so no queue may wait for it. */
-  private boolean hasReadableBacklog(
+  /**
+   * Returns whether a session has messages from before {@code endOffset} in a key's former shard.
+   * Without {@code includesQueues}, only those count that it can get before it takes another queued
+   * record: a cursor that waits for one cannot advance, so no queue may wait for that cursor.
+   *
+   * @param olderCursor the session's cursor in that shard, if it has such a record or scan
+   * @param queuedOffset the session's first queued offset in that shard
+   */
+  static boolean hasUnreadMessages(
+      @Nullable BacklogCursor olderCursor,
+      long queuedOffset,
+      long endOffset,
+      boolean includesQueues) {
+    return includesQueues
+        ? olderCursor != null || queuedOffset < endOffset
+        : olderCursor != null && olderCursor.offset() < queuedOffset;
+  }
+
+  private @Nullable BacklogCursor findOlderCursor(
       Session session, ShardId source, long endOffset, boolean includesScans) {
     BacklogCursor cursor = pauser.findRunningCursor(session, source);
     return cursor != null
-        && (cursor.offset() < endOffset || (includesScans && cursor.findFirstScan() != null))
-        && cursor.offset() < FilterQueues.findFirstQueuedOffset(session, source);
+            && (cursor.offset() < endOffset || (includesScans && cursor.findFirstScan() != null))
+        ? cursor
+        : null;
   }
 
   /** The barrier finds the shards that have become unavailable. */

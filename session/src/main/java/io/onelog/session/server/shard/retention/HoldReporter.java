@@ -90,7 +90,7 @@ public final class HoldReporter {
         new HoldScan(
             state,
             candidateOffsets,
-            context.metadataView().getMetadata().getReaders().deletedSessionIds(),
+            context.metadataView().getMetadata(),
             context.loop().getWorkBudget());
     Batch batch =
         new Batch(scan, interests.getNextStreamId(), pendingStreamIds, List.copyOf(waiters));
@@ -103,8 +103,10 @@ public final class HoldReporter {
     Map<ShardId, Long> endOffsets = new TreeMap<>();
     Map<ShardId, Long> unreadOffsets = new TreeMap<>(batch.scan().getUnreadOffsets());
     for (ShardId source : query.candidateOffsets().keySet()) {
-      if (state.getCursors().containsKey(source.streamId())) {
-        // The shard was added after the cursors of the scan, and will be read from its start.
+      if (state.getCursors().containsKey(source.streamId())
+          || batch.scan().isUnknownShard(source)) {
+        // The shard was added after the cursors or the metadata of the scan, and will be read from
+        // its start.
         unreadOffsets.putIfAbsent(source, 0L);
       }
       endOffsets.put(

@@ -2,7 +2,10 @@ package io.onelog.session.server.shard.retention;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.loop.WorkBudget;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.StreamInfo;
 import io.onelog.session.server.state.ActiveSubscription;
+import io.onelog.session.server.state.BacklogCursor;
 import io.onelog.session.server.state.FilterQueue;
 import io.onelog.session.server.state.Inbox;
 import io.onelog.session.server.state.InboxEntry;
@@ -38,6 +41,7 @@ public final class HoldScan {
 
   private final SessionShardState state;
   private final Map<ShardId, Long> candidateOffsets;
+  private final ClusterMetadata metadata;
   private final Set<Long> deletedSessionIds;
   private final Map<String, List<ActiveSubscription>> deletedSubscriptions = new HashMap<>();
   private final WorkBudget budget;
@@ -48,17 +52,18 @@ public final class HoldScan {
   private @Nullable Iterator<Session> remainingSessions;
 
   /**
-   * Starts a scan that also collects the holds below {@code candidateOffsets}. The sessions in
-   * {@code deletedSessionIds} hold only their leases, which return to their groups.
+   * Starts a scan that also collects the holds below {@code candidateOffsets}. The deleted sessions
+   * of {@code metadata} hold only their leases, which return to their groups.
    */
   HoldScan(
       SessionShardState state,
       Map<ShardId, Long> candidateOffsets,
-      Set<Long> deletedSessionIds,
+      ClusterMetadata metadata,
       WorkBudget budget) {
     this.state = state;
     this.candidateOffsets = candidateOffsets;
-    this.deletedSessionIds = deletedSessionIds;
+    this.metadata = metadata;
+    this.deletedSessionIds = metadata.getReaders().deletedSessionIds();
     this.budget = budget;
     deletedSessionIds.stream()
         .flatMap(sessionId -> Stream.ofNullable(state.findSession(sessionId)))
@@ -148,6 +153,8 @@ public final class HoldScan {
     }
     if (deletedSessionIds.contains(session.getSessionId())) {
       offsets.clear();
+    } else {
+      session.getBacklog().forEach(this::holdMovedMessages);
     }
     for (ShareGroupMember member : state.getShares().getMembers(session).values()) {
       for (var lease : member.getLeases().values()) {
@@ -158,6 +165,27 @@ public final class HoldScan {
     }
     budget.charge(entryCount / ENTRIES_PER_WORK_UNIT);
     offsets.forEach((source, offset) -> addHold(source, new Hold.OfSession(offset, session)));
+  }
+
+  /**
+   * A scan from before a split needs the parent's copies of the moved messages. It holds the
+   * preceding offset too, since its cursor may be at the hand-off offset, as later scans' are.
+   */
+  private void holdMovedMessages(BacklogCursor cursor) {
+    StreamInfo stream =
+        cursor.retainedScans().isEmpty() ? null : metadata.getStream(cursor.source().streamId());
+    if (stream != null
+        && stream.getRouting().isParent(cursor.source().index())
+        && cursor.retainedScans().values().stream()
+            .anyMatch(scan -> scan.shardCount() < stream.getShardCount())) {
+      unreadOffsets.merge(cursor.source(), Math.max(0, cursor.offset() - 1), Math::min);
+    }
+  }
+
+  /** Returns whether {@code source} was added to its stream after the metadata of this scan. */
+  boolean isUnknownShard(ShardId source) {
+    StreamInfo stream = metadata.getStream(source.streamId());
+    return stream != null && source.index() >= stream.getShardCount();
   }
 
   /** A reference may outlast the cursors of its stream, or come from another session shard. */
