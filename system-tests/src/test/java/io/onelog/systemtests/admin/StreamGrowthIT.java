@@ -62,7 +62,7 @@ class StreamGrowthIT {
       assertThat(viewer.takePayloads(RETAINED_COUNT))
           .containsExactlyInAnyOrderElementsOf(
               IntStream.range(0, RETAINED_COUNT).mapToObj(index -> "state" + index).toList());
-      assertHistoryInOrder(traffic.listDeviceIds());
+      assertHistoryInOrder(traffic);
       assertThat(viewer.drainPayloads()).isEmpty();
     }
   }
@@ -198,9 +198,10 @@ class StreamGrowthIT {
   }
 
   /** Each key's records are in up to three shards, which the CLI must read in order. */
-  private static void assertHistoryInOrder(List<String> deviceIds) throws Exception {
+  private static void assertHistoryInOrder(GrowthTraffic traffic) throws Exception {
     int maxShardCount = 0;
-    for (String id : deviceIds.stream().filter(id -> id.contains("-qos2-")).limit(4).toList()) {
+    for (String id :
+        traffic.listDeviceIds().stream().filter(id -> id.contains("-qos2-")).limit(4).toList()) {
       List<String[]> lines =
           runCommand("tail readings --from-start --until 0s --key " + id).stream()
               .map(line -> line.split(" +", -1))
@@ -210,7 +211,12 @@ class StreamGrowthIT {
           .map(
               fields ->
                   MessageId.decode(new Series("readings", id), Utils.utf8(fields[3])).sequence())
-          .isEqualTo(LongStream.range(0, lines.size()).boxed().toList());
+          .isEqualTo(
+              LongStream.range(0, 2L * lines.size())
+                  .filter(sequence -> traffic.wasSent(id, sequence))
+                  .limit(lines.size())
+                  .boxed()
+                  .toList());
       long shardCount =
           lines.stream().map(fields -> fields[1].split("@", -1)[0]).distinct().count();
       maxShardCount = Math.max(maxShardCount, (int) shardCount);

@@ -17,9 +17,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
@@ -45,6 +47,7 @@ public final class GrowthTraffic implements AutoCloseable {
   private final Map<String, Long> acknowledgedCounts = new ConcurrentHashMap<>();
   private final Map<String, Map<String, Long>> receivedCountsByReader = new ConcurrentHashMap<>();
   private final Map<MessageId, String> positionsByMessage = new ConcurrentHashMap<>();
+  private final Set<MessageId> sentMessages = ConcurrentHashMap.newKeySet();
   private volatile boolean isWriting;
   private volatile boolean isRunning = true;
 
@@ -126,6 +129,11 @@ public final class GrowthTraffic implements AutoCloseable {
     assertThat(violations).isEmpty();
   }
 
+  /** A library refuses a publish just after its connection is cut, which skips that sequence. */
+  public boolean wasSent(String deviceId, long sequence) {
+    return sentMessages.contains(new MessageId(new Series(stream, deviceId), sequence));
+  }
+
   /** Returns the ids of the devices, which are their keys. */
   public List<String> listDeviceIds() {
     return devices.stream().map(LoadDevice::getId).toList();
@@ -160,6 +168,9 @@ public final class GrowthTraffic implements AutoCloseable {
     switch (event) {
       case Event.Acknowledged(MessageId message) ->
           acknowledgedCounts.merge(message.series().key(), message.sequence() + 1, Math::max);
+      case Event.Sent(MessageId message, boolean _) ->
+          sentMessages.add(
+              new MessageId(new Series(stream, message.series().key()), message.sequence()));
       case Event.Delivered delivered -> recordReceipt(delivered.device(), delivered.message());
       default -> {}
     }
@@ -169,7 +180,8 @@ public final class GrowthTraffic implements AutoCloseable {
   private void recordReceipt(String reader, MessageId message) {
     Map<String, Long> counts = getReceivedCounts(reader);
     long count = counts.getOrDefault(message.series().key(), 0L);
-    if (message.sequence() > count) {
+    if (LongStream.range(count, message.sequence())
+        .anyMatch(sequence -> wasSent(message.series().key(), sequence))) {
       violations.add("%s got %s after %d messages".formatted(reader, message, count));
     }
     counts.merge(message.series().key(), message.sequence() + 1, Math::max);
