@@ -428,7 +428,8 @@ final class FetchOperation {
       FetchableTopicResponse topicResult = addTopicResult(response, topic);
       for (int count = topic.partitions().size(); count > 0; count--) {
         PartitionRead read = remainingReads.next();
-        PartitionData result = read.describeResult(context.errors(), recordCount == 0);
+        PartitionData result =
+            read.describeResult(context.errors(), request.getVersion(), recordCount == 0);
         addLeaderHint(
             response,
             result,

@@ -54,19 +54,6 @@ final class PartitionRead implements StreamedRecords {
     AVAILABLE
   }
 
-  /** A batch without records, which covers offsets below the base or those of an accepted loss. */
-  private record EmptyBatch(ByteBuffer bytes) implements StreamedRecords {
-    @Override
-    public int sizeInBytes() {
-      return bytes.remaining();
-    }
-
-    @Override
-    public void writeTo(Consumer<ByteBuffer> output) {
-      output.accept(bytes.duplicate());
-    }
-  }
-
   private static final int NO_DISK_READ = -1;
 
   private final FetchPartition query;
@@ -257,7 +244,9 @@ final class PartitionRead implements StreamedRecords {
         do {
           inspectedOffset = startOffset;
           confirmation = checkConfirmation(reader.confirmations(), granted);
-          if (granted.isFollower() && needsLeader(findLeaderRange(reader))) {
+          if (granted.isFollower() && isOutsideLeaderRange(findLeaderRange(reader))) {
+            fail(preference.getOutOfRangeError());
+          } else if (granted.isFollower() && startOffset < getRecords().getStartOffset()) {
             fail(Errors.OFFSET_NOT_AVAILABLE);
           } else {
             inspectReplica(granted, reader.sharedReads(), remainingBytes, isResponseEmpty);
@@ -286,13 +275,11 @@ final class PartitionRead implements StreamedRecords {
     return true;
   }
 
-  /** Only the leader may call an offset out of range, which resets the consumer. */
-  private boolean needsLeader(LeaderQueries.@Nullable LogRange leaderRange) {
-    return startOffset < getRecords().getStartOffset()
-        || (leaderRange != null
-            && (startOffset < leaderRange.startOffset()
-                || startOffset
-                    > Math.max(leaderRange.endOffset(), getReplica().getCommitOffset())));
+  /** Only the leader's range may make an offset out of range, which resets the consumer. */
+  private boolean isOutsideLeaderRange(LeaderQueries.@Nullable LogRange leaderRange) {
+    return leaderRange != null
+        && (startOffset < leaderRange.startOffset()
+            || startOffset > Math.max(leaderRange.endOffset(), getReplica().getCommitOffset()));
   }
 
   /** Returns the range that a follower's leader has confirmed since the request arrived. */
@@ -354,7 +341,7 @@ final class PartitionRead implements StreamedRecords {
           @Override
           public boolean visitEntry(Entry entry) {
             if (trySkipEmptyBatch(entry)) {
-              diskBytes = maxReadBytes;
+              diskBytes = sizeBytes == 0 ? maxReadBytes : NO_DISK_READ;
               return false;
             }
             coldRecords = coldRecords == null ? new ColdRecords(pool) : coldRecords;
@@ -410,7 +397,7 @@ final class PartitionRead implements StreamedRecords {
   }
 
   /** A response without records has high watermarks only after a confirmation since its request. */
-  PartitionData describeResult(ErrorCounter errors, boolean isResponseEmpty) {
+  PartitionData describeResult(ErrorCounter errors, int version, boolean isResponseEmpty) {
     PartitionData result =
         new PartitionData()
             .setPartitionIndex(query.partition())
@@ -428,7 +415,7 @@ final class PartitionRead implements StreamedRecords {
       if (aborted != null) {
         result.setAbortedTransactions(aborted.listTransactions());
       }
-      if (sizeBytes == 0 && skippedBatch != null) {
+      if (sizeBytes == 0 && skippedBatch != null && version >= EmptyBatch.FIRST_FETCH_VERSION) {
         result.setRecords(skippedBatch);
       }
     }
@@ -535,16 +522,16 @@ final class PartitionRead implements StreamedRecords {
     }
   }
 
-  /** KafkaJS does not advance over an empty batch, so it needs the next batch in its place. */
+  /**
+   * A response starts after an empty batch, or ends before it. That may also stand for a lost abort
+   * marker, without which a consumer would discard the producer's next transaction in the response.
+   */
   private boolean trySkipEmptyBatch(Entry entry) {
-    if (sizeBytes > 0 || entry.getRecordsLength() > RecordBatch.HEADER_BYTES) {
-      return false;
+    if (sizeBytes == 0 && EmptyBatch.isStoredIn(entry)) {
+      skippedBatch = EmptyBatch.copyOf(entry);
+      startOffset = entry.getEndOffset();
     }
-    skippedBatch =
-        new EmptyBatch(
-            ByteBuffer.allocate(entry.getRecordsLength()).put(entry.sliceRecords()).flip());
-    startOffset = entry.getEndOffset();
-    return true;
+    return EmptyBatch.isStoredIn(entry);
   }
 
   /** Adds the selected batches of {@code entry}, and returns whether they reach its end. */
@@ -560,12 +547,10 @@ final class PartitionRead implements StreamedRecords {
       sizeBytes += batches.remaining();
       nextOffset = BatchSlicer.findEndOffset(batches);
     }
-    // An accepted loss may have removed an abort marker, without which a consumer would discard the
-    // producer's next transaction in the same response.
-    return nextOffset == entry.getEndOffset()
-        && (aborted == null
-            || aborted.isEmpty()
-            || entry.getRecordsLength() > RecordBatch.HEADER_BYTES);
+    if (aborted != null) {
+      aborted.addBatches(selectBatches(entry));
+    }
+    return nextOffset == entry.getEndOffset();
   }
 
   private ByteBuffer selectBatches(Entry entry) {

@@ -5,6 +5,7 @@ import io.onelog.kafka.cluster.ShardAccess;
 import io.onelog.kafka.cluster.ShardResolver;
 import io.onelog.kafka.protocol.KafkaRequest;
 import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.protocol.Errors;
 
 /**
  * Which replicas may serve a Fetch.
@@ -22,6 +23,14 @@ record ReplicaPreference(boolean allowsFollower, String rack) {
       return LOCAL_REPLICA;
     }
     return body.rackId().isEmpty() ? LEADER_ONLY : new ReplicaPreference(true, body.rackId());
+  }
+
+  /**
+   * Returns a follower's error for an offset outside its leader's range. A site port repeats the
+   * read at the leader. librdkafka 2.0 would repeat it here, unless it gets Kafka's error.
+   */
+  Errors getOutOfRangeError() {
+    return rack.isEmpty() ? Errors.OFFSET_NOT_AVAILABLE : Errors.OFFSET_OUT_OF_RANGE;
   }
 
   ShardAccess resolveShard(ShardResolver shards, ShardId shardId, int clientEpoch) {

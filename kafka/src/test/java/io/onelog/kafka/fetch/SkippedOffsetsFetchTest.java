@@ -98,6 +98,31 @@ class SkippedOffsetsFetchTest {
     assertThat(getValues(getResult(longPoll.awaitResponse()))).containsExactly("new");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldEndResponseBeforeEmptyBatch(boolean isCold) {
+    appendValues(cluster.connectToLeader(0), "new");
+    if (isCold) {
+      evictCachedEntries();
+    }
+
+    PartitionData result = fetch(cluster.connectToLeader(0), 0);
+
+    assertThat(((MemoryRecords) result.records()).batches()).hasSize(1);
+    assertThat(getValues(result)).containsExactly("old");
+    assertThat(getValues(fetch(cluster.connectToLeader(0), 1))).containsExactly("new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 10})
+  void shouldSendNoEmptyBatchInOldVersion(int version) {
+    PartitionData result =
+        getResult(cluster.connectToLeader(0).<FetchResponseData>call(createFetch(1, 100), version));
+
+    assertThat(result.errorCode()).isZero();
+    assertThat(result.records().sizeInBytes()).isZero();
+  }
+
   /** Writes to another partition until a checkpoint keeps a restart from replaying the entries. */
   private void evictCachedEntries() {
     WireClient producer = cluster.connectToLeader(1);

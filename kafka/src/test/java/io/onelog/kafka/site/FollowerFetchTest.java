@@ -152,8 +152,11 @@ class FollowerFetchTest {
     deleteFirstRecord();
     FetchRequestData request = createFetch(offset, 100).setRackId(getSite(followerId));
 
-    assertError(
-        fetch(cluster.connect(followerId), request).errorCode(), Errors.OFFSET_NOT_AVAILABLE);
+    PartitionData result = fetch(cluster.connect(followerId), request);
+
+    // librdkafka returns to the leader if its offset exceeds a follower's high watermark.
+    assertError(result.errorCode(), Errors.OFFSET_OUT_OF_RANGE);
+    assertThat(result.highWatermark()).isEqualTo(-1);
     assertError(fetch(leader, request).errorCode(), Errors.OFFSET_OUT_OF_RANGE);
   }
 

@@ -90,6 +90,22 @@ class PartitionTransactionTest {
   }
 
   @Test
+  void shouldListTransactionOfEachAbortMarkerInOrderOfResponse() {
+    TransactionalProducer other = new TransactionalProducer(cluster, "other", false, leader);
+    assertThat(other.initProducer(TransactionalProducer.TIMEOUT_MS)).isEqualTo(Errors.NONE);
+    other.sendValue(0, "a");
+    producer.sendValue(0, "b");
+    endTransaction(false);
+    other.sendValue(0, "c");
+    assertThat(other.endTransaction(false)).isEqualTo(Errors.NONE);
+    cluster.runFor(Duration.ofMillis(100));
+
+    assertThat(listAbortedOffsets(1)).containsExactly(1L, 0L);
+    assertThat(listAbortedOffsets(2)).containsExactly(2L, 0L);
+    assertThat(listAbortedOffsets(4)).containsExactly(4L);
+  }
+
+  @Test
   void shouldStoreUncompressedMarkerInKafkaFormat() {
     cluster.setTopicSetting(TOPIC, "compression.type", "gzip");
     producer.sendValue(0, "a");
