@@ -409,10 +409,21 @@ public sealed interface Command {
       int leaderEpoch) {}
 
   /**
+   * The member of a group that has sent offsets. Its partitions can pass to another member within
+   * one generation, but only by a save that replaces or changes it.
+   *
+   * @param subscriptionChecksum the expected {@link GroupMember#computeSubscriptionChecksum}, or 0
+   */
+  @Since(ClusterVersion.V4)
+  record MemberFence(String memberId, int subscriptionChecksum) {}
+
+  /**
    * Adds to a transaction's {@link StagedOffsets}, creating the group if necessary. A late request
    * is refused with {@code SUPERSEDED}.
    *
    * @param generation refused with {@code CONFLICT} if below the saved one, unless it is negative
+   *     and {@code member} is null
+   * @param member refused with {@code CONFLICT} unless it matches a saved member
    */
   @Since(ClusterVersion.V3)
   @TypeId(1901)
@@ -420,7 +431,8 @@ public sealed interface Command {
       String groupId,
       TransactionOrigin origin,
       int generation,
-      Map<ShardId, CommittedOffset> offsets)
+      Map<ShardId, CommittedOffset> offsets,
+      @Since(ClusterVersion.V4) @Nullable MemberFence member)
       implements GroupCommand {}
 
   /** Commits or discards a transaction's {@link StagedOffsets}, if it has any. */

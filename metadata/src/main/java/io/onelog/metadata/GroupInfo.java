@@ -115,6 +115,19 @@ public record GroupInfo(
     return committed == null ? 0 : Math.max(0, committed.offset());
   }
 
+  /**
+   * As {@link #getFirstUnreadOffset}, or the lower offset of a transaction, whose commit is
+   * acknowledged before it takes effect here.
+   */
+  public long getFirstHeldOffset(ShardId shardId) {
+    long offset = getFirstUnreadOffset(shardId);
+    for (StagedOffsets staged : stagedOffsets.values()) {
+      CommittedOffset pending = staged.offsets().get(shardId);
+      offset = pending == null ? offset : Math.clamp(pending.offset(), 0, offset);
+    }
+    return offset;
+  }
+
   private boolean isInUse() {
     return hasMembers() || !offsets.isEmpty();
   }

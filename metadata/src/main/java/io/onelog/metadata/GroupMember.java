@@ -3,6 +3,7 @@ package io.onelog.metadata;
 import io.onelog.core.codec.AddedIn;
 import io.onelog.core.codec.FollowsRemoved;
 import java.util.List;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,5 +52,11 @@ public record GroupMember(
         List.of(),
         null,
         NO_DEADLINE);
+  }
+
+  public int computeSubscriptionChecksum() {
+    CRC32C checksum = new CRC32C();
+    checksum.update(subscription);
+    return (int) checksum.getValue();
   }
 }

@@ -37,4 +37,11 @@ public record GroupMembership(
       List<GroupMember> members) {
     this(generation, protocolType, protocolName, leaderMemberId, members, false, false);
   }
+
+  public @Nullable GroupMember findMember(String memberId) {
+    return members.stream()
+        .filter(member -> member.memberId().equals(memberId))
+        .findFirst()
+        .orElse(null);
+  }
 }

@@ -9,7 +9,6 @@ import io.onelog.stream.protocol.TransactionCheck;
 import io.onelog.stream.protocol.TransactionMarker;
 import io.onelog.stream.protocol.TransactionalWrite;
 import io.onelog.stream.record.ProduceError;
-import io.onelog.stream.server.StreamService;
 import io.onelog.stream.server.shard.ProduceResult;
 import io.onelog.stream.server.shard.ProducedBatch;
 import io.onelog.stream.server.shard.ShardConfig;
@@ -31,6 +30,8 @@ class TransactionalProducerMemoryTest {
 
   private StreamCluster cluster = new StreamCluster(1);
   private int leaderId;
+  private int checkCount;
+  private boolean isCoordinatorSilent;
 
   @Test
   void shouldKeepExpiredProducerWhileItsTransactionIsOpen() {
@@ -60,6 +61,54 @@ class TransactionalProducerMemoryTest {
     assertThat(listProducerIds()).doesNotContain(OPEN_PRODUCER_ID + 1);
   }
 
+  @Test
+  void shouldAdmitNewProducerAfterManyAborts() {
+    startCoordinators();
+    Messenger messenger = cluster.storage.getNode(leaderId).messenger();
+    for (int epoch = 0; epoch < 200; epoch++) {
+      assertThat(openTransaction(OPEN_PRODUCER_ID, epoch, "id")).isEqualTo(ProduceError.NONE);
+      messenger.send(
+          messenger.getLocalEndpoint(),
+          new TransactionMarker(cluster.shard, OPEN_PRODUCER_ID, epoch + 1, epoch + 1, 0, false));
+      cluster.simulator.runFor(Duration.ofMillis(10));
+    }
+
+    assertThat(openTransaction(OPEN_PRODUCER_ID + 1)).isEqualTo(ProduceError.NONE);
+  }
+
+  @Test
+  void shouldRefuseTransactionOfKnownProducerIfItsIdDoesNotFit() {
+    startCoordinators();
+    Messenger messenger = cluster.storage.getNode(leaderId).messenger();
+    assertThat(openTransaction(OPEN_PRODUCER_ID, 0, "x".repeat(1_000)))
+        .isEqualTo(ProduceError.NONE);
+    messenger.send(
+        messenger.getLocalEndpoint(),
+        new TransactionMarker(cluster.shard, OPEN_PRODUCER_ID, 1, 1, 0, true));
+    cluster.simulator.runFor(Duration.ofMillis(10));
+
+    assertThat(openTransaction(OPEN_PRODUCER_ID, 1, "x".repeat(32_000)))
+        .isEqualTo(ProduceError.NOT_ENOUGH_REPLICAS);
+    assertThat(openTransaction(OPEN_PRODUCER_ID + 1)).isEqualTo(ProduceError.NONE);
+  }
+
+  @Test
+  void shouldSendChecksWithLongIdsInTurn() {
+    startCoordinators();
+    isCoordinatorSilent = true;
+
+    for (long producerId = 0; producerId < 50; producerId++) {
+      cluster
+          .getService(leaderId)
+          .appendValidated(createBatch(producerId, 0, "x".repeat(32_000)), _ -> {});
+    }
+    cluster.simulator.runFor(Duration.ofMillis(100));
+    assertThat(checkCount).isBetween(1, 5);
+
+    isCoordinatorSilent = false;
+    assertThat(openTransaction(50)).isEqualTo(ProduceError.NONE);
+  }
+
   private void startCoordinators() {
     cluster.metadata.executeCommand(0, new Command.CreateTransactionStream());
     cluster.shrinkFollower(HeapShare.PRODUCERS.computeRequiredHeapBytes(8_000));
@@ -67,11 +116,19 @@ class TransactionalProducerMemoryTest {
       Messenger messenger = cluster.storage.getNode(nodeId).messenger();
       messenger.register(
           TransactionCheck.class,
-          (sender, check) ->
-              messenger.send(
-                  sender,
-                  new TransactionCheck.Reply(
-                      check.checkId(), check.shard(), TransactionCheck.Status.INCLUDED, 1)));
+          (sender, check) -> {
+            checkCount++;
+            if (isCoordinatorSilent) {
+              return;
+            }
+            messenger.send(
+                sender,
+                new TransactionCheck.Reply(
+                    check.checkId(),
+                    check.shard(),
+                    TransactionCheck.Status.INCLUDED,
+                    check.producerEpoch() + 1));
+          });
     }
 
     leaderId = cluster.waitForLeader();
@@ -92,19 +149,27 @@ class TransactionalProducerMemoryTest {
   }
 
   private ProduceError openTransaction(long producerId) {
-    StreamService service = cluster.getService(leaderId);
+    return openTransaction(producerId, 0, "id-" + producerId);
+  }
+
+  private ProduceError openTransaction(long producerId, int epoch, String transactionalId) {
+    ProducedBatch batch = createBatch(producerId, epoch, transactionalId);
+    return cluster
+        .<ProduceResult>waitForResult(
+            done -> cluster.getService(leaderId).appendValidated(batch, done::accept))
+        .error();
+  }
+
+  private ProducedBatch createBatch(long producerId, int epoch, String transactionalId) {
     ByteBuffer bytes =
         MemoryRecords.withTransactionalRecords(
-                Compression.NONE, producerId, (short) 0, 0, new SimpleRecord(1, new byte[1]))
+                Compression.NONE, producerId, (short) epoch, 0, new SimpleRecord(1, new byte[1]))
             .buffer();
-    ProducedBatch batch =
-        service
-            .createValidator(KafkaBatches.DECOMPRESSOR, (_, records) -> records, Integer.MAX_VALUE)
-            .validateBatch(cluster.metadata.getLatestMetadata(), cluster.shard, bytes)
-            .withTransaction(new TransactionalWrite("id-" + producerId, true));
     return cluster
-        .<ProduceResult>waitForResult(done -> service.appendValidated(batch, done::accept))
-        .error();
+        .getService(leaderId)
+        .createValidator(KafkaBatches.DECOMPRESSOR, (_, records) -> records, Integer.MAX_VALUE)
+        .validateBatch(cluster.metadata.getLatestMetadata(), cluster.shard, bytes)
+        .withTransaction(new TransactionalWrite(transactionalId, true));
   }
 
   private List<Long> listProducerIds() {

@@ -93,8 +93,7 @@ public final class GroupCoordinator {
     OffsetCommitHandler commits =
         new OffsetCommitHandler(this, config, cluster, errors, environment.loop());
     commits.registerApis(registry);
-    new TxnOffsetCommitHandler(this, commits, transactions, environment.loop())
-        .registerApis(registry);
+    new TxnOffsetCommitHandler(this, commits, transactions, environment).registerApis(registry);
     new OffsetFetchHandler(this, cluster, errors).registerApis(registry);
     new GroupAdminHandler(this, cluster, errors).registerApis(registry);
   }
@@ -319,7 +318,7 @@ public final class GroupCoordinator {
     return group;
   }
 
-  private GroupInfo getSavedGroup(String groupId) {
+  GroupInfo getSavedGroup(String groupId) {
     GroupInfo saved = cluster.getClient().getGroups().getGroup(groupId);
     return saved == null
         ? GroupInfo.createWithMembership(groupId, cluster.getClient().getLastMembership(groupId))

@@ -1,10 +1,13 @@
 package io.onelog.kafka.group;
 
-import io.onelog.core.loop.EventLoop;
+import io.onelog.core.Environment;
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.KafkaCloseReason;
 import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.kafka.transaction.TransactionErrors;
+import io.onelog.metadata.Command;
+import io.onelog.metadata.GroupMember;
 import io.onelog.security.AuditLog;
 import io.onelog.transaction.client.TransactionClient;
 import io.onelog.transaction.protocol.CoordinatorOperation;
@@ -22,6 +25,7 @@ import org.apache.kafka.common.message.TxnOffsetCommitResponseData.TxnOffsetComm
 import org.apache.kafka.common.message.TxnOffsetCommitResponseData.TxnOffsetCommitResponseTopic;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves TxnOffsetCommit. It checks the member, and the transaction's coordinator then has the
@@ -33,17 +37,17 @@ final class TxnOffsetCommitHandler {
   private final GroupCoordinator coordinator;
   private final OffsetCommitHandler parser;
   private final TransactionClient transactions;
-  private final EventLoop loop;
+  private final Environment environment;
 
   TxnOffsetCommitHandler(
       GroupCoordinator coordinator,
       OffsetCommitHandler parser,
       TransactionClient transactions,
-      EventLoop loop) {
+      Environment environment) {
     this.coordinator = coordinator;
     this.parser = parser;
     this.transactions = transactions;
-    this.loop = loop;
+    this.environment = environment;
   }
 
   void registerApis(ApiRegistry registry) {
@@ -80,11 +84,47 @@ final class TxnOffsetCommitHandler {
             body.groupId(),
             request.getVersion() >= FIRST_VERSION_THAT_ADDS_GROUP,
             namesMember(commit) ? group.getCommitGeneration(commit) : -1,
-            parsed.offsets()),
+            parsed.offsets(),
+            createFence(group, commit)),
         result -> {
           logRewinds(request, body, rewinds, result);
-          handleResult(request, result, group, responder);
+          if (result.status() == CoordinatorResult.Status.STALE_GENERATION) {
+            refuseStaleMember(group, commit, responder);
+          } else {
+            handleResult(request, result, responder);
+          }
         });
+  }
+
+  /** The offsets may reach the controller seconds after {@link #checkMember}. */
+  private Command.@Nullable MemberFence createFence(
+      CoordinatedGroup group, OffsetCommitRequestData commit) {
+    if (!namesMember(commit)
+        || group.getState() == GroupState.EMPTY
+        || !environment.getVersionGate().isActive(ClusterVersion.V4)) {
+      return null;
+    }
+    // The subscription of a member in the consumer protocol includes its partitions.
+    GroupMember saved =
+        group instanceof ConsumerGroup
+            ? coordinator.getSavedGroup(commit.groupId()).membership().findMember(commit.memberId())
+            : null;
+    return new Command.MemberFence(
+        commit.memberId(), saved == null ? 0 : saved.computeSubscriptionChecksum());
+  }
+
+  private void refuseStaleMember(
+      CoordinatedGroup group, OffsetCommitRequestData commit, Consumer<Errors> responder) {
+    Errors error = checkMember(commit);
+    if (error != Errors.NONE) {
+      coordinator.confirmError(commit.groupId(), error, responder);
+    } else {
+      // A consumer group may change without affecting the member's partitions, so it should retry.
+      responder.accept(
+          group instanceof ConsumerGroup
+              ? Errors.COORDINATOR_LOAD_IN_PROGRESS
+              : Errors.ILLEGAL_GENERATION);
+    }
   }
 
   /**
@@ -106,10 +146,7 @@ final class TxnOffsetCommitHandler {
   }
 
   private void handleResult(
-      KafkaRequest request,
-      CoordinatorResult result,
-      CoordinatedGroup group,
-      Consumer<Errors> responder) {
+      KafkaRequest request, CoordinatorResult result, Consumer<Errors> responder) {
     if (result.status() == CoordinatorResult.Status.SUPERSEDED) {
       // An error would be retried on this connection. A live client retries on a new one.
       request.closeConnection(
@@ -117,14 +154,10 @@ final class TxnOffsetCommitHandler {
       return;
     }
     if (result.status() == CoordinatorResult.Status.UNAVAILABLE) {
-      request.getClientState().replaceConnectionId(loop.getRandom().nextLong());
+      request.getClientState().replaceConnectionId(environment.loop().getRandom().nextLong());
     }
-    // The epoch of a consumer group may rise without affecting the member, which should retry.
     responder.accept(
-        result.status() == CoordinatorResult.Status.STALE_GENERATION
-                && group instanceof ConsumerGroup
-            ? Errors.COORDINATOR_LOAD_IN_PROGRESS
-            : TransactionErrors.toError(result, ApiKeys.TXN_OFFSET_COMMIT, request.getVersion()));
+        TransactionErrors.toError(result, ApiKeys.TXN_OFFSET_COMMIT, request.getVersion()));
   }
 
   /** As in Kafka, a producer need not name a member, and a rebalance does not refuse its commit. */

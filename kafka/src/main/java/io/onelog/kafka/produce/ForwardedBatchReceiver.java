@@ -8,6 +8,7 @@ import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.access.AccessOperation;
 import io.onelog.metadata.access.Resource;
 import io.onelog.security.Authorizer;
+import io.onelog.stream.protocol.TransactionalWrite;
 import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.server.shard.ProduceResult;
 import io.onelog.stream.server.shard.ProducedBatch;
@@ -62,7 +63,8 @@ final class ForwardedBatchReceiver {
   }
 
   private void receiveBatch(Endpoint sender, ForwardedBatch message) {
-    int sizeBytes = message.bytes().remaining();
+    int sizeBytes =
+        message.bytes().remaining() + TransactionalWrite.measureIdBytes(message.transaction());
     if (!heldBytes.tryAddBatch(sizeBytes)) {
       sendResult(sender, message, heldBytes.createRefusal());
       return;

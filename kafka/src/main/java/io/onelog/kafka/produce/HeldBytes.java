@@ -47,6 +47,8 @@ final class HeldBytes {
   private static long measureBatch(ProducedBatch batch) {
     int sentBytes = batch.sent().remaining();
     int convertedBytes = batch.converted().remaining();
-    return (long) sentBytes + (convertedBytes == sentBytes ? 0 : convertedBytes);
+    return (long) batch.measureIdBytes()
+        + sentBytes
+        + (convertedBytes == sentBytes ? 0 : convertedBytes);
   }
 }

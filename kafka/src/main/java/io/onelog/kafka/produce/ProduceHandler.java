@@ -142,8 +142,16 @@ final class ProduceHandler {
               checkProgress(deadlineNanos);
             }
           };
-      new PendingBatches(context, request, transaction, writes, completion, onForwarded)
-          .processBatches();
+      PendingBatches batches =
+          new PendingBatches(context, request, transaction, writes, completion, onForwarded);
+      if (transaction != null && !transaction.addsShard() && acks != 0) {
+        request
+            .getClientState()
+            .getAbandonedRequestCheck()
+            .admitTransactionalWrite(request, batches::processBatches);
+      } else {
+        batches.processBatches();
+      }
     }
 
     /**

@@ -3,6 +3,7 @@ package io.onelog.kafka.protocol;
 import io.onelog.core.loop.EventLoop;
 import java.time.Duration;
 import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 
@@ -17,8 +18,12 @@ public final class AbandonedRequestCheck {
 
   private static final Duration MIN_SILENCE = Duration.ofSeconds(1);
 
+  /** From this version on, an abort raises the epoch, which fences a late request (KIP-890). */
+  private static final int FIRST_FENCED_TXN_OFFSET_COMMIT_VERSION = 5;
+
   private long lastRequestNanos;
   private long closeDeadlineNanos = Long.MIN_VALUE;
+  private boolean followsSilence;
 
   AbandonedRequestCheck(long acceptedAtNanos) {
     lastRequestNanos = acceptedAtNanos;
@@ -28,10 +33,16 @@ public final class AbandonedRequestCheck {
   void admitRequest(KafkaRequest request, ApiMessage body, Runnable dispatcher) {
     EventLoop loop = request.getLoop();
     long nowNanos = loop.getMonotonicNanos();
-    if (nowNanos - lastRequestNanos >= MIN_SILENCE.toNanos()) {
+    followsSilence = nowNanos - lastRequestNanos >= MIN_SILENCE.toNanos();
+    if (followsSilence) {
       closeDeadlineNanos = nowNanos + CLOSE_TIMEOUT.toNanos();
     }
     lastRequestNanos = nowNanos;
+    if (body instanceof TxnOffsetCommitRequestData
+        && request.getVersion() < FIRST_FENCED_TXN_OFFSET_COMMIT_VERSION) {
+      admitTransactionalWrite(request, dispatcher);
+      return;
+    }
     if (nowNanos >= closeDeadlineNanos || !isDestructive(body)) {
       dispatcher.run();
       return;
@@ -49,6 +60,35 @@ public final class AbandonedRequestCheck {
                     dispatcher.run();
                   }
                 }));
+  }
+
+  /**
+   * Runs {@code dispatcher}, possibly after a round trip, unless the client has closed the
+   * connection. It may then have aborted the transaction of {@code request}, which is the latest to
+   * have been admitted, and begun the next one in the same epoch.
+   */
+  public void admitTransactionalWrite(KafkaRequest request, Runnable dispatcher) {
+    KafkaConnection connection = request.getConnection();
+    if (connection.isAbandoned()) {
+      request.closeConnection(KafkaCloseReason.ABANDONED_REQUEST, "a write of a transaction");
+    } else if (followsSilence && connection.hasOneStartedRequest()) {
+      Runnable suspensionEnd = request.suspendConnection();
+      request.addMemoryBytes(request.getFrameBytes());
+      request.checkAbandoned(
+          request.getLoop(),
+          isAbandoned -> {
+            request.addMemoryBytes(-request.getFrameBytes());
+            if (isAbandoned) {
+              request.closeConnection(
+                  KafkaCloseReason.ABANDONED_REQUEST, "a write of a transaction");
+            } else {
+              dispatcher.run();
+            }
+            suspensionEnd.run();
+          });
+    } else {
+      dispatcher.run();
+    }
   }
 
   /** Returns whether a late or repeated execution of {@code body} can do harm. */

@@ -334,6 +334,10 @@ final class KafkaConnection implements ConnectionHandler, RequestOrigin {
     probe.awaitOutcome(callback);
   }
 
+  boolean hasOneStartedRequest() {
+    return startedRequests.size() == 1;
+  }
+
   void closeIfIdle(long nowNanos, Duration idleTimeout) {
     if (startedRequests.isEmpty() && nowNanos - lastActivityNanos > idleTimeout.toNanos()) {
       close(KafkaCloseReason.IDLE_TIMEOUT, "idleTimeout=" + idleTimeout);

@@ -51,7 +51,7 @@ public final class KafkaConnectionState {
     this.abandonedRequestCheck = new AbandonedRequestCheck(acceptedAtNanos);
   }
 
-  AbandonedRequestCheck getAbandonedRequestCheck() {
+  public AbandonedRequestCheck getAbandonedRequestCheck() {
     return abandonedRequestCheck;
   }
 

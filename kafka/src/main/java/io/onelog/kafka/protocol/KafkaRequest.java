@@ -239,8 +239,8 @@ public final class KafkaRequest {
 
   /**
    * Tells {@code callback}, on {@code callerLoop}, whether the client has closed the connection.
-   * That waits for the client's host, so the caller must hold no shared resource. Not for Produce,
-   * whose response may not be the next one.
+   * That waits for the client's host, so the caller must hold no shared resource. Its response must
+   * be the next one, which that of a Produce need not be.
    */
   public void checkAbandoned(EventLoop callerLoop, Consumer<Boolean> callback) {
     Consumer<Boolean> reporter =
@@ -264,7 +264,7 @@ public final class KafkaRequest {
   }
 
   /** Only the APIs that are never forwarded as requests may use it. */
-  private KafkaConnection getConnection() {
+  KafkaConnection getConnection() {
     return (KafkaConnection) origin;
   }
 

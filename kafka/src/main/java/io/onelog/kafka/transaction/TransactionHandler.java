@@ -6,7 +6,6 @@ import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.produce.ProducerIdHandler;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.ErrorCounter;
-import io.onelog.kafka.protocol.KafkaConnectionState;
 import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.kafka.protocol.ObservedTransaction;
 import io.onelog.metadata.GroupInfo;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
 import org.apache.kafka.common.message.AddOffsetsToTxnResponseData;
 import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
@@ -48,6 +48,7 @@ public final class TransactionHandler {
   private final TransactionClient coordinators;
   private final ProducerIdHandler producerIds;
   private final ErrorCounter errors;
+  private final EndConfirmation endConfirmation;
 
   public TransactionHandler(
       EventLoop loop,
@@ -62,6 +63,7 @@ public final class TransactionHandler {
     this.coordinators = coordinators;
     this.producerIds = producerIds;
     this.errors = errors;
+    endConfirmation = new EndConfirmation(loop, cluster);
   }
 
   public void registerApis(ApiRegistry registry) {
@@ -229,31 +231,58 @@ public final class TransactionHandler {
 
   private void endTransaction(
       KafkaRequest request, EndTxnRequestData body, ProducerEpoch producer, long spareId) {
-    KafkaConnectionState client = request.getClientState();
+    LongFunction<CoordinatorOperation> operationFactory =
+        number ->
+            new CoordinatorOperation.EndTransaction(
+                body.transactionalId(),
+                producer,
+                body.committed(),
+                request.getVersion() >= FIRST_END_VERSION_WITH_EPOCH_BUMP,
+                spareId,
+                number);
+    long observedNumber =
+        request
+            .getClientState()
+            .getObservedTransaction()
+            .findNumber(body.producerId(), request.getEarliestSendNanos());
     coordinators.submitOperation(
-        new CoordinatorOperation.EndTransaction(
-            body.transactionalId(),
-            producer,
-            body.committed(),
-            request.getVersion() >= FIRST_END_VERSION_WITH_EPOCH_BUMP,
-            spareId,
-            client
-                .getObservedTransaction()
-                .findNumber(body.producerId(), request.getEarliestSendNanos())),
+        operationFactory.apply(observedNumber),
         result -> {
-          EndTxnResponseData response =
-              new EndTxnResponseData().setErrorCode(recordError(request, ApiKeys.END_TXN, result));
-          if (result.isOk()) {
-            response
-                .setProducerId(result.producer().producerId())
-                .setProducerEpoch((short) result.producer().epoch());
-          } else if (result.status() == CoordinatorResult.Status.UNCONFIRMED) {
-            client.setObservedTransaction(
-                new ObservedTransaction(
-                    body.producerId(), result.transactionNumber(), loop.getMonotonicNanos()));
+          if (result.status() != CoordinatorResult.Status.UNCONFIRMED || result.ids().isEmpty()) {
+            respondToEnd(request, body, result);
+            return;
           }
-          request.respond(response);
+          endConfirmation.confirmRequest(
+              request,
+              result.ids().getFirst(),
+              isConfirmed -> {
+                if (isConfirmed) {
+                  coordinators.submitOperation(
+                      operationFactory.apply(result.transactionNumber()),
+                      repeated -> respondToEnd(request, body, repeated));
+                } else {
+                  respondToEnd(request, body, result);
+                }
+              });
         });
+  }
+
+  private void respondToEnd(
+      KafkaRequest request, EndTxnRequestData body, CoordinatorResult result) {
+    EndTxnResponseData response =
+        new EndTxnResponseData().setErrorCode(recordError(request, ApiKeys.END_TXN, result));
+    if (result.isOk()) {
+      response
+          .setProducerId(result.producer().producerId())
+          .setProducerEpoch((short) result.producer().epoch());
+    } else if (result.status() == CoordinatorResult.Status.UNCONFIRMED) {
+      request
+          .getClientState()
+          .setObservedTransaction(
+              new ObservedTransaction(
+                  body.producerId(), result.transactionNumber(), loop.getMonotonicNanos()));
+    }
+    request.respond(response);
   }
 
   private short recordError(KafkaRequest request, ApiKeys api, CoordinatorResult result) {

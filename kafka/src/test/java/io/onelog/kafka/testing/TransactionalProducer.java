@@ -29,6 +29,7 @@ import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartition;
+import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestPartition;
@@ -128,7 +129,12 @@ public final class TransactionalProducer {
     return produceValue(cluster.connectToLeader(partition), partition, value);
   }
 
-  public Errors produceValue(WireClient client, int partition, String value) {
+  /** Makes the next batch of {@code partition} start at {@code sequence}. */
+  public void setSequence(int partition, int sequence) {
+    sequences[partition] = sequence;
+  }
+
+  public ProduceRequestData createProduce(int partition, String value) {
     MemoryRecords batch =
         MemoryRecords.withTransactionalRecords(
             Compression.NONE,
@@ -136,10 +142,12 @@ public final class TransactionalProducer {
             epoch,
             sequences[partition],
             Requests.createRecords(value));
+    return Requests.createProduce(partition, batch).setTransactionalId(transactionalId);
+  }
+
+  public Errors produceValue(WireClient client, int partition, String value) {
     ProduceResponseData response =
-        client.call(
-            Requests.createProduce(partition, batch).setTransactionalId(transactionalId),
-            followsKip890 ? 12 : 11);
+        client.call(createProduce(partition, value), followsKip890 ? 12 : 11);
     Errors error = Errors.forCode(Requests.getResult(response).errorCode());
     sequences[partition] += error == Errors.NONE ? 1 : 0;
     return error;

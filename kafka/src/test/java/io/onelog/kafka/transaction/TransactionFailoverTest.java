@@ -115,7 +115,8 @@ class TransactionFailoverTest {
             new Command.TransactionOrigin(
                 ID, 1, shardId, requireNonNull(metadata.getShard(shardId)).leaderEpoch()),
             -1,
-            Map.of(new ShardId(cluster.getStream().id(), 0), new CommittedOffset(5, -1, "")));
+            Map.of(new ShardId(cluster.getStream().id(), 0), new CommittedOffset(5, -1, "")),
+            null);
     cluster.getNodes().getMetadataCluster().executeCommand(coordinatorId, stage);
     assertError(producer.fetchOffset(true).errorCode(), Errors.UNSTABLE_OFFSET_COMMIT);
 

@@ -17,6 +17,7 @@ import io.onelog.metadata.Command;
 import io.onelog.metadata.StreamKind;
 import io.onelog.replication.Replica;
 import io.onelog.stream.protocol.TransactionCheck;
+import io.onelog.testkit.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -116,6 +117,28 @@ class TransactionTest {
     assertThat(producer.readCommittedValues(0)).containsExactly("fast");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldEndTransactionOnFullDisks(boolean timesOut) {
+    TransactionalProducer producer = TransactionalProducer.start(cluster, 0, false);
+    producer.sendValue(0, "open");
+    for (int nodeId = 0; nodeId < KafkaCluster.NODE_COUNT; nodeId++) {
+      SimulatedDisk disk = cluster.getProcess(nodeId).getHost().getDisk();
+      disk.setCapacityBytes(disk.getUsedBytes() + 1_000);
+    }
+    cluster.runFor(Duration.ofSeconds(5));
+    assertThat(producer.addGroup()).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
+
+    if (timesOut) {
+      cluster.runFor(Duration.ofMillis(TIMEOUT_MS));
+    } else {
+      assertThat(producer.endTransaction(false)).isEqualTo(Errors.NONE);
+      cluster.runFor(COMPLETION_TIME);
+    }
+
+    assertThat(producer.describeId().transactionState()).isEqualTo("CompleteAbort");
+  }
+
   @Test
   void shouldRefuseWritesOutsideOfTransaction() {
     TransactionalProducer producer = TransactionalProducer.start(cluster, 0, false);
@@ -140,6 +163,7 @@ class TransactionTest {
     TransactionalProducer producer = TransactionalProducer.start(cluster, 0, false);
     producer.sendValue(0, "first");
     WireClient abandoned = cluster.connect(1);
+    WireClient idle = cluster.connect(2);
     EndTxnRequestData lateCopy = producer.createEnd(true);
     assertThat(producer.endTransaction(true)).isEqualTo(Errors.NONE);
     producer.sendValue(0, "second");
@@ -150,8 +174,8 @@ class TransactionTest {
     assertError(first.awaitResponse().errorCode(), Errors.CONCURRENT_TRANSACTIONS);
     assertError(pipelined.awaitResponse().errorCode(), Errors.CONCURRENT_TRANSACTIONS);
     assertThat(producer.describeId().transactionState()).isEqualTo("Ongoing");
-    // A live client that has reconnected repeats its request.
-    producer.setConnection(cluster.connect(2));
+    // A live client repeats its request.
+    producer.setConnection(idle);
     assertThat(producer.endTransaction(false)).isEqualTo(Errors.CONCURRENT_TRANSACTIONS);
     assertThat(producer.endTransaction(false)).isEqualTo(Errors.NONE);
     cluster.runFor(COMPLETION_TIME);
@@ -199,6 +223,20 @@ class TransactionTest {
     cluster.runFor(COMPLETION_TIME);
 
     assertThat(producer.fetchOffset(true).committedOffset()).isEqualTo(9);
+  }
+
+  @Test
+  void shouldHoldRetentionAtStagedRewind() {
+    Requests.appendValues(cluster.connectToLeader(0), "a", "b");
+    assertThat(new GroupClient(cluster, null).commitOffset(2)).isEqualTo(Errors.NONE);
+    TransactionalProducer producer = TransactionalProducer.start(cluster, 0, true);
+    producer.sendOffset(0);
+
+    cluster.setTopicSetting(TOPIC, "retention.ms", "1000");
+    cluster.runFor(Duration.ofSeconds(25));
+
+    assertThat(producer.endTransaction(true)).isEqualTo(Errors.NONE);
+    assertThat(producer.readCommittedValues(0)).containsExactly("a", "b");
   }
 
   @Test

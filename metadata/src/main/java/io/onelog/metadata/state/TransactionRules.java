@@ -7,6 +7,7 @@ import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.CommandResult.Status;
 import io.onelog.metadata.CommittedOffset;
 import io.onelog.metadata.GroupInfo;
+import io.onelog.metadata.GroupMember;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.OffsetTable;
 import io.onelog.metadata.ShardInfo;
@@ -71,7 +72,12 @@ final class TransactionRules {
     }
     GroupInfo group = GroupRules.getOrCreateGroup(state, command.groupId());
     int generation = group.membership().generation();
-    if (command.generation() >= 0 && command.generation() < generation) {
+    Command.MemberFence fence = command.member();
+    if (fence != null && !matchesMember(fence, group.membership().findMember(fence.memberId()))) {
+      return CommandResult.createFailure(
+          Status.CONFLICT, "memberId=" + fence.memberId() + " has been removed or changed");
+    }
+    if ((command.generation() >= 0 || fence != null) && command.generation() < generation) {
       return CommandResult.createFailure(
           Status.CONFLICT, "generation=" + command.generation() + " is older than " + generation);
     }
@@ -97,6 +103,12 @@ final class TransactionRules {
     // The completion cannot be refused, so the committed form must fit too.
     CommandResult admission = StateAdmission.admitGroup(state, addOffsets(state, group, offsets));
     return admission.isOk() ? GroupRules.storeGroup(state, staged, 0) : admission;
+  }
+
+  private static boolean matchesMember(Command.MemberFence fence, @Nullable GroupMember saved) {
+    return saved != null
+        && (fence.subscriptionChecksum() == 0
+            || fence.subscriptionChecksum() == saved.computeSubscriptionChecksum());
   }
 
   static CommandResult completeOffsets(

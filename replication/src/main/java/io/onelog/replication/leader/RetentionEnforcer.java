@@ -210,7 +210,7 @@ public final class RetentionEnforcer {
             group ->
                 new Position(
                     UnreadRecords.formatGroupHolder(group.groupId()),
-                    group.getFirstUnreadOffset(log.getShardId())));
+                    group.getFirstHeldOffset(log.getShardId())));
   }
 
   private RetentionHold createHold(String holder, long heldOffset, long expiredOffset) {

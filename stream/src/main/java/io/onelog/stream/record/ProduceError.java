@@ -39,7 +39,10 @@ public enum ProduceError {
   TRANSACTION_ABORTABLE(120),
   /** Makes the client refresh its metadata and retry. Nothing was appended. */
   @Since(ClusterVersion.V4)
-  LEADER_NOT_AVAILABLE(5);
+  LEADER_NOT_AVAILABLE(5),
+  /** Makes a transactional producer abort, and continue in a new epoch. Nothing was appended. */
+  @Since(ClusterVersion.V4)
+  UNKNOWN_PRODUCER_ID(59);
 
   private final short code;
 

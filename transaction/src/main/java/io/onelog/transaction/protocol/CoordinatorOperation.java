@@ -1,13 +1,16 @@
 package io.onelog.transaction.protocol;
 
 import static io.onelog.core.codec.ClusterVersion.V3;
+import static io.onelog.core.codec.ClusterVersion.V4;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.Since;
 import io.onelog.core.codec.TypeId;
+import io.onelog.metadata.Command;
 import io.onelog.metadata.CommittedOffset;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What a coordinator can be asked to do. Each may be repeated if its outcome is unknown. */
 public sealed interface CoordinatorOperation {
@@ -36,7 +39,7 @@ public sealed interface CoordinatorOperation {
    * Has the controller stage offsets.
    *
    * @param addsGroup whether this implies {@link AddParticipants}, as in KIP-890
-   * @param generation as in {@link io.onelog.metadata.Command.StageOffsets}
+   * @param generation as in {@link Command.StageOffsets}, like {@code member}
    */
   @Since(V3)
   @TypeId(3)
@@ -46,7 +49,8 @@ public sealed interface CoordinatorOperation {
       String groupId,
       boolean addsGroup,
       int generation,
-      Map<ShardId, CommittedOffset> offsets)
+      Map<ShardId, CommittedOffset> offsets,
+      @Since(V4) Command.@Nullable MemberFence member)
       implements CoordinatorOperation {}
 
   /**

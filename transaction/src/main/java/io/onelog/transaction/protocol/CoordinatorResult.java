@@ -9,7 +9,7 @@ import java.util.List;
  * The outcome of a {@link CoordinatorOperation}. It rests on committed state.
  *
  * @param producer the current incarnation, unless the operation has failed
- * @param ids the result of a query
+ * @param ids the result of a query, or the id whose end is {@link Status#UNCONFIRMED}
  */
 @Since(V3)
 public record CoordinatorResult(
@@ -33,7 +33,7 @@ public record CoordinatorResult(
     INVALID_TIMEOUT,
     /** The coordinator's share of the heap is full. */
     FULL,
-    /** The group has a later generation. */
+    /** The group has a later generation, or has removed or changed the member. */
     STALE_GENERATION,
     /** Another connection has since sent greater offsets. */
     SUPERSEDED,
@@ -46,7 +46,11 @@ public record CoordinatorResult(
   }
 
   public static CoordinatorResult createForId(Status status, TransactionalId id) {
-    return new CoordinatorResult(status, id.producer(), id.transaction().number(), List.of());
+    return new CoordinatorResult(
+        status,
+        id.producer(),
+        id.transaction().number(),
+        status == Status.UNCONFIRMED ? List.of(id) : List.of());
   }
 
   public static CoordinatorResult createListing(List<TransactionalId> ids) {

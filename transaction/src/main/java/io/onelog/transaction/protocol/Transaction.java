@@ -40,6 +40,11 @@ public record Transaction(
     return new Transaction(TransactionState.ONGOING, nextNumber, nowMs, List.of(), List.of());
   }
 
+  /** Returns the leader epoch in which the transaction began. */
+  public int getLeaderEpoch() {
+    return (int) (number >>> Integer.SIZE);
+  }
+
   public Transaction withState(TransactionState newState) {
     return newState.isActive()
         ? new Transaction(newState, number, startedAtMs, shardIds, groupIds)

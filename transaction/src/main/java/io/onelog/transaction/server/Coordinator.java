@@ -133,8 +133,10 @@ final class Coordinator {
       CoordinatorOperation.InitProducer init, Consumer<CoordinatorResult> responder) {
     if (init.timeoutMs() <= 0 || init.timeoutMs() > context.config().maxTimeout().toMillis()) {
       responder.accept(CoordinatorResult.createFailure(Status.INVALID_TIMEOUT));
-    } else if (table.getId(init.transactionalId()) != null || !replica.isWritable()) {
+    } else if (table.getId(init.transactionalId()) != null) {
       changeId(init.transactionalId(), (rules, id) -> rules.initProducer(id, init), responder);
+    } else if (!replica.isWritable()) {
+      responder.accept(createUnavailable());
     } else {
       TransactionalId id = completer.createTransitions().createId(init);
       if (tryMakeRoom(id.measureBytes(), NEW_ID_PERCENT, id.name())) {
@@ -165,7 +167,7 @@ final class Coordinator {
               .metadata()
               .submit(
                   new Command.StageOffsets(
-                      stage.groupId(), origin, stage.generation(), stage.offsets()),
+                      stage.groupId(), origin, stage.generation(), stage.offsets(), stage.member()),
                   staged ->
                       log.awaitCommit(
                           isCommitted ->
@@ -190,15 +192,19 @@ final class Coordinator {
       BiFunction<Transitions, TransactionalId, Outcome> transition,
       Consumer<CoordinatorResult> responder) {
     TransactionalId id = table.getId(name);
-    if (!replica.isWritable() || id == null) {
+    if (!canDecide() || id == null) {
       responder.accept(
           CoordinatorResult.createFailure(
-              replica.isWritable() ? Status.UNKNOWN_PRODUCER : Status.UNAVAILABLE));
+              canDecide() ? Status.UNKNOWN_PRODUCER : Status.UNAVAILABLE));
       return;
     }
     Outcome outcome = transition.apply(completer.createTransitions(), fenceIfRolledBack(id));
     TransactionalId changed = outcome.id();
     if (!changed.equals(id)) {
+      if (!replica.isWritable() && !changed.getState().isCompleting()) {
+        responder.accept(createUnavailable());
+        return;
+      }
       if (changed.transaction().groupIds().size() > MAX_GROUP_COUNT
           || !tryMakeRoom(changed.measureBytes() - id.measureBytes(), 100, name)) {
         responder.accept(CoordinatorResult.createFailure(Status.FULL));
@@ -221,6 +227,14 @@ final class Coordinator {
                     log.isOpen() ? Status.COMPLETING : Status.UNAVAILABLE));
           }
         });
+  }
+
+  /**
+   * A full disk accepts a decision, like its markers, because an open transaction holds back the
+   * retention that would free the disk.
+   */
+  private boolean canDecide() {
+    return replica.isWritable() || replica.isAvailableForRemovals();
   }
 
   private void storeId(TransactionalId previous, TransactionalId changed) {
@@ -290,7 +304,7 @@ final class Coordinator {
   private void checkTimeouts() {
     log.requestPendingFlush();
     completer.expireOperations(context.getLoop().getMonotonicNanos());
-    if (!replica.isWritable()) {
+    if (!canDecide()) {
       return;
     }
     for (TransactionalId id : table.listActiveIds()) {
@@ -304,7 +318,9 @@ final class Coordinator {
       }
     }
     int expiredCount = 0;
-    while (expiredCount < MAX_EXPIRIES_PER_CHECK && tryExpireId(context.config().idExpiry(), "")) {
+    while (replica.isWritable()
+        && expiredCount < MAX_EXPIRIES_PER_CHECK
+        && tryExpireId(context.config().idExpiry(), "")) {
       expiredCount++;
     }
   }

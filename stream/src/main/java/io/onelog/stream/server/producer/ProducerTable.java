@@ -87,10 +87,10 @@ public final class ProducerTable {
     return (toSequence - fromSequence) & Integer.MAX_VALUE;
   }
 
-  /** Returns the appended batch that {@code batch} repeats, if it is still remembered. */
+  /** Returns the latest appended batch that {@code batch} repeats, if it is still remembered. */
   public @Nullable Batch findDuplicate(RecordBatch batch, long fingerprint) {
     ArrayDeque<Batch> batches = batchesByProducer.get(batch.getProducerId());
-    Batch original = batches == null ? null : findOriginal(batches, batch, fingerprint);
+    Batch original = batches == null ? null : findOriginal(batches.reversed(), batch, fingerprint);
     if (original != null) {
       return original;
     }
@@ -184,6 +184,21 @@ public final class ProducerTable {
           ProduceError.OUT_OF_ORDER_SEQUENCE_NUMBER,
           "baseSequence=" + batch.getBaseSequence() + ", expectedSequence=" + expectedSequence);
     }
+  }
+
+  /**
+   * Returns whether the producer has appended a record with the first sequence of {@code batch}.
+   */
+  public boolean isSequenceUsed(RecordBatch batch) {
+    Position last = findEnd(batch.getProducerId());
+    return last != null
+        && last.epoch() == batch.getProducerEpoch()
+        && computeDistance(last.sequence(), batch.getBaseSequence()) > MAX_SEQUENCE_DISTANCE;
+  }
+
+  /** Returns the base offset of the last batch of an active producer. */
+  public long getLastBatchOffset(long producerId) {
+    return Objects.requireNonNull(batchesByProducer.get(producerId)).getLast().baseOffset();
   }
 
   /** KafkaJS gives the sequences of an unanswered batch to the records of another send. */

@@ -23,6 +23,7 @@ final class MarkerAppender {
   private final EntryAppender appender;
   private final Supplier<StreamConfig> config;
   private final ProducerClock clock;
+  private final ProducerAdmission producerAdmission;
 
   MarkerAppender(
       StreamShardContext context,
@@ -30,13 +31,15 @@ final class MarkerAppender {
       StreamShardState state,
       EntryAppender appender,
       Supplier<StreamConfig> config,
-      ProducerClock clock) {
+      ProducerClock clock,
+      ProducerAdmission producerAdmission) {
     this.context = context;
     this.replica = replica;
     this.state = state;
     this.appender = appender;
     this.config = config;
     this.clock = clock;
+    this.producerAdmission = producerAdmission;
   }
 
   /**
@@ -106,7 +109,7 @@ final class MarkerAppender {
     state.getTransactionPart().addMarker(marker, offset, entry.changes());
     state
         .getTransactionPart()
-        .limitAbortedRanges(context.config().maxAbortedTransactionCount(), entry.changes());
+        .limitAbortedRanges(producerAdmission.computeMaxAbortedCount(), entry.changes());
     state
         .getProducerPart()
         .raiseEpoch(

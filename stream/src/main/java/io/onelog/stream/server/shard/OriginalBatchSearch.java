@@ -25,7 +25,9 @@ final class OriginalBatchSearch implements CommitWaiter, ReadListener {
 
   private final StreamShardContext context;
   private final Replica replica;
+  private final TransactionGate transactionGate;
   private final ProduceCallback callback;
+  private final boolean isTransactional;
   private final long producerId;
   private final int producerEpoch;
   private final int baseSequence;
@@ -41,14 +43,17 @@ final class OriginalBatchSearch implements CommitWaiter, ReadListener {
   OriginalBatchSearch(
       StreamShardContext context,
       Replica replica,
+      TransactionGate transactionGate,
       ProducedBatch retry,
       long endOffset,
       ProduceCallback callback) {
     this.context = context;
     this.replica = replica;
+    this.transactionGate = transactionGate;
     this.callback = callback;
     this.endOffset = endOffset;
     RecordBatch header = new RecordBatch().wrap(retry.sent(), retry.sent().position());
+    isTransactional = header.isTransactional();
     producerId = header.getProducerId();
     producerEpoch = header.getProducerEpoch();
     baseSequence = header.getBaseSequence();
@@ -85,6 +90,7 @@ final class OriginalBatchSearch implements CommitWaiter, ReadListener {
         continue;
       }
       if (batch.getBaseSequence() == baseSequence
+          && !(isTransactional && transactionGate.mayBeAborted(producerId, batch.getBaseOffset()))
           && computeFingerprint(records.slice(start, batch.getSizeBytes())) == fingerprint) {
         result =
             ProduceResult.createSuccess(
@@ -148,9 +154,12 @@ final class OriginalBatchSearch implements CommitWaiter, ReadListener {
     return hash;
   }
 
+  /** Clients take a duplicate for stored, although an unread original may have been aborted. */
   private void failSearch(ProduceError error, String reason) {
     completeSearch(
-        ProduceResult.createFailure(error, "baseSequence=" + baseSequence + " " + reason));
+        ProduceResult.createFailure(
+            isTransactional ? ProduceError.UNKNOWN_PRODUCER_ID : error,
+            "baseSequence=" + baseSequence + " " + reason));
   }
 
   private void completeSearch(ProduceResult outcome) {

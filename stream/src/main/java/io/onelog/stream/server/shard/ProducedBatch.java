@@ -49,6 +49,10 @@ public record ProducedBatch(
     long workUnits,
     @Nullable TransactionalWrite transaction) {
 
+  public int measureIdBytes() {
+    return TransactionalWrite.measureIdBytes(transaction);
+  }
+
   /** Returns this batch as the only one of its request. */
   public ProducedBatch asOnlyBatch() {
     return copyBatch(expiryStart, true, false, transaction);

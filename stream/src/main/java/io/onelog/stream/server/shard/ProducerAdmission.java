@@ -1,5 +1,9 @@
 package io.onelog.stream.server.shard;
 
+import static io.onelog.core.codec.ClusterVersion.V4;
+
+import io.onelog.core.codec.Since;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.stream.record.RecordBatch;
 import io.onelog.stream.server.producer.PinnedBatches;
@@ -36,6 +40,12 @@ final class ProducerAdmission {
   /** The used fraction of the room from which new producers are slowed. */
   private static final double CROWDED_RATIO = 0.5;
 
+  /**
+   * Once the pool has used this much of its limit, a shard's aborted transactions may take half as
+   * much of its equal part. So they alone never make the table crowded.
+   */
+  private static final int ABORTED_RANGE_PERCENT = 20;
+
   /** Below the request timeouts of clients, of which the shortest default is 10 s. */
   private static final long MAX_REPLY_DELAY_MS = 8_000;
 
@@ -48,34 +58,47 @@ final class ProducerAdmission {
   private final ProducerTable producers;
   private final EntryAppender appender;
   private final StateBudget.Account account;
+  private final VersionGate versionGate;
 
   ProducerAdmission(
       StreamShardContext context,
       StreamShardState state,
       EntryAppender appender,
-      StateBudget.Account account) {
+      StateBudget.Account account,
+      VersionGate versionGate) {
     this.context = context;
     this.state = state;
     this.part = state.getProducerPart();
     this.producers = part.getTable();
     this.appender = appender;
     this.account = account;
+    this.versionGate = versionGate;
   }
 
   /**
    * Frees memory as needed, and returns whether {@code producerId} may append, as a known one
-   * always may.
+   * always may unless its transactional id takes more memory than a producer.
+   *
+   * @param idBytes the size of the transactional id if the batch opens a transaction, or else 0
    */
-  boolean admitProducer(long producerId, long loggedTimeMs) {
-    if (producers.isActive(producerId)) {
+  boolean admitProducer(long producerId, int idBytes, long loggedTimeMs) {
+    boolean hasLongId = idBytes > ProducerTable.PRODUCER_BYTES;
+    if (producers.isActive(producerId) && !hasLongId) {
       return true;
     }
+    if (versionGate.isActive(V4)) {
+      trimAbortedRanges();
+    }
+    int growthBytes = ProducerTable.PRODUCER_BYTES + (hasLongId ? idBytes : 0);
     int changeCount = 0;
-    while (changeCount < MAX_CHANGES_PER_BATCH && tryFreeMemory(producerId, loggedTimeMs)) {
+    while (changeCount < MAX_CHANGES_PER_BATCH
+        && tryFreeMemory(producerId, growthBytes, loggedTimeMs)) {
       changeCount++;
     }
     // That many changes have freed more than the producer takes.
-    if (changeCount == MAX_CHANGES_PER_BATCH || hasMemory() || producers.hasProducer(producerId)) {
+    if (hasMemory(growthBytes)
+        || (!hasLongId
+            && (changeCount == MAX_CHANGES_PER_BATCH || producers.hasProducer(producerId)))) {
       return true;
     }
     // Otherwise no producer would age across the leaders of a shard that only refuses batches.
@@ -84,6 +107,26 @@ final class ProducerAdmission {
     }
     account.countRefusal();
     return false;
+  }
+
+  /** Returns the bound of the listed aborted transactions, which only save readers a search. */
+  int computeMaxAbortedCount() {
+    long maxCount = context.config().maxAbortedTransactionCount();
+    if (!account.hasRoom(0, ABORTED_RANGE_PERCENT)) {
+      long maxBytes = account.getEqualPartBytes() * ABORTED_RANGE_PERCENT / 100 / 2;
+      maxCount = Math.min(maxCount, Math.max(1, maxBytes / TransactionTable.ABORTED_RANGE_BYTES));
+    }
+    return (int) maxCount;
+  }
+
+  /** The list may have grown while the pool had room, or before it had this bound. */
+  @Since(V4)
+  private void trimAbortedRanges() {
+    versionGate.requireActive(V4, "trimming aborted transactions");
+    int maxCount = computeMaxAbortedCount();
+    if (state.getTransactions().getAbortedCount() > maxCount) {
+      state.getTransactionPart().limitAbortedRanges(maxCount, appender.getOpenEntry().changes());
+    }
   }
 
   /**
@@ -105,8 +148,8 @@ final class ProducerAdmission {
   }
 
   /** Shrinks or forgets one producer other than {@code admittedId}, and returns whether it did. */
-  private boolean tryFreeMemory(long admittedId, long loggedTimeMs) {
-    boolean hasMemory = hasMemory();
+  private boolean tryFreeMemory(long admittedId, int growthBytes, long loggedTimeMs) {
+    boolean hasMemory = hasMemory(growthBytes);
     long shrunkId =
         isTableSmall()
             ? RecordBatch.NO_PRODUCER_ID
@@ -158,8 +201,8 @@ final class ProducerAdmission {
         && producers.getSizeBytes() <= account.getEqualPartBytes() * CROWDED_RATIO / 2;
   }
 
-  private boolean hasMemory() {
+  private boolean hasMemory(int growthBytes) {
     account.setUsedBytes(state.getProducerBytes());
-    return account.hasSharedOrReservedRoom(ProducerTable.PRODUCER_BYTES);
+    return account.hasSharedOrReservedRoom(growthBytes);
   }
 }

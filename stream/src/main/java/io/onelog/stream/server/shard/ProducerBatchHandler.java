@@ -10,6 +10,7 @@ import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.BulkWriteDetector;
 import io.onelog.replication.Replica;
 import io.onelog.stream.mapping.Publication;
+import io.onelog.stream.protocol.TransactionalWrite;
 import io.onelog.stream.record.InvalidBatchException;
 import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.record.RecordBatch;
@@ -19,6 +20,7 @@ import io.onelog.stream.server.producer.ProducerTable;
 import io.onelog.stream.server.retained.RetainedQuota;
 import io.onelog.stream.server.shard.EntryBufferPool.EntryBuffer;
 import io.onelog.stream.server.transaction.OpenTransaction;
+import io.onelog.stream.server.transaction.TransactionTable;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.function.Supplier;
@@ -101,6 +103,13 @@ final class ProducerBatchHandler {
     boolean isDuplicate;
     try {
       original = findOriginal(produced.sent(), produced.fingerprint());
+      // Before KIP-890 an abort keeps the epoch, and a client may reuse the sequences of batches
+      // whose responses it has not had. So a batch never repeats an aborted one.
+      boolean matchesAborted =
+          original != null
+              && batch.isTransactional()
+              && transactionGate.mayBeAborted(original.producerId(), original.baseOffset());
+      original = matchesAborted ? null : original;
       isDuplicate = original != null || state.getProducers().isUnlistedDuplicate(batch);
       InvalidBatchException error = isDuplicate ? produced.duplicateError() : produced.error();
       if (error != null) {
@@ -108,7 +117,7 @@ final class ProducerBatchHandler {
       }
       if (!isDuplicate) {
         stored = convertNewBatch(produced, config.get().batches(), nowMillis);
-        checkProducer(produced);
+        checkProducer(produced, matchesAborted);
         movedKeys.checkBatch(produced);
         transactionGate.checkBatch(batch, produced);
       }
@@ -122,7 +131,9 @@ final class ProducerBatchHandler {
     } else if (isDuplicate) {
       long endOffset = state.getProducers().getUnlistedEndOffset(batch.getProducerId());
       answerDuplicate(
-          endOffset - 1, new OriginalBatchSearch(context, replica, produced, endOffset, callback));
+          endOffset - 1,
+          new OriginalBatchSearch(
+              context, replica, transactionGate, produced, endOffset, callback));
     } else if (context.loop().getClock().isAmbiguous()) {
       context.refuseBatch(
           callback,
@@ -163,17 +174,16 @@ final class ProducerBatchHandler {
   }
 
   /** Throws {@link InvalidBatchException} unless {@link #batch} is its producer's next one. */
-  private void checkProducer(ProducedBatch produced) {
+  private void checkProducer(ProducedBatch produced, boolean matchesAborted) {
     long producerId = batch.getProducerId();
     if (producerId == RecordBatch.NO_PRODUCER_ID) {
       return;
     }
     if (!mayHaveLostState(producerId)) {
       state.getProducers().checkSequence(batch);
-      if (produced.isOnlyBatch()) {
-        checkReusedSequences();
+      if (state.getProducers().reusesLastSequences(batch)) {
+        checkReusedSequences(produced.isOnlyBatch() || matchesAborted);
       }
-      firstSequences.removeProducer(producerId);
       return;
     }
 
@@ -184,10 +194,18 @@ final class ProducerBatchHandler {
    * Keeps the sequences of the producer's last batch for its retry, which would otherwise come
    * under later ones and be stored again. Requests with several batches must not wait like this:
    * KafkaJS repeats all of them if one fails, so two such requests would wait for each other.
+   *
+   * <p>The wait also refuses a late copy of an aborted batch, which nobody sends again. Within one
+   * transaction, the stored batch may itself be late, so that transaction must not commit.
    */
-  private void checkReusedSequences() {
-    if (state.getProducers().reusesLastSequences(batch)
-        && !firstSequences.recordGap(batch, context.loop().getCycleNanos())) {
+  private void checkReusedSequences(boolean mustWait) {
+    long lastOffset = state.getProducers().getLastBatchOffset(batch.getProducerId());
+    if (batch.isTransactional() && transactionGate.isInSameTransaction(batch, lastOffset)) {
+      throw new InvalidBatchException(
+          ProduceError.OUT_OF_ORDER_SEQUENCE_NUMBER,
+          "baseSequence=" + batch.getBaseSequence() + " has other records in this transaction");
+    }
+    if (mustWait && !firstSequences.recordGap(batch, context.loop().getCycleNanos())) {
       throw new InvalidBatchException(
           ProduceError.NOT_ENOUGH_REPLICAS,
           "baseSequence=" + batch.getBaseSequence() + " awaits the retry of other records");
@@ -212,7 +230,15 @@ final class ProducerBatchHandler {
     } else if (cause.getError() != ProduceError.OUT_OF_ORDER_SEQUENCE_NUMBER
         || (replica.isWritable()
             && firstSequences.recordGap(batch, context.loop().getCycleNanos()))) {
-      refuseNewBatch(cause, callback);
+      // OUT_OF_ORDER_SEQUENCE_NUMBER is fatal to a librdkafka producer that has left no gap.
+      refuseNewBatch(
+          cause.getError() == ProduceError.OUT_OF_ORDER_SEQUENCE_NUMBER
+                  && batch.isTransactional()
+                  && state.getProducers().isSequenceUsed(batch)
+              ? new InvalidBatchException(
+                  ProduceError.UNKNOWN_PRODUCER_ID, cause.getMessage() + "; abort the transaction")
+              : cause,
+          callback);
     } else {
       refuseNewBatch(
           new InvalidBatchException(
@@ -321,25 +347,40 @@ final class ProducerBatchHandler {
         : delayNanos;
   }
 
+  /** Refuses {@link #batch} unless its producer fits, with the transaction that it has opened. */
+  private boolean admitProducer(
+      @Nullable TransactionalWrite opened, long loggedTimeMs, ProduceCallback callback) {
+    int idBytes = opened == null ? 0 : TransactionTable.measureId(opened.transactionalId());
+    if (batch.getProducerId() == RecordBatch.NO_PRODUCER_ID
+        || producerAdmission.admitProducer(batch.getProducerId(), idBytes, loggedTimeMs)) {
+      return true;
+    }
+    context.refuseBatch(
+        callback,
+        ProduceError.NOT_ENOUGH_REPLICAS,
+        "shard "
+            + replica.getShardId()
+            + " has no memory for another idempotent producer"
+            + (opened == null ? "" : ", or for transactionalIdBytes=" + idBytes));
+    return false;
+  }
+
   private void appendBatch(
       ByteBuffer source, ProducedBatch produced, long nowMillis, ProduceCallback callback) {
     long sentMaxTimestamp = produced.maxTimestamp();
     long maxTimestamp = batch.hasLogAppendTime() ? nowMillis : sentMaxTimestamp;
     long loggedTimeMs = clock.getLoggedTimeMs();
-    if (batch.getProducerId() != RecordBatch.NO_PRODUCER_ID
-        && !producerAdmission.admitProducer(batch.getProducerId(), loggedTimeMs)) {
-      context.refuseBatch(
-          callback,
-          ProduceError.NOT_ENOUGH_REPLICAS,
-          "shard " + replica.getShardId() + " has no memory for another idempotent producer");
+    boolean opensTransaction =
+        batch.isTransactional()
+            && state.getTransactions().findOpenTransaction(batch.getProducerId()) == null;
+    if (!admitProducer(opensTransaction ? produced.transaction() : null, loggedTimeMs, callback)) {
       return;
     }
     if (state.getRetainedPart().hasRetainedRecords() && !produced.hasRetainedRecord()) {
       // The open entry's mark would apply to an mqtt.retain header that the validation has ignored.
       appender.flush();
     }
-    if (batch.isTransactional()
-        && state.getTransactions().findOpenTransaction(batch.getProducerId()) == null) {
+    if (opensTransaction) {
       // See OpenTransaction#firstOffset.
       appender.flushRecords();
     }
@@ -375,8 +416,8 @@ final class ProducerBatchHandler {
 
       if (!state.getProducers().hasProducer(batch.getProducerId())) {
         replyDelay = producerAdmission.computeFirstReplyDelay(loggedTimeMs);
-        firstSequences.removeProducer(batch.getProducerId());
       }
+      firstSequences.removeProducer(batch.getProducerId());
       int firstSequence = state.getProducers().computeFirstSequence(batch);
       if (firstSequence != state.getProducers().getFirstSequence(batch.getProducerId())) {
         state

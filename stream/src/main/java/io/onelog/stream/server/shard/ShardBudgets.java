@@ -75,7 +75,8 @@ final class ShardBudgets {
 
   @SuppressWarnings("ReferenceEquality") // A batch that needs no conversion has one buffer.
   private static long measureBatch(ProducedBatch batch) {
-    return batch.sent().capacity()
+    return batch.measureIdBytes()
+        + batch.sent().capacity()
         + (batch.converted() == batch.sent() ? 0L : batch.converted().capacity());
   }
 

@@ -249,8 +249,11 @@ final class StreamShard
             accounts.retainedMessages());
     RetainedTransfers transfers = new RetainedTransfers(replica, template, state, appender);
     ProducerClock clock = new ProducerClock(context.loop().getClock(), state.getProducers());
+    ProducerAdmission admission =
+        new ProducerAdmission(
+            context, state, appender, accounts.producers(), replica.getVersionGate());
     MarkerAppender markers =
-        new MarkerAppender(context, replica, state, appender, this::getConfig, clock);
+        new MarkerAppender(context, replica, state, appender, this::getConfig, clock, admission);
     TransactionGate gate =
         new TransactionGate(context, replica.getShardId(), state.getTransactions(), markers);
     ClientFences fences = state.getClientFences();
@@ -268,15 +271,7 @@ final class StreamShard
             new ShardBatchHandler(
                 context, replica, state, appender, quota, accounts, transfers, growth, orderGuard),
             new ProducerBatchHandler(
-                context,
-                replica,
-                state,
-                appender,
-                this::getConfig,
-                quota,
-                new ProducerAdmission(context, state, appender, accounts.producers()),
-                clock,
-                gate),
+                context, replica, state, appender, this::getConfig, quota, admission, clock, gate),
             new EventBatchHandler(
                 context.loop().getWorkBudget(), replica, state.getWriters(), appender),
             clock,

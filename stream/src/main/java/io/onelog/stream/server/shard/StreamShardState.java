@@ -161,6 +161,9 @@ final class StreamShardState {
     beginSnapshot(List.of(writers, confirmations, sessions), log, true).runSlice(Integer.MAX_VALUE);
     StreamShardState reduced = new StreamShardState(template);
     reduced.apply(log.getView());
+    if (getTransactions().isUsed()) {
+      reduced.getTransactions().markDiscarded();
+    }
     return reduced;
   }
 

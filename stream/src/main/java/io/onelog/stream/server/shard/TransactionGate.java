@@ -94,6 +94,22 @@ final class TransactionGate {
     }
   }
 
+  /** Returns whether the batch of {@code producerId} at {@code offset} may never be committed. */
+  boolean mayBeAborted(long producerId, long offset) {
+    OpenTransaction open = transactions.findOpenTransaction(producerId);
+    return (open != null && open.firstOffset() <= offset)
+        ? isRestored(open)
+        : transactions.mayBeAborted(producerId, offset);
+  }
+
+  /**
+   * Returns whether the batch at {@code offset} is in the transaction that {@code header} joins.
+   */
+  boolean isInSameTransaction(RecordBatch header, long offset) {
+    OpenTransaction open = transactions.findOpenTransaction(header.getProducerId());
+    return open != null && open.firstOffset() <= offset && !isRestored(open);
+  }
+
   /** Asks the coordinator, and then submits {@code produced} again or refuses it. */
   void holdBatch(RecordBatch header, ProducedBatch produced, ProduceCallback callback) {
     if (!tryReserveMemory(produced, callback)) {

@@ -28,12 +28,18 @@ public final class CoordinatorClient {
   /** Covers an election of the coordinator, and is below the request timeouts of clients. */
   private static final long CHECK_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
 
+  /** Each message and its coordinator hold a copy of the id, so longer ones are sent in turn. */
+  private static final int MAX_SHORT_ID_LENGTH = 256;
+
+  private static final int MAX_SENT_LONG_ID_CHARACTERS = 128 << 10;
+
   private static final class PendingCheck {
     final TransactionCheck check;
     final Consumer<TransactionCheck.Reply> callback;
     final long startNanos;
     long resendNanos;
     int coordinatorEpoch;
+    int chargedCharacters;
 
     PendingCheck(TransactionCheck check, Consumer<TransactionCheck.Reply> callback, long nowNanos) {
       this.check = check;
@@ -49,6 +55,7 @@ public final class CoordinatorClient {
   private final CoalescingTimer retryTimer;
   private final Map<Long, PendingCheck> checksById = new LinkedHashMap<>();
   private long nextCheckId;
+  private int sentLongIdCharacters;
 
   /** Creates the client and registers it with {@code messenger}. */
   public CoordinatorClient(EventLoop loop, Messenger messenger, MetadataView view) {
@@ -98,7 +105,7 @@ public final class CoordinatorClient {
       pending.resendNanos =
           nowNanos + Math.min((nowNanos - pending.startNanos) / 2, MAX_RETRY_DELAY_NANOS);
     } else {
-      checksById.remove(reply.checkId());
+      removeCheck(pending);
       pending.callback.accept(reply);
     }
   }
@@ -109,7 +116,7 @@ public final class CoordinatorClient {
       if (loop.getMonotonicNanos() - pending.startNanos < CHECK_TIMEOUT_NANOS) {
         sendIfDue(pending);
       } else {
-        checksById.remove(check.checkId());
+        removeCheck(pending);
         pending.callback.accept(
             new TransactionCheck.Reply(
                 check.checkId(), check.shard(), TransactionCheck.Status.UNAVAILABLE, 0));
@@ -120,7 +127,28 @@ public final class CoordinatorClient {
     }
   }
 
+  private void removeCheck(PendingCheck pending) {
+    checksById.remove(pending.check.checkId());
+    sentLongIdCharacters -= pending.chargedCharacters;
+  }
+
+  private boolean tryChargeId(PendingCheck pending) {
+    int length = pending.check.transactionalId().length();
+    if (length <= MAX_SHORT_ID_LENGTH || pending.chargedCharacters > 0) {
+      return true;
+    }
+    if (sentLongIdCharacters >= MAX_SENT_LONG_ID_CHARACTERS) {
+      return false;
+    }
+    pending.chargedCharacters = length;
+    sentLongIdCharacters += length;
+    return true;
+  }
+
   private void sendIfDue(PendingCheck pending) {
+    if (!tryChargeId(pending)) {
+      return;
+    }
     ClusterMetadata metadata = view.getMetadata();
     ShardId shardId =
         TransactionCheck.findCoordinatorShard(metadata, pending.check.transactionalId());

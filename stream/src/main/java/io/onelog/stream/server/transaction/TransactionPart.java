@@ -92,8 +92,9 @@ public final class TransactionPart implements StatePart {
 
   /** Stops listing the oldest aborted transactions, until {@code maxCount} remain. */
   public void limitAbortedRanges(int maxCount, WireWriter log) {
-    while (table.getAbortedRanges().getRangeCount() > maxCount) {
-      raiseListedStartOffset(table.getAbortedRanges().getOldestRange().lastOffset() + 1, log);
+    int excessCount = table.getAbortedCount() - maxCount;
+    if (excessCount > 0) {
+      raiseListedStartOffset(table.getAbortedRanges().computeEndOffset(excessCount), log);
     }
   }
 

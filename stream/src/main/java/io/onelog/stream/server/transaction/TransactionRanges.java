@@ -45,8 +45,14 @@ final class TransactionRanges {
     return endOffset;
   }
 
-  TransactionRange getOldestRange() {
-    return ranges.element();
+  /** Returns the offset after the markers of the oldest {@code rangeCount} transactions. */
+  long computeEndOffset(int rangeCount) {
+    return ranges.stream()
+            .limit(rangeCount)
+            .mapToLong(TransactionRange::lastOffset)
+            .max()
+            .orElseThrow()
+        + 1;
   }
 
   /** Removes the transactions whose markers are below {@code offset}. */

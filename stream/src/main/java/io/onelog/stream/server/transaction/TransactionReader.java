@@ -69,7 +69,7 @@ public final class TransactionReader {
   /** Returns the table's outcome for the batch of {@code producerId} at {@code offset}. */
   BatchOutcome findListedOutcome(long producerId, long offset) {
     TransactionTable current = table.get();
-    if (!replica.isStateCurrent()) {
+    if (!replica.isStateCurrent() || current.isDiscarded()) {
       return BatchOutcome.Plain.UNAVAILABLE;
     }
     BatchOutcome undecided = current.findUndecided(producerId, offset, replica.getCommitOffset());

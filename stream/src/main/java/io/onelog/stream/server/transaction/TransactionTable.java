@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class TransactionTable {
   private static final int OPEN_TRANSACTION_BYTES = 180;
   private static final int LAST_MARKER_BYTES = 96;
-  private static final int ABORTED_RANGE_BYTES = 88;
+  public static final int ABORTED_RANGE_BYTES = 88;
 
   /** The last marker of a producer. */
   public record LastMarker(long producerId, long transactionNumber, int coordinatorEpoch) {}
@@ -39,6 +39,15 @@ public final class TransactionTable {
 
   private long listedStartOffset;
   private long transactionalIdBytes;
+  private boolean isDiscarded;
+
+  /**
+   * Returns the heap that the characters of {@code transactionalId} take in an open transaction.
+   */
+  public static int measureId(String transactionalId) {
+    boolean isLatin1 = transactionalId.chars().allMatch(character -> character <= 0xFF);
+    return transactionalId.length() * (isLatin1 ? 1 : 2);
+  }
 
   public @Nullable OpenTransaction findOpenTransaction(long producerId) {
     return openByProducer.isEmpty() ? null : openByProducer.get(producerId);
@@ -67,10 +76,35 @@ public final class TransactionTable {
 
   /** Returns whether {@code offset} may lie in the range of an open or aborted transaction. */
   public boolean mayBeUncommitted(long offset) {
-    return offset < listedStartOffset
+    return isDiscarded
+        || offset < listedStartOffset
         || openByFirstOffset.floorKey(offset) != null
         || aborted.getRanges().stream()
             .anyMatch(range -> range.firstOffset() <= offset && offset < range.lastOffset());
+  }
+
+  /** Returns false if the batch of {@code producerId} at {@code offset} is open or committed. */
+  public boolean mayBeAborted(long producerId, long offset) {
+    OpenTransaction open = findOpenTransaction(producerId);
+    return (open == null || offset < open.firstOffset())
+        && (offset < listedStartOffset || aborted.findRange(producerId, offset) != null);
+  }
+
+  /** Returns how many aborted transactions are listed. */
+  public int getAbortedCount() {
+    return aborted.getRangeCount();
+  }
+
+  /**
+   * Notes that this empty table replaces one with open or aborted transactions, in a deleted stream
+   * that a node with older metadata may still serve. It then knows the outcome of no batch.
+   */
+  public void markDiscarded() {
+    isDiscarded = true;
+  }
+
+  boolean isDiscarded() {
+    return isDiscarded;
   }
 
   /** Returns the open transactions, oldest first. */
@@ -128,7 +162,8 @@ public final class TransactionTable {
 
   /** Returns false if each transactional batch that ends after {@code offset} is committed. */
   boolean mayHaveHiddenBatches(long offset) {
-    return !openByProducer.isEmpty()
+    return isDiscarded
+        || !openByProducer.isEmpty()
         || ending.getRangeCount() > 0
         || offset < Math.max(listedStartOffset, aborted.getEndOffset());
   }
@@ -163,7 +198,7 @@ public final class TransactionTable {
       abortUnendedTransaction(transaction.producerId(), transaction.firstOffset());
       openByProducer.put(transaction.producerId(), transaction);
       openByFirstOffset.put(transaction.firstOffset(), transaction);
-      transactionalIdBytes += transaction.transactionalId().length();
+      transactionalIdBytes += measureId(transaction.transactionalId());
     }
   }
 
@@ -208,6 +243,6 @@ public final class TransactionTable {
   private void removeOpenTransaction(OpenTransaction open) {
     openByProducer.remove(open.producerId());
     openByFirstOffset.remove(open.firstOffset());
-    transactionalIdBytes -= open.transactionalId().length();
+    transactionalIdBytes -= measureId(open.transactionalId());
   }
 }

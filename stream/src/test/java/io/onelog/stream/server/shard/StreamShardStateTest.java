@@ -15,6 +15,7 @@ import io.onelog.stream.record.RecordBatch;
 import io.onelog.stream.server.fence.SessionFenceTable;
 import io.onelog.stream.server.producer.FirstSequenceGate;
 import io.onelog.stream.server.producer.ProducerTable;
+import io.onelog.stream.server.transaction.OpenTransaction;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -50,6 +51,16 @@ class StreamShardStateTest {
       }
       assertThat(follower.takeSnapshot()).isEqualTo(leader.takeSnapshot());
     }
+  }
+
+  @Test
+  void shouldNotTakeOpenBatchForCommittedAfterSeal() {
+    state.getTransactionPart().addBatch(new OpenTransaction(1, 0, 1, 0, 0, "billing"), log);
+
+    state.apply(SealChange.encodeChange());
+
+    assertThat(state.reduceIfSealed(TopicTemplate.NONE).getTransactions().mayBeUncommitted(0))
+        .isTrue();
   }
 
   @Property(seed = "1", tries = 200)

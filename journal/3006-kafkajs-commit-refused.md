@@ -1,0 +1,13 @@
+# A KafkaJS commit failed after its coordinator's restart
+
+**Found by** a model tester. `commit()` threw `CONCURRENT_TRANSACTIONS`, and the producer stayed unusable.
+
+**Cause.** An EndTxn on another connection than the transaction's last Add request may be a late copy, so the node asked for a retry. KafkaJS sends each EndTxn once.
+
+**Fix.** `EndConfirmation` asks the client's host instead whether the connection is still open, in the two cases in which a live client changes its connection.
+Either the connection is newer than the transaction, so that the request cannot be an earlier one's. Or the coordinator has moved during the transaction, and the connection has served no earlier one of that producer.
+That case waits 0.5 s for a proxy's close. All others still need the retry.
+
+**Tests.** `SameEpochTransactionTest.shouldEndTransactionAtFirstRequestOfNewConnection` and `shouldEndTransactionAtNextCoordinatorOnlyIfClientStillWaits`.
+
+**Cost.** Up to 0.5 s for a commit after a failover. A late copy passes if its coordinator has moved during both transactions and a proxy hides its close, which the broker cannot tell from KafkaJS's commit.

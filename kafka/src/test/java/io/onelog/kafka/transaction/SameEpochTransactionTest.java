@@ -1,0 +1,184 @@
+package io.onelog.kafka.transaction;
+
+import static io.onelog.kafka.testing.KafkaCluster.TOPIC;
+import static io.onelog.kafka.testing.TransactionalProducer.TIMEOUT_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.kafka.testing.GroupClient;
+import io.onelog.kafka.testing.KafkaCluster;
+import io.onelog.kafka.testing.TransactionalProducer;
+import io.onelog.kafka.testing.WireClient;
+import java.time.Duration;
+import java.util.List;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Before KIP-890, a producer's consecutive transactions share one epoch. */
+class SameEpochTransactionTest {
+  private static final Duration SILENCE = Duration.ofSeconds(2);
+
+  private final KafkaCluster cluster = new KafkaCluster();
+  private final TransactionalProducer producer = TransactionalProducer.start(cluster, 0, false);
+
+  @Test
+  void shouldStoreBatchThatEqualsLastAbortedOne() {
+    producer.sendValue(0, "transfer");
+    beginNextTransaction(false, 0);
+
+    assertThat(produceWithRetries("transfer")).isEqualTo(Errors.NONE);
+    producer.setSequence(0, 0);
+    assertThat(producer.produceValue(0, "transfer")).isEqualTo(Errors.NONE);
+
+    assertThat(commitAndRead()).containsExactly("transfer");
+  }
+
+  /** With 7 batches, the first is no longer among those that the shard lists. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 7})
+  void shouldRefuseBatchThatEqualsEarlierAbortedOne(int batchCount) {
+    for (int count = 0; count < batchCount; count++) {
+      producer.sendValue(0, "transfer");
+    }
+    beginNextTransaction(false, 0);
+
+    assertThat(produceWithRetries("transfer")).isEqualTo(Errors.UNKNOWN_PRODUCER_ID);
+
+    assertThat(producer.initProducer(TIMEOUT_MS)).isEqualTo(Errors.NONE);
+    producer.sendValue(0, "transfer");
+    assertThat(commitAndRead()).containsExactly("transfer");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldNotStoreLateCopyOfEndedBatch(boolean isCommit) {
+    producer.sendValue(0, "first");
+    beginNextTransaction(isCommit, 0);
+
+    assertThat(producer.produceValue(0, "first"))
+        .isEqualTo(isCommit ? Errors.NONE : Errors.NOT_ENOUGH_REPLICAS);
+
+    producer.setSequence(0, 1);
+    producer.sendValue(0, "second");
+    assertThat(commitAndRead())
+        .isEqualTo(isCommit ? List.of("first", "second") : List.of("second"));
+  }
+
+  @Test
+  void shouldRefuseBatchWhoseSequenceLateBatchHasTaken() {
+    assertThat(producer.addPartitions(TOPIC, 0)).containsExactly(Errors.NONE);
+    beginNextTransaction(false, 0);
+    assertThat(producer.produceValue(0, "aborted")).isEqualTo(Errors.NONE);
+
+    producer.setSequence(0, 0);
+
+    assertThat(produceWithRetries("committed")).isEqualTo(Errors.UNKNOWN_PRODUCER_ID);
+  }
+
+  /** The late batch has the next sequence, so nothing in the shard contradicts it. */
+  @Test
+  void shouldDiscardBatchOfClosedConnection() {
+    producer.sendValue(0, "aborted");
+    WireClient abandoned = connectAndIdle(cluster.getShard(0).leaderId());
+    beginNextTransaction(false, 1);
+    producer.sendValue(0, "committed");
+
+    var _ = abandoned.send(producer.createProduce(0, "late"), 11);
+    abandoned.closeGracefully();
+    cluster.runFor(SILENCE);
+
+    assertThat(commitAndRead()).containsExactly("committed");
+  }
+
+  @Test
+  void shouldStorePipelinedBatchesAfterSilenceInOrder() {
+    WireClient client = connectAndIdle(cluster.getShard(0).leaderId());
+    assertThat(producer.addPartitions(TOPIC, 0)).containsExactly(Errors.NONE);
+
+    var _ = client.send(producer.createProduce(0, "first"), 11);
+    producer.setSequence(0, 1);
+
+    assertThat(producer.produceValue(client, 0, "second")).isEqualTo(Errors.NONE);
+    assertThat(commitAndRead()).containsExactly("first", "second");
+  }
+
+  @Test
+  void shouldDiscardOffsetsOfClosedConnection() {
+    WireClient abandoned = connectAndIdle(GroupClient.findCoordinator(cluster, 0));
+    assertThat(producer.addGroup()).isEqualTo(Errors.NONE);
+    assertThat(producer.endTransaction(false)).isEqualTo(Errors.NONE);
+    producer.sendOffset(5);
+
+    var _ = abandoned.send(producer.createOffsetCommit(20), 4);
+    abandoned.closeGracefully();
+    cluster.runFor(SILENCE);
+
+    assertThat(commitAndRead()).isEmpty();
+    assertThat(producer.fetchOffset(true).committedOffset()).isEqualTo(5);
+  }
+
+  @Test
+  void shouldEndTransactionAtFirstRequestOfNewConnection() {
+    producer.sendValue(0, "first");
+    beginNextTransaction(true, 1);
+    producer.sendValue(0, "second");
+    cluster.runFor(SILENCE);
+
+    producer.setConnection(cluster.connect(1));
+
+    assertThat(commitAndRead()).containsExactly("first", "second");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldEndTransactionAtNextCoordinatorOnlyIfClientStillWaits(boolean isAbandoned) {
+    int coordinatorId = producer.findCoordinatorId();
+    int otherId = (coordinatorId + 1) % KafkaCluster.NODE_COUNT;
+    WireClient client = connectAndIdle(otherId);
+    producer.setConnection(cluster.connect(otherId));
+    producer.sendValue(0, "first");
+    beginNextTransaction(true, 1);
+    cluster.crashNode(coordinatorId);
+    cluster.runFor(Duration.ofSeconds(5));
+
+    var _ = client.send(producer.createEnd(true), 3);
+    cluster.runFor(Duration.ofMillis(200));
+    if (isAbandoned) {
+      client.closeGracefully();
+    }
+    cluster.runFor(SILENCE);
+
+    assertThat(producer.describeId().transactionState())
+        .isEqualTo(isAbandoned ? "Ongoing" : "CompleteCommit");
+  }
+
+  private WireClient connectAndIdle(int nodeId) {
+    WireClient client = cluster.connect(nodeId);
+    client.call(new ApiVersionsRequestData(), 0);
+    cluster.runFor(SILENCE);
+    return client;
+  }
+
+  private void beginNextTransaction(boolean isCommit, int nextSequence) {
+    assertThat(producer.endTransaction(isCommit)).isEqualTo(Errors.NONE);
+    assertThat(producer.addPartitions(TOPIC, 0)).containsExactly(Errors.NONE);
+    producer.setSequence(0, nextSequence);
+  }
+
+  private Errors produceWithRetries(String value) {
+    Errors error = producer.produceValue(0, value);
+    for (int count = 0; count < 15 && error == Errors.NOT_ENOUGH_REPLICAS; count++) {
+      cluster.runFor(Duration.ofSeconds(1));
+      error = producer.produceValue(0, value);
+    }
+    return error;
+  }
+
+  private List<String> commitAndRead() {
+    assertThat(producer.endTransaction(true)).isEqualTo(Errors.NONE);
+    cluster.runFor(Duration.ofSeconds(1));
+    return producer.readCommittedValues(0);
+  }
+}
