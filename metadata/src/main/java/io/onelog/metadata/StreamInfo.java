@@ -89,6 +89,13 @@ public record StreamInfo(
     };
   }
 
+  /** Returns whether the stream's own settings ask for the outcomes of its records. */
+  public boolean requestsOutcomes() {
+    return getKind() == StreamKind.CLIENT
+        && areEventsEnabled()
+        && !config.template().equals(TopicTemplate.NONE);
+  }
+
   public int getShardCount() {
     return shards.size();
   }

@@ -157,7 +157,7 @@ final class ClientSession implements SessionListener {
 
   @Override
   public void onDeliver(Delivery delivery) {
-    if (!output.trySendPublish(delivery) && delivery.qos() > 0) {
+    if (!output.trySendPublish(delivery)) {
       handle.discard(delivery);
     }
     context.bufferBudget.enforceLimit();

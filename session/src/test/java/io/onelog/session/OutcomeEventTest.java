@@ -393,7 +393,7 @@ class OutcomeEventTest {
 
     assertThat(events.formatOutcomes())
         .containsExactlyInAnyOrder(
-            "member a unconfirmed offline", filter + " a dropped unsubscribed");
+            "member a unconfirmed offline", filter + " a unconfirmed unsubscribed");
   }
 
   /** One queue is compacted after the disconnect has ended the other. */

@@ -167,6 +167,61 @@ class TransactionalCommandTest {
     assertThat(scenario.collectPayloads(monitor)).singleElement().asString().contains("gap");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void shouldRemoveCommandOfOfflineDeviceAfterLateAbort(boolean hasOutcomes) {
+    if (hasOutcomes) {
+      subscribeToOutcomes();
+    }
+    subscribeDevice("a", "orders/a").disconnect(false);
+    producer.appendRecord("a", "aborted");
+    scenario.simulator.runFor(Duration.ofSeconds(12));
+    assertThat(countInboxReferences()).isOne();
+
+    producer.endTransaction(false);
+    scenario.simulator.runFor(Duration.ofSeconds(12));
+
+    assertThat(countInboxReferences()).isZero();
+  }
+
+  @Test
+  void shouldNameRecordOfRetainedCommandAfterSplits() {
+    ScriptedDevice monitor = subscribeToOutcomes();
+    List<String> keys = IntStream.range(0, 8).mapToObj(index -> "d" + index).toList();
+    keys.forEach(key -> scenario.publishMessage("orders/" + key, key, true));
+    for (int shardCount : List.of(2, 4)) {
+      scenario.kafka.addPartitions(TOPIC, shardCount);
+      scenario.simulation.recover();
+    }
+    subscribeDevice("reader", "orders/+");
+
+    List<String> delivered =
+        scenario.collectPayloads(monitor).stream()
+            .filter(outcome -> outcome.contains("delivered"))
+            .toList();
+    assertThat(delivered)
+        .hasSameSizeAs(keys)
+        .noneMatch(outcome -> outcome.contains("\"published_at_ms\":null"));
+    for (int offset = 0; offset < keys.size(); offset++) {
+      String position = "\"shard\":0,\"offset\":" + offset + ",";
+      assertThat(delivered).anyMatch(outcome -> outcome.contains(position));
+    }
+  }
+
+  private long countInboxReferences() {
+    return scenario.cluster.getNodes(NodeRole.STORAGE).stream()
+        .mapToLong(
+            node ->
+                (long)
+                    node.getProcess()
+                        .getEnvironment()
+                        .metrics()
+                        .get("onelog.session.inbox.references")
+                        .gauge()
+                        .value())
+        .sum();
+  }
+
   private ScriptedDevice subscribeToOutcomes() {
     scenario.kafka.changeSetting(TOPIC, "events", "on");
     scenario.simulator.runFor(Duration.ofSeconds(3));

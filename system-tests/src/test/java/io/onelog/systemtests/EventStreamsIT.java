@@ -14,6 +14,10 @@ import io.onelog.systemtests.client.RawClient;
 import io.onelog.systemtests.cluster.ClusterNode;
 import io.onelog.systemtests.cluster.LocalCluster;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -33,6 +37,8 @@ class EventStreamsIT {
 
   private static final String DELIVERIES = "onelog.deliveries";
   private static final String PRESENCE = "onelog.presence";
+  private static final HttpClient HTTP_CLIENT =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   private final KafkaClients kafka = new KafkaClients(CLUSTER);
 
@@ -129,6 +135,21 @@ class EventStreamsIT {
   }
 
   @Test
+  void shouldReportCommandsThatFollowSwitchAtOnce() throws Exception {
+
+    try (Device dispatcher = MqttLibrary.PAHO_5.createDevice("updater")) {
+      dispatcher.connect(CLUSTER.getNode(0));
+      for (String name : List.of("firmware1", "firmware2", "firmware3")) {
+        changeStream("POST", name, "{'shard_count': 1, 'template': '" + name + "/{key}'}");
+        dispatcher.publish(name + "/earlier", 1, "update");
+        changeStream("PUT", name + "/settings", "{'events': 'on'}");
+        dispatcher.publish(name + "/unknown", 1, "update");
+      }
+    }
+    awaitEvents(DELIVERIES, "unknown", Collections.nCopies(3, "no_subscriber"), "outcome");
+  }
+
+  @Test
   void shouldRefuseWritesAndDeletion() throws Exception {
     try (KafkaProducer<String, String> producer = kafka.createProducer("none");
         Admin admin = kafka.createAdmin()) {
@@ -145,6 +166,18 @@ class EventStreamsIT {
       assertThat(publisher.awaitExit().errors()).contains("Not authorized");
     }
     assertThat(kafka.readValues(PRESENCE, "forged")).isEmpty();
+  }
+
+  /** Single quotes in {@code body} stand for double quotes. */
+  private static void changeStream(String method, String path, String body) throws Exception {
+    URI uri = URI.create("http://" + CLUSTER.getNode(0).getHttpAddress() + "/v1/streams/" + path);
+    HttpRequest request =
+        HttpRequest.newBuilder(uri)
+            .header("Content-Type", "application/json")
+            .method(method, HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')))
+            .build();
+    HttpResponse<String> response = HTTP_CLIENT.send(request, HttpResponse.BodyHandlers.ofString());
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
   }
 
   private static Program.Result runDispatcher(String deviceId, int deadlineSeconds)

@@ -6,7 +6,7 @@ package io.onelog.core.net;
  * @param acknowledgedBytes the total since the connection opened
  * @param lastAcknowledgmentAgeNanos the time since the last TCP acknowledgment, which may have
  *     repeated an earlier one
- * @param hasBacklog whether a written byte is unsent or unacknowledged
+ * @param hasBacklog whether more than a few small packets are unsent or unacknowledged
  */
 public record OutputState(
     long acknowledgedBytes, long lastAcknowledgmentAgeNanos, boolean hasBacklog) {}

@@ -1,5 +1,8 @@
 package io.onelog.metadata.state;
 
+import static io.onelog.core.codec.ClusterVersion.V4;
+
+import io.onelog.core.codec.Since;
 import io.onelog.metadata.BaseOffset;
 import io.onelog.metadata.StreamInfo;
 import java.util.ArrayList;
@@ -11,8 +14,9 @@ import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 
 /**
- * The end offsets of deleted streams that consumer groups have read, by name. A later stream of
- * that name continues them. A name is kept until the last of those groups is removed.
+ * The end offsets of deleted streams that consumer groups have read or that had outcomes, by name.
+ * A later stream of that name continues them. A name without outcomes is kept until the last of
+ * those groups is removed.
  */
 final class DeletedTopics {
   /** Bounds the sum of {@link Topic#countItems}. Beyond it, the oldest deletions are forgotten. */
@@ -31,8 +35,13 @@ final class DeletedTopics {
    *
    * @param endOffsets by partition, over all deleted streams of this name
    * @param groupIds the groups that may have a position in one of them
+   * @param hasOutcomes whether outcome events may name offsets of one of them
    */
-  record Topic(String name, List<BaseOffset> endOffsets, Set<String> groupIds) {
+  record Topic(
+      String name,
+      List<BaseOffset> endOffsets,
+      Set<String> groupIds,
+      @Since(V4) boolean hasOutcomes) {
     int countItems() {
       return ITEMS_PER_NAME + endOffsets.size() + groupIds.size();
     }
@@ -41,7 +50,13 @@ final class DeletedTopics {
   /** Returns a copy that later changes do not affect. */
   List<Topic> listTopics() {
     return topicsByName.values().stream()
-        .map(topic -> new Topic(topic.name(), topic.endOffsets(), new TreeSet<>(topic.groupIds())))
+        .map(
+            topic ->
+                new Topic(
+                    topic.name(),
+                    topic.endOffsets(),
+                    new TreeSet<>(topic.groupIds()),
+                    topic.hasOutcomes()))
         .toList();
   }
 
@@ -50,7 +65,11 @@ final class DeletedTopics {
     removeName(topic.name());
     topicsByName.put(
         topic.name(),
-        new Topic(topic.name(), List.copyOf(topic.endOffsets()), new TreeSet<>(topic.groupIds())));
+        new Topic(
+            topic.name(),
+            List.copyOf(topic.endOffsets()),
+            new TreeSet<>(topic.groupIds()),
+            topic.hasOutcomes()));
     itemCount += topic.countItems();
     while (itemCount > MAX_ITEM_COUNT) {
       removeName(topicsByName.firstEntry().getKey());
@@ -66,13 +85,20 @@ final class DeletedTopics {
     return topic == null ? List.of() : topic.endOffsets().stream().limit(shardCount).toList();
   }
 
+  /** Has every later stream called {@code name} continue the offsets of the present one. */
+  void markOutcomes(String name) {
+    Topic topic = topicsByName.getOrDefault(name, new Topic(name, List.of(), Set.of(), true));
+    addTopic(new Topic(name, topic.endOffsets(), topic.groupIds(), true));
+  }
+
   /** Records the deletion of {@code stream}, and returns whether its end offsets are needed. */
   boolean recordDeletion(StreamInfo stream, List<String> readerGroupIds) {
     Topic previous =
-        topicsByName.getOrDefault(stream.name(), new Topic(stream.name(), List.of(), Set.of()));
+        topicsByName.getOrDefault(
+            stream.name(), new Topic(stream.name(), List.of(), Set.of(), false));
     Set<String> groupIds = new TreeSet<>(previous.groupIds());
     groupIds.addAll(readerGroupIds);
-    if (groupIds.isEmpty()) {
+    if (groupIds.isEmpty() && !previous.hasOutcomes()) {
       return false;
     }
     List<BaseOffset> endOffsets = new ArrayList<>();
@@ -82,14 +108,17 @@ final class DeletedTopics {
       endOffsets.add(base.isPending() ? base : new BaseOffset(base.offset(), stream.id()));
     }
     previous.endOffsets().stream().skip(endOffsets.size()).forEach(endOffsets::add);
-    addTopic(new Topic(stream.name(), endOffsets, groupIds));
+    addTopic(new Topic(stream.name(), endOffsets, groupIds, previous.hasOutcomes()));
     return true;
   }
 
   /** Replaces the end offsets of {@code name}, if it has any, by as many from {@code update}. */
   void updateEndOffsets(String name, UnaryOperator<List<BaseOffset>> update) {
     topicsByName.computeIfPresent(
-        name, (_, topic) -> new Topic(name, update.apply(topic.endOffsets()), topic.groupIds()));
+        name,
+        (_, topic) ->
+            new Topic(
+                name, update.apply(topic.endOffsets()), topic.groupIds(), topic.hasOutcomes()));
   }
 
   void removeGroups(Set<String> groupIds) {
@@ -98,7 +127,7 @@ final class DeletedTopics {
       itemCount -= topic.countItems();
       topic.groupIds().removeIf(groupIds::contains);
       itemCount += topic.countItems();
-      if (topic.groupIds().isEmpty()) {
+      if (topic.groupIds().isEmpty() && !topic.hasOutcomes()) {
         unusedNames.add(topic.name());
       }
     }

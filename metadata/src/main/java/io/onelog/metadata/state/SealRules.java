@@ -1,5 +1,6 @@
 package io.onelog.metadata.state;
 
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.metadata.BaseOffset;
 import io.onelog.metadata.Command.SealedShard;
 import io.onelog.metadata.CommandResult;
@@ -23,6 +24,7 @@ final class SealRules {
 
   /** Removes {@code stream} at once if neither its end offsets nor any packet id can matter. */
   static void sealStream(ControllerState state, StreamInfo stream) {
+    reserveReportedOffsets(state, stream);
     List<String> readerGroupIds =
         state.getGroups().getGroups().stream()
             .filter(
@@ -44,6 +46,16 @@ final class SealRules {
       }
     }
     storeSealedStream(state, stream, shards, unreportedIndexes);
+  }
+
+  /**
+   * An outcome names its command by stream name, shard and offset, so no later stream may repeat
+   * them. Must precede the deletion of {@code stream}, and the end of its outcomes.
+   */
+  static void reserveReportedOffsets(ControllerState state, StreamInfo stream) {
+    if (stream.requestsOutcomes() && state.getClusterVersion().isAtLeast(ClusterVersion.V4)) {
+      state.deletedTopics.markOutcomes(stream.name());
+    }
   }
 
   static CommandResult applyReports(ControllerState state, List<SealedShard> reports) {

@@ -123,6 +123,9 @@ final class StreamRules {
             ? ConfigUpdateCheck.validateUpdate(stream, command.config())
             : validateConfigUpdate(stream, command.config());
     if (validation.isOk()) {
+      if (!stream.withConfig(command.config()).requestsOutcomes()) {
+        SealRules.reserveReportedOffsets(state, stream);
+      }
       state.putStream(
           stream.withConfig(
               command.config().withEdgeNodePartitioning(stream.config().partitionsByEdgeNode())));

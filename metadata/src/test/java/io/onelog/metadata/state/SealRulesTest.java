@@ -9,6 +9,8 @@ import io.onelog.metadata.BaseOffset;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommittedOffset;
+import io.onelog.metadata.EventSetting;
+import io.onelog.metadata.NodeBuild;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
@@ -18,10 +20,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SealRulesTest extends StateMachineTestBase {
   private static final String NAME = "orders";
   private static final String GROUP_ID = "billing";
+  private static final NodeBuild VERSION_4_BUILD = new NodeBuild("new", 4, 5000);
 
   @Test
   void shouldRemoveUnreadStreamWithoutMqttTopicsAtOnce() {
@@ -107,6 +112,33 @@ class SealRulesTest extends StateMachineTestBase {
         .hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldContinueOffsetsThatOutcomesHaveNamed(boolean isSwitchedOff) {
+    List.of(0, 1, 2).forEach(nodeId -> applyRecord(createRegistration(nodeId, 1, VERSION_4_BUILD)));
+    for (Command command :
+        List.of(new Command.FinalizeUpgrade(4), new Command.ReportVersionPrepared(4))) {
+      List.of(0, 1, 2).forEach(nodeId -> executeCommand(nodeId, command));
+    }
+    StreamConfig silent =
+        new StreamConfig(
+            TopicTemplate.parse("orders/{key}"),
+            StreamConfig.UNLIMITED,
+            StreamConfig.UNLIMITED,
+            false);
+    StreamConfig reported = silent.withEvents(EventSetting.ON);
+    executeCommand(0, new Command.CreateStream(NAME, 1, reported, false));
+    int streamId = getStream().id();
+    if (isSwitchedOff) {
+      executeCommand(0, new Command.UpdateStreamConfig(streamId, getStream().config(), silent));
+    }
+    deleteStream(streamId);
+    reportShard(streamId, 0, 70, false);
+    createStream(1);
+
+    assertThat(getStream().baseOffsets()).containsExactly(createResolved(70));
+  }
+
   @Test
   void shouldForgetOldestNamesBeyondTheLimit() {
     DeletedTopics topics = new DeletedTopics();
@@ -114,7 +146,7 @@ class SealRulesTest extends StateMachineTestBase {
         Collections.nCopies(DeletedTopics.MAX_ITEM_COUNT / 3, BaseOffset.ZERO);
 
     for (String name : List.of("a", "b", "a", "c")) {
-      topics.addTopic(new DeletedTopics.Topic(name, endOffsets, Set.of(GROUP_ID)));
+      topics.addTopic(new DeletedTopics.Topic(name, endOffsets, Set.of(GROUP_ID), false));
     }
 
     assertThat(topics.listTopics()).extracting(DeletedTopics.Topic::name).containsExactly("a", "c");

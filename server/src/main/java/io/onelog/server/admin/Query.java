@@ -95,6 +95,14 @@ public sealed interface Query {
   @Since(ClusterVersion.V3)
   record RestoreStream(String name, int streamId) implements Query {}
 
+  /**
+   * Answered with {@link QueryResult.Completed} by the leader of a session shard, once it has
+   * committed the event settings as of {@code metadataVersion}.
+   */
+  @TypeId(2700)
+  @Since(ClusterVersion.V4)
+  record ConfirmEventSettings(ShardId shardId, long metadataVersion) implements Query {}
+
   /** A shard, and the topic of the device's own key in its stream, if there is one. */
   record RetainedTarget(ShardId shardId, @Nullable String keyTopic) {}
 

@@ -155,6 +155,9 @@ public final class QueryServer {
               action.shardId(), owner -> applySessionAction(owner, action, loopCallback));
       case Query.ListSessions list ->
           storage.executeOnOwner(list.shardId(), owner -> listSessions(owner, list, loopCallback));
+      case Query.ConfirmEventSettings confirm ->
+          storage.executeOnOwner(
+              confirm.shardId(), owner -> owner.confirmEventSettings(confirm, loopCallback));
       case Query.AcceptSpanLoss loss ->
           storage.executeOnOwner(
               loss.shardId(), owner -> loopCallback.accept(owner.acceptSpanLoss(loss)));

@@ -5,6 +5,8 @@ import io.onelog.core.loop.EventLoop;
 import io.onelog.replication.Replica;
 import io.onelog.replication.VisibleRecords;
 import io.onelog.replication.node.ReplicationService;
+import io.onelog.session.server.shard.leader.SessionShard;
+import io.onelog.session.server.shard.outcome.LeaderEvents;
 import io.onelog.storage.SegmentSummary;
 import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.server.BatchProducer;
@@ -12,6 +14,7 @@ import io.onelog.stream.server.shard.ShardTransactions;
 import io.onelog.stream.server.transaction.OpenTransaction;
 import io.onelog.tiering.keys.KeyIndexer;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +43,19 @@ public record ShardLoopAccess(
     }
     leader.acceptSpanLoss(query.spans(), query.lostNodeIds());
     return new QueryResult.Completed();
+  }
+
+  void confirmEventSettings(Query.ConfirmEventSettings query, Consumer<QueryResult> callback) {
+    Replica leader = findLeader(query.shardId());
+    LeaderEvents events =
+        leader != null && leader.getStateMachine() instanceof SessionShard shard
+            ? shard.getEvents()
+            : null;
+    if (events == null
+        || !events.tryConfirmSettings(
+            query.metadataVersion(), () -> callback.accept(new QueryResult.Completed()))) {
+      callback.accept(new QueryResult.Unavailable("the shard has yet to apply the setting"));
+    }
   }
 
   StorageSample takeSample() {

@@ -98,6 +98,9 @@ final class StreamRoutes {
     } else {
       growAndUpdate(request, stream, shardCount, config);
     }
+    if (settings.events() != null) {
+      EventSettingsBarrier.awaitSessionShards(context);
+    }
     return createReference(stream.name(), stream.id());
   }
 

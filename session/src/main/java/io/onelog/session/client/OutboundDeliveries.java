@@ -75,6 +75,9 @@ final class OutboundDeliveries {
   /** The events that have arrived meanwhile. Null instead of empty. */
   private @Nullable Queue<SessionEvent> deferredEvents;
 
+  /** The QoS 0 delivery that the listener is being given, and may still discard. */
+  private long qos0Sequence = NO_SEQUENCE;
+
   /** From the latest {@link SessionEvent.Deliver}. */
   private boolean needsPromptCompletion = true;
 
@@ -161,11 +164,19 @@ final class OutboundDeliveries {
       return;
     }
     if (qos == 0) {
-      sendCompletion(sequence);
+      qos0Sequence = sequence;
     } else {
       setStep(sequence, qos == 1 ? Step.PUBACK : Step.PUBREC);
     }
     receiver.onDeliver(delivery);
+    completeQos0Delivery();
+  }
+
+  private void completeQos0Delivery() {
+    if (qos0Sequence != NO_SEQUENCE) {
+      sendCompletion(qos0Sequence);
+      qos0Sequence = NO_SEQUENCE;
+    }
   }
 
   void handleRelease(long sequence, SessionListener receiver) {
@@ -221,6 +232,13 @@ final class OutboundDeliveries {
 
   /** Ends an exchange whose PUBLISH was not written. */
   void discardExchange(Delivery delivery) {
+    if (delivery.qos() == 0) {
+      if (qos0Sequence != NO_SEQUENCE) {
+        reportFailure(new DeliveryFailure(qos0Sequence, DeliveryResult.PACKET_TOO_LARGE, 0));
+        completeQos0Delivery();
+      }
+      return;
+    }
     Exchange exchange =
         removeExchange(delivery.packetId(), delivery.qos() == 1 ? Step.PUBACK : Step.PUBREC);
     if (exchange == null) {

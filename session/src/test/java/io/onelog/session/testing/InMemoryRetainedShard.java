@@ -88,6 +88,7 @@ final class InMemoryRetainedShard
     table.addRecords(
         reader.wrap(records),
         new RetainedTable.Policy(0, Long.MAX_VALUE),
+        true,
         appendTime,
         update -> update,
         replacements);

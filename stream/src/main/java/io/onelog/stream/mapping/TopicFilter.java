@@ -70,6 +70,27 @@ public final class TopicFilter {
     return longer.length == commonCount || longer[commonCount].equals("#");
   }
 
+  /** Returns true only if {@code outer} matches every topic that {@code inner} matches. */
+  public static boolean includesFilter(String outer, String inner) {
+    if (inner.startsWith("$") && !outer.startsWith("$")) {
+      return false;
+    }
+    String[] outerLevels = outer.split("/", -1);
+    String[] innerLevels = inner.split("/", -1);
+    for (int index = 0; index < outerLevels.length; index++) {
+      String level = outerLevels[index];
+      if (level.equals("#")) {
+        return true;
+      }
+      if (index == innerLevels.length
+          || innerLevels[index].equals("#")
+          || !(level.equals("+") || level.equals(innerLevels[index]))) {
+        return false;
+      }
+    }
+    return outerLevels.length == innerLevels.length;
+  }
+
   /** Returns the text with which every topic that matches the valid {@code filter} starts. */
   public static String getLiteralPrefix(String filter) {
     int singleLevelIndex = filter.indexOf('+');

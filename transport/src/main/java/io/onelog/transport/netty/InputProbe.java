@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * struct pollfd: int32 descriptor, int16 requested events, int16 returned events
  * struct tcp_info: uint32 tcpi_unacked at 24, uint32 tcpi_last_data_recv (ms ago) at 52,
  *                  uint32 tcpi_last_ack_recv (ms ago) at 56, uint64 tcpi_bytes_acked at 120,
- *                  uint64 tcpi_bytes_received at 128, uint32 tcpi_notsent_bytes at 144
+ *                  uint64 tcpi_bytes_received at 128, uint32 tcpi_notsent_bytes at 144,
+ *                  uint64 tcpi_bytes_sent at 200, uint64 tcpi_bytes_retrans at 208
  * </pre>
  */
 final class InputProbe {
@@ -40,7 +41,20 @@ final class InputProbe {
   private static final int BYTES_ACKED_OFFSET = 120;
   private static final int BYTES_RECEIVED_OFFSET = 128;
   private static final int NOTSENT_BYTES_OFFSET = 144;
-  private static final int TCP_INFO_BYTES = NOTSENT_BYTES_OFFSET + Long.BYTES;
+  private static final int BYTES_SENT_OFFSET = 200;
+  private static final int BYTES_RETRANS_OFFSET = 208;
+  private static final int TCP_INFO_BYTES = BYTES_RETRANS_OFFSET + Long.BYTES;
+
+  /**
+   * A kernel before 4.19 leaves the later fields at 0, so only unsent bytes are a backlog there.
+   */
+  private static final int MIN_TCP_INFO_BYTES = NOTSENT_BYTES_OFFSET + Long.BYTES;
+
+  /**
+   * Fewer outstanding bytes only await a round trip or a delayed acknowledgment. A flow that keeps
+   * this many outstanding fills the receive buffer of a hung client within some dozen round trips.
+   */
+  private static final int MIN_BACKLOG_BYTES = 4096;
 
   /** The kernel measures the age in jiffies, which last at most this long. */
   private static final int MAX_JIFFY_MS = 10;
@@ -75,18 +89,26 @@ final class InputProbe {
     MemorySegment info = MemorySegment.ofArray(new long[TCP_INFO_BYTES / Long.BYTES]);
     MemorySegment length = MemorySegment.ofArray(new int[] {TCP_INFO_BYTES});
     return GETSOCKOPT.call(descriptor, IPPROTO_TCP, TCP_INFO, info, length) < 0
-            || length.get(JAVA_INT, 0) < TCP_INFO_BYTES
+            || length.get(JAVA_INT, 0) < MIN_TCP_INFO_BYTES
         ? null
         : info;
   }
 
   static boolean hasUnacknowledgedOutput(int descriptor) {
     MemorySegment info = readTcpInfo(descriptor);
-    return info != null && hasBacklog(info);
+    return info != null
+        && (info.get(JAVA_INT, UNACKED_OFFSET) != 0
+            || info.get(JAVA_INT, NOTSENT_BYTES_OFFSET) != 0);
   }
 
-  private static boolean hasBacklog(MemorySegment info) {
-    return info.get(JAVA_INT, UNACKED_OFFSET) != 0 || info.get(JAVA_INT, NOTSENT_BYTES_OFFSET) != 0;
+  /** {@code info} is a {@code struct tcp_info}. */
+  static boolean hasBacklog(MemorySegment info) {
+    long inFlightBytes =
+        info.get(JAVA_LONG, BYTES_SENT_OFFSET)
+            - info.get(JAVA_LONG, BYTES_RETRANS_OFFSET)
+            - info.get(JAVA_LONG, BYTES_ACKED_OFFSET);
+    return Math.max(0, inFlightBytes) + info.get(JAVA_INT, NOTSENT_BYTES_OFFSET)
+        >= MIN_BACKLOG_BYTES;
   }
 
   static @Nullable OutputState readOutputState(int descriptor, boolean hasQueuedBytes) {

@@ -1,6 +1,9 @@
 package io.onelog.session.server.protocol;
 
+import static io.onelog.core.codec.ClusterVersion.V4;
+
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.Since;
 import io.onelog.core.codec.TypeId;
 import io.onelog.transport.Message;
 import java.util.List;
@@ -21,6 +24,7 @@ public record ShareFrame(List<Report> reports) implements Message {
    * @param number rises with each report of the member, also across leader epochs
    * @param maxLease the highest lease number that the member has room for
    * @param isSubscribed false once the member only finishes the leases that it holds
+   * @param sentLeases those of {@code returnedLeases} that its client may have been sent
    */
   public record Report(
       String sharedFilter,
@@ -31,7 +35,8 @@ public record ShareFrame(List<Report> reports) implements Message {
       List<Long> heldLeases,
       List<Long> returnedLeases,
       long maxLease,
-      boolean isSubscribed) {
+      boolean isSubscribed,
+      @Since(V4) List<Long> sentLeases) {
 
     /** Returns whether the member holds nothing and will accept nothing. */
     public boolean leaving() {
@@ -39,8 +44,17 @@ public record ShareFrame(List<Report> reports) implements Message {
     }
   }
 
-  /** One reference, with the QoS and the RETAIN flag of its message. */
-  public record Lease(long number, ShardId source, long offset, int qos, boolean retain) {}
+  /**
+   * One reference, with the QoS and the RETAIN flag of its message. {@code mayBeSent} refers to the
+   * members that have returned it.
+   */
+  public record Lease(
+      long number,
+      ShardId source,
+      long offset,
+      int qos,
+      boolean retain,
+      @Since(V4) boolean mayBeSent) {}
 
   /**
    * A group's answer, which it also sends unasked when it has new leases.

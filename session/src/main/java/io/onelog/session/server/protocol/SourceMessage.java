@@ -1,6 +1,7 @@
 package io.onelog.session.server.protocol;
 
 import static io.onelog.core.codec.ClusterVersion.V3;
+import static io.onelog.core.codec.ClusterVersion.V4;
 
 import io.onelog.core.codec.Since;
 import io.onelog.core.time.AgeReference;
@@ -16,9 +17,11 @@ import org.jspecify.annotations.Nullable;
  * @param expiryStartMs the elapsed time from which its expiry interval runs
  * @param hasContent false if {@code message} holds only what routing needs, and must be read from
  *     the log again for its delivery
- * @param timestampMs that of the record; 0 for a retained copy, and before cluster version 3
+ * @param timestampMs that of the record; 0 before cluster version 3, and for a retained copy from
+ *     before version 4
  * @param uncommitted null unless its transaction is open or aborted. Only a read of listed offsets
  *     returns an aborted record.
+ * @param origin null unless it is an inherited retained message
  */
 public record SourceMessage(
     long offset,
@@ -26,7 +29,8 @@ public record SourceMessage(
     MqttMessage message,
     boolean hasContent,
     @Since(V3) long timestampMs,
-    @Since(V3) @Nullable Uncommitted uncommitted) {
+    @Since(V3) @Nullable Uncommitted uncommitted,
+    @Since(V4) @Nullable OriginalPosition origin) {
 
   /**
    * The transaction of a record that may not be delivered, or not yet.
@@ -53,13 +57,14 @@ public record SourceMessage(
         new MqttMessage("", 0, false, new byte[0], MessageProperties.NONE),
         false,
         0,
-        new Uncommitted(offset, Status.UNKNOWN));
+        new Uncommitted(offset, Status.UNKNOWN),
+        null);
   }
 
   /** Creates a message that may be delivered. */
   public SourceMessage(
       long offset, long expiryStartMs, MqttMessage message, boolean hasContent, long timestampMs) {
-    this(offset, expiryStartMs, message, hasContent, timestampMs, null);
+    this(offset, expiryStartMs, message, hasContent, timestampMs, null, null);
   }
 
   public boolean isAborted() {
@@ -78,7 +83,7 @@ public record SourceMessage(
   /** Returns a copy without content, so that it cannot reach a device by any path. */
   public SourceMessage asUncommitted(Uncommitted transaction) {
     return new SourceMessage(
-        offset, expiryStartMs, withoutContent().message(), false, timestampMs, transaction);
+        offset, expiryStartMs, withoutContent().message(), false, timestampMs, transaction, origin);
   }
 
   /**
@@ -104,7 +109,8 @@ public record SourceMessage(
         message.withProperties(properties.withExpirySeconds(defaultSeconds)),
         hasContent,
         timestampMs,
-        uncommitted);
+        uncommitted,
+        origin);
   }
 
   /** Returns a copy without the payload and the properties of variable size. */
@@ -119,7 +125,8 @@ public record SourceMessage(
         new MqttMessage(message.topic(), message.qos(), message.retain(), new byte[0], properties),
         false,
         timestampMs,
-        uncommitted);
+        uncommitted,
+        origin);
   }
 
   /** Returns whether the message has an expiry interval that has passed at {@code now}. */

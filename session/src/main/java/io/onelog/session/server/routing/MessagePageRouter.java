@@ -81,8 +81,13 @@ final class MessagePageRouter {
     }
     int homeIndex = interest.findReportingShard(topic);
     return homeIndex >= 0
-        ? !hasMatchInShard(homeIndex)
+        ? matches.stream()
+            .noneMatch(match -> match.getShardIndex() == homeIndex && !mayExcludePublisher(match))
         : matches.stream().anyMatch(match -> targets.containsKey(match.getShardIndex()));
+  }
+
+  private static boolean mayExcludePublisher(IndexEntry match) {
+    return match instanceof ActiveSubscription subscription && subscription.getOptions().noLocal();
   }
 
   private boolean hasMatchInShard(int shardIndex) {

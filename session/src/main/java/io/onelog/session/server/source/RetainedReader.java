@@ -2,11 +2,13 @@ package io.onelog.session.server.source;
 
 import static io.onelog.core.Invariants.checkInvariant;
 
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.replication.Replica;
 import io.onelog.session.server.protocol.MessagePage;
+import io.onelog.session.server.protocol.OriginalPosition;
 import io.onelog.session.server.protocol.ScanPosition;
 import io.onelog.session.server.protocol.Selection;
 import io.onelog.session.server.protocol.SourceMessage;
@@ -346,13 +348,19 @@ final class RetainedReader {
     private boolean addMessage(RetainedMessage retained, long clientKey) {
 
       budget.chargeMessage(retained.message());
+      RetainedMessage.Origin origin =
+          replica.getVersionGate().isActive(ClusterVersion.V4) ? retained.origin() : null;
       messages.add(
           new SourceMessage(
               retained.offset(),
               retained.expiryStartMs(),
               markPublisher(retained.message(), clientKey),
               true,
-              0));
+              origin == null ? 0 : origin.timestampMs(),
+              null,
+              origin == null || origin.shardIndex() == RetainedMessage.Origin.OWN_SHARD
+                  ? null
+                  : new OriginalPosition(origin.shardIndex(), origin.offset())));
       return hasRoom();
     }
 

@@ -36,6 +36,7 @@ final class EntryRing {
 
   static boolean isPackable(InboxEntry entry) {
     return entry.scanOffset() == InboxEntry.NOT_SCANNED
+        && !entry.mayBeSent()
         && entry.options().subscriptionIds().isEmpty();
   }
 

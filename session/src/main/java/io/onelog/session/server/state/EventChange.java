@@ -73,4 +73,14 @@ public sealed interface EventChange {
   @Since(V4)
   @TypeId(11)
   record Release(long sequence) implements EventChange {}
+
+  /** Reports no record of the stream from {@code offsets} on. Earlier ones keep their outcomes. */
+  @Since(V4)
+  @TypeId(12)
+  record PauseOutcomes(int streamId, long[] offsets) implements EventChange {}
+
+  /** Ends a {@link PauseOutcomes} for the records from {@code offsets} on. */
+  @Since(V4)
+  @TypeId(13)
+  record ResumeOutcomes(int streamId, long[] offsets) implements EventChange {}
 }

@@ -44,6 +44,12 @@ public final class EventState {
     return streamsById.get(streamId);
   }
 
+  /** Returns whether the records of the stream that are routed now have outcomes. */
+  public boolean isReporting(int streamId) {
+    ReportedStream stream = findStream(streamId);
+    return stream != null && stream.getPauseOffsets() == null;
+  }
+
   public boolean reportsAnyStream() {
     return !streamsById.isEmpty();
   }
@@ -87,6 +93,10 @@ public final class EventState {
       case EventChange.StartOutcomes start ->
           streamsById.put(start.streamId(), new ReportedStream(start));
       case EventChange.StopOutcomes stop -> streamsById.remove(stop.streamId());
+      case EventChange.PauseOutcomes pause ->
+          requireNonNull(findStream(pause.streamId())).pauseOutcomes(pause.offsets());
+      case EventChange.ResumeOutcomes resume ->
+          requireNonNull(findStream(resume.streamId())).resumeOutcomes(resume.offsets());
       case EventChange.ForgetMatches forget ->
           requireNonNull(findStream(forget.streamId())).forgetMatches(forget.endOffsets());
       case EventChange.Hold hold -> held.addElement(nextSequence++, hold.element());

@@ -8,7 +8,10 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** The outcomes whose records may belong to an open or aborted transaction, by sequence. */
+/**
+ * The outcomes whose records may belong to an open or aborted transaction, and the ranges that wait
+ * for deliveries, by sequence.
+ */
 public final class HeldEvents {
   /** An encoded {@link EventQueue.Element} in a snapshot. */
   @Since(ClusterVersion.V4)
@@ -35,6 +38,10 @@ public final class HeldEvents {
 
   public OutboxEvent readEvent(long sequence) {
     return EventQueue.decodeElement(requireNonNull(elementsBySequence.get(sequence))).event();
+  }
+
+  public boolean isRange(long sequence) {
+    return readEvent(sequence) instanceof OutboxEvent.RangeOutcome;
   }
 
   void addElement(long sequence, byte[] element) {

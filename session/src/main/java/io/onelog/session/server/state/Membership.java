@@ -1,9 +1,13 @@
 package io.onelog.session.server.state;
 
+import static io.onelog.core.codec.ClusterVersion.V4;
+
+import io.onelog.core.codec.Since;
 import io.onelog.session.Subscription;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -19,6 +23,10 @@ public final class Membership {
   final SortedMap<Long, Long> leasesBySequence = new TreeMap<>();
 
   final List<Long> returnedLeases = new ArrayList<>();
+
+  /** The returned leases that the client may have been sent. */
+  final List<Long> sentLeases = new ArrayList<>();
+
   Subscription subscription;
   long acceptedLease;
   boolean subscribed = true;
@@ -53,6 +61,15 @@ public final class Membership {
     return List.copyOf(returnedLeases);
   }
 
+  public List<Long> getSentLeases() {
+    return List.copyOf(sentLeases);
+  }
+
+  /** Returns the number of the lease at the inbox {@code sequence}. */
+  public long getLeaseNumber(long sequence) {
+    return Objects.requireNonNull(leasesBySequence.get(sequence));
+  }
+
   /** Returns the ascending numbers of the leases that are still in {@code inbox}. */
   public List<Long> listHeldLeases(Inbox inbox) {
     return leasesBySequence.entrySet().stream()
@@ -69,7 +86,8 @@ public final class Membership {
         subscribed,
         acceptedLease,
         leasesBySequence,
-        returnedLeases);
+        returnedLeases,
+        sentLeases);
   }
 
   static Membership restoreImage(Image image) {
@@ -79,6 +97,7 @@ public final class Membership {
     membership.acceptedLease = image.acceptedLease();
     membership.leasesBySequence.putAll(image.leasesBySequence());
     membership.returnedLeases.addAll(image.returnedLeases());
+    membership.sentLeases.addAll(image.sentLeases());
     return membership;
   }
 
@@ -90,5 +109,6 @@ public final class Membership {
       boolean subscribed,
       long acceptedLease,
       Map<Long, Long> leasesBySequence,
-      List<Long> returnedLeases) {}
+      List<Long> returnedLeases,
+      @Since(V4) List<Long> sentLeases) {}
 }

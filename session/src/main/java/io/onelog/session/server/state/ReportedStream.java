@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A stream whose outcomes a session shard reports, and its records that matched there for other
@@ -20,12 +21,40 @@ public final class ReportedStream {
   public record Image(
       EventChange.StartOutcomes start,
       List<long[]> matchedRanges,
-      @Since(V4) Map<Integer, Long> transactionalOffsets) {}
+      @Since(V4) Map<Integer, Long> transactionalOffsets,
+      @Since(V4) List<Pause> pauses) {}
+
+  /**
+   * The records that were routed while outcomes were switched off, by shard index. {@code
+   * endOffsets} is empty while they still are.
+   */
+  @Since(V4)
+  @SuppressWarnings("ArrayRecordComponent") // Pauses are never compared.
+  public record Pause(long[] startOffsets, long[] endOffsets) {
+    long getStartOffset(int shardIndex) {
+      return getOffset(startOffsets, shardIndex);
+    }
+
+    long getEndOffset(int shardIndex) {
+      return endOffsets.length == 0 ? Long.MAX_VALUE : getOffset(endOffsets, shardIndex);
+    }
+  }
+
+  /** Receives the records from {@code offset} up to {@code endOffset}. */
+  public interface RangeConsumer {
+    void acceptRange(long offset, long endOffset);
+  }
+
+  /** Beyond it, the records of the oldest pause have outcomes if they are still pending. */
+  private static final int MAX_PAUSE_COUNT = 64;
 
   private final EventChange.StartOutcomes start;
 
   /** By shard index, the first record that was seen in an open transaction. */
   private final Map<Integer, Long> transactionalOffsets;
+
+  /** In ascending order. */
+  private final List<Pause> pauses;
 
   private int rangeCount;
 
@@ -40,11 +69,13 @@ public final class ReportedStream {
         new Image(
             start,
             Arrays.stream(start.startOffsets()).mapToObj(offset -> new long[] {0, offset}).toList(),
-            Map.of()));
+            Map.of(),
+            List.of()));
   }
 
   ReportedStream(Image image) {
     start = image.start();
+    pauses = new ArrayList<>(image.pauses());
     transactionalOffsets = new TreeMap<>(image.transactionalOffsets());
     for (long[] bounds : image.matchedRanges()) {
       rangeCount += bounds.length / 2 - 1;
@@ -57,9 +88,66 @@ public final class ReportedStream {
     return start.streamName();
   }
 
-  /** Returns the first offset of {@code source} that has outcomes. */
-  public long getStartOffset(ShardId source) {
-    return source.index() < start.startOffsets().length ? start.startOffsets()[source.index()] : 0;
+  /** Returns whether the record was, or will be, routed while outcomes were switched on. */
+  public boolean isReported(ShardId source, long offset) {
+    for (int index = 0; index < pauses.size(); index++) {
+      Pause pause = pauses.get(index);
+      if (offset >= pause.getStartOffset(source.index())
+          && offset < pause.getEndOffset(source.index())) {
+        return false;
+      }
+    }
+    return offset >= getOffset(start.startOffsets(), source.index());
+  }
+
+  /** Returns false if no record of {@code source} from {@code offset} on is reported. */
+  public boolean mayReportFrom(ShardId source, long offset) {
+    long[] pauseOffsets = getPauseOffsets();
+    return pauseOffsets == null || offset < getOffset(pauseOffsets, source.index());
+  }
+
+  /** Visits the reported parts of the records from {@code offset} up to {@code endOffset}. */
+  public void forEachReportedRange(
+      ShardId source, long offset, long endOffset, RangeConsumer consumer) {
+    long nextOffset = Math.max(offset, getOffset(start.startOffsets(), source.index()));
+    for (Pause pause : pauses) {
+      long partEndOffset = Math.min(endOffset, pause.getStartOffset(source.index()));
+      if (nextOffset < partEndOffset) {
+        consumer.acceptRange(nextOffset, partEndOffset);
+      }
+      nextOffset = Math.max(nextOffset, pause.getEndOffset(source.index()));
+    }
+    if (nextOffset < endOffset) {
+      consumer.acceptRange(nextOffset, endOffset);
+    }
+  }
+
+  /** Returns where outcomes were switched off, by shard index, or null while they are on. */
+  public long @Nullable [] getPauseOffsets() {
+    return pauses.isEmpty() || pauses.getLast().endOffsets().length > 0
+        ? null
+        : pauses.getLast().startOffsets();
+  }
+
+  void pauseOutcomes(long[] offsets) {
+    pauses.add(new Pause(offsets, new long[0]));
+  }
+
+  void resumeOutcomes(long[] offsets) {
+    Pause ended = new Pause(pauses.removeLast().startOffsets(), offsets);
+    pauses.add(ended);
+    if (pauses.size() > MAX_PAUSE_COUNT) {
+      pauses.removeFirst();
+    }
+    // No match was logged meanwhile, so none of these records may count as unmatched.
+    for (int index = 0; index < offsets.length; index++) {
+      addMatchedRange(index, ended.getStartOffset(index), offsets[index]);
+    }
+  }
+
+  /** A shard beyond {@code offsets} was added later, so all of its records follow them. */
+  private static long getOffset(long[] offsets, int shardIndex) {
+    return shardIndex < offsets.length ? offsets[shardIndex] : 0;
   }
 
   public int getShardCount() {
@@ -104,17 +192,24 @@ public final class ReportedStream {
   }
 
   void markMatched(ShardId source, long offset) {
-    while (matchedRanges.size() <= source.index()) {
+    addMatchedRange(source.index(), offset, offset + 1);
+  }
+
+  private void addMatchedRange(int shardIndex, long offset, long rangeEndOffset) {
+    while (matchedRanges.size() <= shardIndex) {
       // The stream has grown.
       matchedRanges.add(new LongArrayList(new long[] {0, 0}, 2, LongArrayList.DEFAULT_NULL_VALUE));
     }
-    LongArrayList bounds = matchedRanges.get(source.index());
+    LongArrayList bounds = matchedRanges.get(shardIndex);
     long endOffset = bounds.getLong(bounds.size() - 1);
-    if (offset == endOffset && bounds.size() > 2) {
-      bounds.setLong(bounds.size() - 1, offset + 1);
-    } else if (offset >= endOffset) {
-      bounds.addLong(offset);
-      bounds.addLong(offset + 1);
+    if (rangeEndOffset <= Math.max(offset, endOffset)) {
+      return;
+    }
+    if (offset <= endOffset && bounds.size() > 2) {
+      bounds.setLong(bounds.size() - 1, rangeEndOffset);
+    } else {
+      bounds.addLong(Math.max(offset, endOffset));
+      bounds.addLong(rangeEndOffset);
       rangeCount++;
     }
   }
@@ -157,6 +252,7 @@ public final class ReportedStream {
     return new Image(
         start,
         matchedRanges.stream().map(LongArrayList::toLongArray).toList(),
-        new TreeMap<>(transactionalOffsets));
+        new TreeMap<>(transactionalOffsets),
+        List.copyOf(pauses));
   }
 }

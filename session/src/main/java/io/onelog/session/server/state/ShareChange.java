@@ -1,5 +1,8 @@
 package io.onelog.session.server.state;
 
+import static io.onelog.core.codec.ClusterVersion.V4;
+
+import io.onelog.core.codec.Since;
 import io.onelog.core.codec.TypeId;
 import io.onelog.session.Subscription;
 import io.onelog.session.server.protocol.ShareFrame;
@@ -41,9 +44,15 @@ public sealed interface ShareChange {
 
   /**
    * Group: ends the {@code finished} leases, and puts the {@code returned} ones back in its queue.
+   * The client of the member may have been sent those that are also in {@code sent}.
    */
   @TypeId(8)
-  record EndLeases(long groupSessionId, long memberId, List<Long> finished, List<Long> returned)
+  record EndLeases(
+      long groupSessionId,
+      long memberId,
+      List<Long> finished,
+      List<Long> returned,
+      @Since(V4) List<Long> sent)
       implements ShareChange {}
 
   /** Group: removes a member that has no lease. */
@@ -67,4 +76,9 @@ public sealed interface ShareChange {
   /** Group: numbers a member's next lease after {@code lastLease}, which a lost entry granted. */
   @TypeId(13)
   record SkipLeases(long groupSessionId, long memberId, long lastLease) implements ShareChange {}
+
+  /** Member: its client may have been sent these leases, which the next operation returns. */
+  @Since(V4)
+  @TypeId(14)
+  record MarkLeasesSent(long memberId, List<Long> leaseNumbers) implements ShareChange {}
 }

@@ -85,8 +85,13 @@ public final class ShareState {
       case ShareChange.Join join -> applyJoin(join);
       case ShareChange.Leave leave -> getMembership(leave.memberId()).subscribed = false;
       case ShareChange.Accept accept -> applyAccept(accept);
-      case ShareChange.ConfirmReturns confirm ->
-          getMembership(confirm.memberId()).returnedLeases.removeAll(confirm.leaseNumbers());
+      case ShareChange.ConfirmReturns confirm -> {
+        Membership membership = getMembership(confirm.memberId());
+        membership.returnedLeases.removeAll(confirm.leaseNumbers());
+        membership.sentLeases.removeAll(confirm.leaseNumbers());
+      }
+      case ShareChange.MarkLeasesSent mark ->
+          getMembership(mark.memberId()).sentLeases.addAll(mark.leaseNumbers());
       case ShareChange.RemoveMembership remove -> removeMembership(remove.memberId());
       case ShareChange.AddMember add -> addMember(add.groupSessionId(), add.memberId());
       case ShareChange.GrantLease grant -> applyGrant(grant);
@@ -212,7 +217,7 @@ public final class ShareState {
                 options.retainAsPublished() && lease.retain(),
                 identifiers);
         membership.leasesBySequence.put(session.getInbox().getEndSequence(), lease.number());
-        shard.addEntry(session, new InboxEntry(lease.source(), lease.offset(), delivery, false));
+        shard.addEntry(session, InboxEntry.ofLease(lease, delivery, lease.mayBeSent()));
       } else {
         membership.returnedLeases.add(lease.number());
       }
@@ -256,7 +261,8 @@ public final class ShareState {
             entry.source(),
             entry.offset(),
             entry.options().qos(),
-            entry.options().retain()));
+            entry.options().retain(),
+            entry.mayBeSent()));
   }
 
   private void applyEndLeases(ShareChange.EndLeases end) {
@@ -267,11 +273,10 @@ public final class ShareState {
       ShareFrame.Lease lease = requireNonNull(member.leases.remove(number));
       shard.addEntry(
           group,
-          new InboxEntry(
-              lease.source(),
-              lease.offset(),
+          InboxEntry.ofLease(
+              lease,
               new DeliveryOptions(lease.qos(), lease.retain(), List.of()),
-              false));
+              lease.mayBeSent() || end.sent().contains(number)));
     }
   }
 

@@ -1,6 +1,7 @@
 package io.onelog.stream.server.growth;
 
 import static io.onelog.core.codec.ClusterVersion.V3;
+import static io.onelog.core.codec.ClusterVersion.V4;
 
 import io.onelog.core.codec.Since;
 import io.onelog.core.codec.VersionGate;
@@ -32,6 +33,7 @@ public final class HandoffEncoder {
   private static final int MAX_CHANGES_PER_ROUND = 2_048;
 
   private final VersionGate versionGate;
+  private final int parentIndex;
   private final KeyRouter router;
   private final ReferencedWills wills;
   private final WireWriter commonChanges = new WireWriter();
@@ -50,6 +52,7 @@ public final class HandoffEncoder {
    */
   public HandoffEncoder(
       VersionGate versionGate,
+      int parentIndex,
       KeyRouter router,
       ClientFences clientFences,
       int maxFenceCount,
@@ -57,6 +60,7 @@ public final class HandoffEncoder {
       ReferencedWills wills) {
     this.wills = wills;
     this.versionGate = versionGate;
+    this.parentIndex = parentIndex;
     this.router = router;
     if (clientFences.getFenceCount() <= maxFenceCount) {
       clientFences.addToSnapshot(fences, commonChanges);
@@ -129,7 +133,11 @@ public final class HandoffEncoder {
     RetainedTable.Stored stored = wills.resolveMessage(update.stored());
     RetainedMessage message = StoredMessageCodec.decodeMessage(stored);
     RetainedMessage renumbered =
-        new RetainedMessage(nextOffset++, message.expiryStartMs(), message.message());
+        new RetainedMessage(
+            nextOffset++,
+            message.expiryStartMs(),
+            message.message(),
+            versionGate.isActive(V4) ? message.createInheritedOrigin(parentIndex) : null);
     return new RetainedChange.Update(
         StoredMessageCodec.encodeMessage(renumbered, stored.sizeBytes()),
         update.policy(),

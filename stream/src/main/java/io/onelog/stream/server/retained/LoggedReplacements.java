@@ -96,7 +96,7 @@ public final class LoggedReplacements {
     WireReader items = openItems(changes);
     List<RetainedMessage> copies = new ArrayList<>();
     while (items.hasRemaining()) {
-      copies.add(StoredMessageCodec.MESSAGE_CODEC.decode(items.readBytes()));
+      copies.add(StoredMessageCodec.decodeMessage(items.readBytes()));
     }
     return copies;
   }

@@ -1,6 +1,7 @@
 package io.onelog.stream.server.retained;
 
 import static io.onelog.core.codec.ClusterVersion.V3;
+import static io.onelog.core.codec.ClusterVersion.V4;
 
 import io.onelog.core.codec.Since;
 import io.onelog.core.codec.VersionGate;
@@ -38,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  * 73 WILL_RELEASED       reservationId
  * 74 COMMITTED_CHANGE    0, then a RetainedChange (only in snapshots and hand-offs)
  * 75 CHANGE              0, then a RetainedChange
+ * 79 KEEP_TIMESTAMPS     0 (the retained records of the entry are stored with their timestamps)
  * </pre>
  */
 public final class RetainedPart implements StatePart {
@@ -52,6 +54,9 @@ public final class RetainedPart implements StatePart {
   private static final byte COMMITTED_CHANGE = 74;
   private static final byte CHANGE = 75;
 
+  @Since(V4)
+  private static final byte KEEP_TIMESTAMPS = 79;
+
   private final ChangeDispatcher changes;
   private final RetainedTable table;
   private final SortedMap<Integer, Long> deletionOffsets = new TreeMap<>();
@@ -63,6 +68,7 @@ public final class RetainedPart implements StatePart {
   private RetainedTable.@Nullable Policy entryPolicy;
 
   private long firstRetainedOffset;
+  private boolean keepsTimestamps;
   private final Long2ObjectHashMap<Function<RetainedChange.Update, RetainedChange.Update>>
       amendmentsByOffset = new Long2ObjectHashMap<>();
 
@@ -117,12 +123,14 @@ public final class RetainedPart implements StatePart {
     table.addRecords(
         reader.wrap(records, firstRetainedOffset),
         Objects.requireNonNull(entryPolicy),
+        keepsTimestamps,
         appendTime,
         update ->
             amendmentsByOffset.getOrDefault(update.getOffset(), Function.identity()).apply(update),
         replacements);
     amendmentsByOffset.clear();
     entryPolicy = null;
+    keepsTimestamps = false;
   }
 
   /** Does nothing if the entry has been marked. */
@@ -134,6 +142,15 @@ public final class RetainedPart implements StatePart {
               .writeUnsignedVarint(policy.nowMs())
               .writeUnsignedVarint(policy.maxBytes()),
           log);
+    }
+  }
+
+  /** Follows {@link #markRetainedRecords}, and does nothing if the entry has been marked. */
+  @Since(V4)
+  public void keepTimestamps(VersionGate versionGate, WireWriter log) {
+    versionGate.requireActive(V4, "the timestamp of a retained message");
+    if (!keepsTimestamps) {
+      changes.logAndApply(changes.startChange(KEEP_TIMESTAMPS, 0), log);
     }
   }
 
@@ -195,7 +212,8 @@ public final class RetainedPart implements StatePart {
       WILL_RESERVED,
       WILL_RELEASED,
       REPLACEMENTS,
-      REPLACEMENT_SPAN
+      REPLACEMENT_SPAN,
+      KEEP_TIMESTAMPS
     };
   }
 
@@ -219,6 +237,7 @@ public final class RetainedPart implements StatePart {
               .addReservation(
                   new WillReservations.Reservation(
                       id, input.readString(), input.readUnsignedVarint()));
+      case KEEP_TIMESTAMPS -> keepsTimestamps = true;
       case WILL_RELEASED -> table.getWills().removeReservation(id);
       case COMMITTED_CHANGE -> restoreChange(RetainedChange.CODEC.read(input));
       case CHANGE -> table.addChange(RetainedChange.CODEC.read(input));

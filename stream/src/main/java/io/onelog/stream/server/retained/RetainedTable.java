@@ -191,6 +191,7 @@ public final class RetainedTable {
   public void addRecords(
       RecordReader records,
       Policy policy,
+      boolean keepsTimestamps,
       AppendTime appendTime,
       UnaryOperator<Update> completeUpdate,
       @Nullable List<ReplacedMessage> replacements) {
@@ -201,7 +202,14 @@ public final class RetainedTable {
               : null;
       if (timed != null) {
         RetainedMessage retained =
-            new RetainedMessage(records.getOffset(), timed.expiryStartMs(), timed.message());
+            new RetainedMessage(
+                records.getOffset(),
+                timed.expiryStartMs(),
+                timed.message(),
+                keepsTimestamps
+                    ? new RetainedMessage.Origin(
+                        records.getTimestamp(), RetainedMessage.Origin.OWN_SHARD, 0)
+                    : null);
         String topic = timed.message().topic();
         long offset = retained.offset();
         if (replacements != null) {

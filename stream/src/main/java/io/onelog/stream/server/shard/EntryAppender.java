@@ -1,6 +1,8 @@
 package io.onelog.stream.server.shard;
 
 import io.onelog.core.StageSampler;
+import io.onelog.core.codec.ClusterVersion;
+import io.onelog.core.codec.Since;
 import io.onelog.core.time.AppendTime;
 import io.onelog.core.time.ClusterClock;
 import io.onelog.metadata.BatchConfig;
@@ -174,6 +176,14 @@ final class EntryAppender {
     state
         .getRetainedPart()
         .markRetainedRecords(entry.batches().getEndOffset(), policy, entry.changes());
+    keepRetainedTimestamps(entry);
+  }
+
+  @Since(ClusterVersion.V4)
+  private void keepRetainedTimestamps(EntryBuffer entry) {
+    if (replica.getVersionGate().isActive(ClusterVersion.V4)) {
+      state.getRetainedPart().keepTimestamps(replica.getVersionGate(), entry.changes());
+    }
   }
 
   /** Logs the result of {@code createChange}, which gets the end offset of the accepted records. */

@@ -143,6 +143,7 @@ final class ParentHandoff {
       encoder =
           new HandoffEncoder(
               replica.getVersionGate(),
+              replica.getShardId().index(),
               router,
               state.getClientFences(),
               maxFenceCount,

@@ -67,6 +67,7 @@ class RetainedTableTest {
     table.addRecords(
         new RecordReader((_, _) -> InputStream.nullInputStream()).wrap(batch.finish()),
         policy,
+        true,
         AppendTime.fromTimestamp(0),
         update -> new RetainedChange.Update(update.stored(), policy, clientKey),
         replacements);

@@ -170,7 +170,7 @@ public final class BacklogReader<T extends InboxOwner> {
     ShardId source = stored.source();
     BacklogCursor cursor = requireNonNull(pauser.findRunningCursor(session, source));
     StreamInterest interest = context.router().getInterests().findInterest(source.streamId());
-    if (interest == null || !replica.isWritable()) {
+    if (interest == null || !replica.isWritable() || outcomes.isCongested(source)) {
       scheduleRefill(owner);
       return false;
     }
@@ -395,7 +395,9 @@ public final class BacklogReader<T extends InboxOwner> {
                 message.offset(),
                 new DeliveryOptions(options.qos(), true, options.subscriptionIds()),
                 false,
-                scanOffset));
+                scanOffset,
+                false,
+                message.origin()));
       }
     }
     log.appendOperation(

@@ -91,6 +91,7 @@ public final class Dispatcher {
             policy,
             cache,
             cursors.getTakeoverOrder(),
+            outcomes::isCongested,
             this::dispatchAfterCommit);
     backlogs =
         new BacklogReader<>(

@@ -17,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -39,6 +40,7 @@ final class QueueReader {
   private final InboxPolicy policy;
   private final MessageCache cache;
   private final TakeoverOrder order;
+  private final BooleanSupplier isOutboxCongested;
   private final Consumer<Receiver> onTaken;
   private final BudgetedJob job;
 
@@ -57,7 +59,9 @@ final class QueueReader {
       InboxPolicy policy,
       MessageCache cache,
       TakeoverOrder order,
+      BooleanSupplier isOutboxCongested,
       Consumer<Receiver> onTaken) {
+    this.isOutboxCongested = isOutboxCongested;
     this.receivers = receivers;
     this.context = context;
     this.replica = replica;
@@ -94,6 +98,9 @@ final class QueueReader {
   /** Gives some of the connections that waited for memory or for older records another turn. */
   void retryWaitingConnections() {
     policy.getMemoryAdmission().releaseReadRanges();
+    if (!readyChannels.isEmpty()) {
+      job.scheduleSteps();
+    }
     for (int count = 0; count < SLICE_RECORDS && !deferredReaders.isEmpty(); count++) {
       addReader(deferredReaders.removeFirst());
     }
@@ -125,7 +132,10 @@ final class QueueReader {
   }
 
   private boolean serveNextConnection() {
-    if (readyChannels.isEmpty() || uncommittedCount >= SLICE_RECORDS || !replica.isWritable()) {
+    if (readyChannels.isEmpty()
+        || uncommittedCount >= SLICE_RECORDS
+        || !replica.isWritable()
+        || isOutboxCongested.getAsBoolean()) {
       return false;
     }
     GatewayChannel channel = readyChannels.removeFirst();

@@ -199,7 +199,7 @@ public final class StreamCursors {
     for (int streamId : List.copyOf(positionsByStreamId.keySet())) {
       if (isUnused(streamId) && state.hasBacklogCursors(streamId)) {
         backlogRemover.startPass();
-      } else if (isUnused(streamId)) {
+      } else if (isUnused(streamId) && !hasQueuedOutcomes(streamId)) {
         context
             .router()
             .recordCommitOffsets(
@@ -407,12 +407,20 @@ public final class StreamCursors {
                             .isUnreadable(new ShardId(streamId, index), positions[index]));
   }
 
+  /** A session takes a queued range as a cursor, and reports it up to the shard's position. */
+  private boolean hasQueuedOutcomes(int streamId) {
+    return state.getEvents().findStream(streamId) != null
+        && state.getQueues().getQueuesByFilter().values().stream()
+            .flatMap(queue -> queue.getSources().stream())
+            .anyMatch(source -> source.streamId() == streamId);
+  }
+
   private boolean isUnused(int streamId) {
     StreamInterest interest = interests.findInterest(streamId);
     return interest == null
         ? streamId < interests.getNextStreamId() && !isAwaitingCatchAll(streamId)
         : !interest.hasSubscribers(state.getShardIndex())
             && !isPinned(streamId)
-            && state.getEvents().findStream(streamId) == null;
+            && !state.getEvents().isReporting(streamId);
   }
 }

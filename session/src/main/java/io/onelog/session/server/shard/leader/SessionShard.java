@@ -13,6 +13,7 @@ import io.onelog.session.server.shard.OperationLog;
 import io.onelog.session.server.shard.SessionShardContext;
 import io.onelog.session.server.shard.delivery.InboxPolicy;
 import io.onelog.session.server.shard.listing.SessionLister;
+import io.onelog.session.server.shard.outcome.LeaderEvents;
 import io.onelog.session.server.shard.retention.HoldReporter;
 import io.onelog.session.server.state.SessionShardSnapshot;
 import io.onelog.session.server.state.SessionShardState;
@@ -67,6 +68,11 @@ public final class SessionShard implements ShardStateMachine {
   /** Returns null unless this replica leads. */
   public @Nullable SessionLister getLister() {
     return leader == null ? null : leader.getLister();
+  }
+
+  /** Returns null unless this replica leads. */
+  public @Nullable LeaderEvents getEvents() {
+    return leader == null ? null : leader.getEvents();
   }
 
   /** Answers {@code query} from this replica's state, which may be older than its leader's. */

@@ -3,6 +3,7 @@ package io.onelog.session.server.shard.outbox;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.session.protocol.DeliveryResult;
 import io.onelog.session.server.routing.StreamInterest;
 import io.onelog.session.server.shard.OperationLog;
@@ -10,11 +11,14 @@ import io.onelog.session.server.shard.SessionShardContext;
 import io.onelog.session.server.state.ActiveSubscription;
 import io.onelog.session.server.state.BacklogCursor;
 import io.onelog.session.server.state.FilterQueues;
+import io.onelog.session.server.state.Membership;
 import io.onelog.session.server.state.QueuedDelivery;
 import io.onelog.session.server.state.Session;
 import io.onelog.session.server.state.SessionOperation;
 import io.onelog.session.server.state.SessionShardState;
 import io.onelog.session.server.state.ShareChange;
+import io.onelog.stream.mapping.TopicFilter;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -80,11 +84,18 @@ public final class DiscardRecorder {
   }
 
   private void recordConnectionEnd(Session session, long startedSequence) {
+    Map<Long, List<Long>> sentLeasesByMemberId = new TreeMap<>();
     for (long sequence : session.getInbox().listSequences()) {
       int qos = requireNonNull(session.getInbox().getEntry(sequence)).options().qos();
       boolean mayBeSent = sequence < Math.max(startedSequence, session.getStartedSequence());
       // An entry of a shared subscription goes to another member, unless it is sent at QoS 0 or 2.
-      boolean isLeased = state.getShares().isLeased(session, sequence);
+      Membership holder = state.getShares().findLeaseHolder(session, sequence);
+      boolean isLeased = holder != null;
+      if (holder != null && qos == 1 && mayBeSent) {
+        sentLeasesByMemberId
+            .computeIfAbsent(holder.getMemberId(), _ -> new ArrayList<>())
+            .add(holder.getLeaseNumber(sequence));
+      }
       if (qos == 0 ? mayBeSent || !isLeased : qos == 1 && mayBeSent && isLeased) {
         outcomes.recordEntry(
             session,
@@ -93,6 +104,12 @@ public final class DiscardRecorder {
             0,
             mayBeSent);
       }
+    }
+    if (context.versionGate().isActive(ClusterVersion.V4)) {
+      sentLeasesByMemberId.forEach(
+          (memberId, numbers) ->
+              log.bufferOperation(
+                  new SessionOperation.Share(new ShareChange.MarkLeasesSent(memberId, numbers))));
     }
     if (FilterQueues.hasQueuedRecords(session)) {
       Set<String> endedFilters =
@@ -159,7 +176,7 @@ public final class DiscardRecorder {
       if (!queued.filters().stream().allMatch(isEnding)) {
         keptSources.add(queued.source());
       } else if (keptSources.contains(queued.source())
-          && outcomes.isStreamReported(queued.source().streamId())) {
+          && outcomes.mayReportFrom(queued.source(), queued.offset())) {
         mixedSources.add(queued.source());
       }
     }
@@ -198,9 +215,37 @@ public final class DiscardRecorder {
             queued.isStale() ? DeliveryResult.OFFLINE : result);
       }
     }
+    boolean mayGetRecords =
+        result == DeliveryResult.OFFLINE
+            || (filter != null && session.getSubscriptions().size() > 1);
     rangeOffsets.forEach(
-        (source, offset) ->
-            outcomes.recordRange(session, source, offset, getPosition(source), result, filter));
+        (source, offset) -> {
+          if (!mayGetRecords) {
+            outcomes.recordRange(session, source, offset, getPosition(source), result, filter);
+          } else if (filter == null || !isCoveredByOtherFilter(session, filter, source, offset)) {
+            outcomes.recordRangeAfterDeliveries(
+                session, source, offset, getPosition(source), result, filter);
+          }
+        });
+  }
+
+  /**
+   * Returns whether another subscription reads every record of {@code filter} from {@code offset}
+   * on.
+   */
+  private static boolean isCoveredByOtherFilter(
+      Session session, String filter, ShardId source, long offset) {
+    BacklogCursor cursor = session.findBacklogCursor(source);
+    return cursor != null
+        && cursor.offset() <= offset
+        && session.getSubscriptions().stream()
+            .anyMatch(
+                other ->
+                    !other.getFilter().equals(filter)
+                        && !other.getOptions().noLocal()
+                        && !other.getOptionsAt(source, offset).noLocal()
+                        && cursor.hasStarted(other.getFilter(), offset)
+                        && TopicFilter.includesFilter(other.getFilter(), filter));
   }
 
   /** A backlog in any other unused stream was reported with the last unsubscription. */

@@ -45,6 +45,9 @@ final class EventForwarder {
   private static final int WORK_UNITS_PER_EVENT = 3;
   private static final long RESEND_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** An event stream that has confirmed nothing for this long counts as unavailable. */
+  private static final long STALL_TIMEOUT_NANOS = 2 * RESEND_TIMEOUT_NANOS;
+
   /** Forwarded events are removed with the next event, or else after this many ticks. */
   private static final int MAX_REMOVAL_DELAY_TICKS = 50;
 
@@ -93,6 +96,9 @@ final class EventForwarder {
   private long resendNanos;
   private int removalDelayTicks;
 
+  /** The time of the last confirmation, or of the last tick without a backlog. */
+  private long progressNanos;
+
   EventForwarder(
       SessionShardContext context,
       EventServices services,
@@ -110,6 +116,7 @@ final class EventForwarder {
     forwardedIndex = queue.getStartIndex();
     sentIndex = forwardedIndex;
     committedIndex = forwardedIndex;
+    progressNanos = context.loop().getMonotonicNanos();
     job = new BudgetedJob(context.loop(), this::startBatch);
     commitTimer = new AlignedTimer(context.loop(), FORWARD_PERIOD, this::requestCommit);
   }
@@ -146,6 +153,10 @@ final class EventForwarder {
     return queue.getEndIndex() - forwardedIndex;
   }
 
+  boolean isMakingProgress() {
+    return context.loop().getMonotonicNanos() - progressNanos < STALL_TIMEOUT_NANOS;
+  }
+
   void removeForwardedEvents() {
     removalDelayTicks = 0;
     if (forwardedIndex > queue.getStartIndex()) {
@@ -170,6 +181,7 @@ final class EventForwarder {
       context.metrics().forwardedEvents.increment(batch.records().size());
     }
     if (batchesInFlight.size() < previousCount) {
+      progressNanos = context.loop().getMonotonicNanos();
       finishProbing();
       scheduleNextBatch();
     }
@@ -195,6 +207,9 @@ final class EventForwarder {
   }
 
   void onTick(boolean isWritable) {
+    if (getBacklogCount() == 0) {
+      progressNanos = context.loop().getMonotonicNanos();
+    }
     resendIfDue();
     scheduleNextBatch();
     if (isWritable

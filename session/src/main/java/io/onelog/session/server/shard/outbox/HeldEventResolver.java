@@ -48,6 +48,7 @@ final class HeldEventResolver {
     this.log = log;
     this.outbox = outbox;
     dueSequences = new TreeSet<>(held.listSequences());
+    dueSequences.removeIf(held::isRange);
   }
 
   /** The next tick reads the record of the held event {@code sequence}. */

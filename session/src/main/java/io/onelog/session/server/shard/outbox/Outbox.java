@@ -1,5 +1,6 @@
 package io.onelog.session.server.shard.outbox;
 
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.StreamKind;
@@ -17,6 +18,7 @@ import io.onelog.session.server.state.SessionShardState;
 import io.onelog.stream.protocol.EventBatch;
 import java.util.EnumSet;
 import java.util.Set;
+import java.util.function.LongConsumer;
 
 /**
  * A leader's access to the {@link EventQueue}s. An event is only buffered, so it shares its entry
@@ -39,7 +41,10 @@ public final class Outbox {
   /** The outcomes' part of the memory. The held ones may take half of it. */
   private static final int DELIVERY_EIGHTHS = 4;
 
-  private static final Set<DeliveryResult> SENT_RESULTS =
+  /** Above this part of the limit, backlogs and broadcasts wait for the forwarder. */
+  private static final int CONGESTION_PERCENT = 25;
+
+  static final Set<DeliveryResult> SENT_RESULTS =
       EnumSet.of(
           DeliveryResult.ACKNOWLEDGED,
           DeliveryResult.QOS_0,
@@ -55,6 +60,7 @@ public final class Outbox {
   private final EventForwarder deliveryForwarder;
   private final CommandCache commands;
   private final HeldEventResolver heldEventResolver;
+  private final DeferredRanges deferredRanges;
 
   public Outbox(
       SessionShardContext context,
@@ -76,6 +82,7 @@ public final class Outbox {
             context, services, state, log, EventQueue.Id.DELIVERIES, StreamKind.DELIVERY_EVENTS_ID);
     commands = services.commands();
     heldEventResolver = new HeldEventResolver(context, commands, events.getHeldEvents(), log, this);
+    deferredRanges = new DeferredRanges(state, log, this);
   }
 
   /** Forwards what earlier leaders have left. */
@@ -98,18 +105,49 @@ public final class Outbox {
   public long getBacklogCount() {
     return presenceForwarder.getBacklogCount()
         + deliveryForwarder.getBacklogCount()
-        + events.getHeldEvents().getCount();
+        + events.getHeldEvents().getCount()
+        - deferredRanges.getCount();
+  }
+
+  /**
+   * Returns whether work that ends many deliveries should wait until the next tick, because it
+   * would turn outcomes into gaps. Nothing waits for an event stream that makes no progress.
+   */
+  boolean isCongested() {
+    EventQueue queue = events.getQueue(EventQueue.Id.DELIVERIES);
+    if (isBelowLimit(queue.getSizeBytes() * 100 / CONGESTION_PERCENT, DELIVERY_EIGHTHS)
+        || queue.getOpenGap() != null
+        || !deliveryForwarder.isMakingProgress()) {
+      return false;
+    }
+    deliveryForwarder.removeForwardedEvents();
+    return !isBelowLimit(queue.getSizeBytes() * 100 / CONGESTION_PERCENT, DELIVERY_EIGHTHS);
   }
 
   public void addEvent(EventQueue.Id queueId, OutboxEvent event) {
     if (queueId != EventQueue.Id.DELIVERIES || !mayBeAborted(event)) {
       queueEvent(queueId, event);
-    } else if (hasRoom(2 * events.getHeldEvents().getSizeBytes(), DELIVERY_EIGHTHS)
-        && hasRoom(queueId, 100)) {
-      heldEventResolver.addSequence(events.getNextSequence());
+    } else {
+      holdEvent(event, heldEventResolver::addSequence);
+    }
+  }
+
+  /** Adds {@code range} to the {@link DeferredRanges}. */
+  void deferRange(OutboxEvent.RangeOutcome range) {
+    if (context.versionGate().isActive(ClusterVersion.V4)) {
+      holdEvent(range, deferredRanges::addSequence);
+    } else {
+      queueEvent(EventQueue.Id.DELIVERIES, range);
+    }
+  }
+
+  private void holdEvent(OutboxEvent event, LongConsumer onHeld) {
+    if (hasRoom(2 * events.getHeldEvents().getSizeBytes(), DELIVERY_EIGHTHS)
+        && hasRoom(EventQueue.Id.DELIVERIES, 100)) {
+      onHeld.accept(events.getNextSequence());
       bufferChange(events.createHold(event));
     } else {
-      countLostEvents(queueId, 1);
+      countLostEvents(EventQueue.Id.DELIVERIES, 1);
     }
   }
 
@@ -159,6 +197,7 @@ public final class Outbox {
     deliveryForwarder.onTick(isWritable);
     heldEventResolver.onTick(isWritable);
     if (isWritable) {
+      deferredRanges.releaseFinishedRanges();
       closeGapIfPossible(EventQueue.Id.PRESENCE);
       closeGapIfPossible(EventQueue.Id.DELIVERIES);
     }
@@ -204,8 +243,12 @@ public final class Outbox {
 
   private boolean hasRoom(long sizeBytes, int eighths) {
     return log.getBufferedBytes() < Math.min(MAX_ENTRY_BYTES, context.maxEntryBytes() / 4 * 3)
-        && (sizeBytes < MIN_QUEUE_LIMIT_BYTES
-            || sizeBytes < memory.getOutboxLimitBytes() * eighths / 8);
+        && isBelowLimit(sizeBytes, eighths);
+  }
+
+  private boolean isBelowLimit(long sizeBytes, int eighths) {
+    return sizeBytes < MIN_QUEUE_LIMIT_BYTES
+        || sizeBytes < memory.getOutboxLimitBytes() * eighths / 8;
   }
 
   private EventForwarder getForwarder(EventQueue.Id queueId) {

@@ -4,8 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.ClusterVersion;
+import io.onelog.metadata.StreamInfo;
 import io.onelog.session.protocol.DeliveryResult;
 import io.onelog.session.server.protocol.MessagePage;
+import io.onelog.session.server.protocol.OriginalPosition;
+import io.onelog.session.server.protocol.ShareFrame;
 import io.onelog.session.server.protocol.SourceMessage;
 import io.onelog.session.server.shard.OperationLog;
 import io.onelog.session.server.shard.SessionMetrics;
@@ -20,6 +23,8 @@ import io.onelog.session.server.state.ReportedStream;
 import io.onelog.session.server.state.Session;
 import io.onelog.session.server.state.SessionOperation;
 import io.onelog.session.server.state.SessionShardState;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Creates every outcome event, and logs each end of a single delivery together with its event. */
@@ -48,13 +53,35 @@ public final class OutcomeRecorder {
     events = state.getEvents();
   }
 
-  public boolean isStreamReported(int streamId) {
-    return events.findStream(streamId) != null;
+  /** See {@link ReportedStream#mayReportFrom}. */
+  public boolean mayReportFrom(ShardId source, long offset) {
+    ReportedStream stream = events.findStream(source.streamId());
+    return stream != null && stream.mayReportFrom(source, offset);
+  }
+
+  /**
+   * Returns whether a reference to the record is checked while its session is offline: it may have
+   * an outcome, or be aborted.
+   */
+  public boolean needsInspection(ShardId source, long offset) {
+    ReportedStream stream = events.findStream(source.streamId());
+    return stream != null
+        && (stream.mayReportFrom(source, offset) || stream.mayBeTransactional(source, offset));
+  }
+
+  /** See {@link Outbox#isCongested}. */
+  public boolean isCongested() {
+    return outbox.isCongested();
+  }
+
+  /** As {@link #isCongested()}, if {@code source} has outcomes. */
+  public boolean isCongested(ShardId source) {
+    return events.findStream(source.streamId()) != null && outbox.isCongested();
   }
 
   public boolean isReported(ShardId source, long offset) {
     ReportedStream stream = events.findStream(source.streamId());
-    return stream != null && offset >= stream.getStartOffset(source);
+    return stream != null && stream.isReported(source, offset);
   }
 
   /** Keeps what the events of {@code message} repeat of it. */
@@ -76,10 +103,18 @@ public final class OutcomeRecorder {
 
   /** As {@link #markIfUndecided}, for a record that is known to be undecided. */
   public void markUndecided(ShardId source, long offset) {
+    if (!context.versionGate().isActive(ClusterVersion.V4)) {
+      return;
+    }
+    StreamInfo info = context.metadataView().getMetadata().getStream(source.streamId());
+    if (info != null && events.findStream(info.id()) == null) {
+      // It reports no record, and only keeps the mark for needsInspection.
+      long[] offsets = new long[info.getShardCount()];
+      outbox.bufferChange(new EventChange.StartOutcomes(info.id(), info.name(), offsets));
+      outbox.bufferChange(new EventChange.PauseOutcomes(info.id(), offsets));
+    }
     ReportedStream stream = events.findStream(source.streamId());
-    if (stream != null
-        && !stream.mayBeTransactional(source, offset)
-        && context.versionGate().isActive(ClusterVersion.V4)) {
+    if (stream != null && !stream.mayBeTransactional(source, offset)) {
       outbox.bufferChange(new EventChange.MarkTransactional(source, offset));
     }
   }
@@ -134,7 +169,19 @@ public final class OutcomeRecorder {
 
   /** Precedes the operation by which {@code session} loses a record that was never in its inbox. */
   public void recordUnsent(Session session, ShardId source, long offset, DeliveryResult result) {
-    recordOutcome(session, source, offset, result, 0, false);
+    recordOutcome(session, source, offset, null, result, 0, false);
+  }
+
+  /** Precedes the operation by which an ended {@code group} discards a returned {@code lease}. */
+  public void recordDiscardedLease(Session group, ShareFrame.Lease lease, boolean mayBeSent) {
+    recordOutcome(
+        group,
+        lease.source(),
+        lease.offset(),
+        null,
+        DeliveryResult.UNSUBSCRIBED,
+        0,
+        mayBeSent || lease.mayBeSent());
   }
 
   /**
@@ -143,8 +190,22 @@ public final class OutcomeRecorder {
   void recordEntry(
       Session session, long sequence, DeliveryResult result, int reasonCode, boolean mayBeSent) {
     InboxEntry entry = session.getInbox().getEntry(sequence);
-    if (entry != null && !entry.received()) {
-      recordOutcome(session, entry.source(), entry.offset(), result, reasonCode, mayBeSent);
+    if (entry == null || entry.received()) {
+      return;
+    }
+    // The record of a retained message has had its own outcome, which an unsent copy does not
+    // change.
+    if (entry.scanOffset() == InboxEntry.NOT_SCANNED
+        || mayBeSent
+        || Outbox.SENT_RESULTS.contains(result)) {
+      recordOutcome(
+          session,
+          entry.source(),
+          entry.offset(),
+          entry.origin(),
+          result,
+          reasonCode,
+          mayBeSent || entry.mayBeSent());
     }
   }
 
@@ -179,35 +240,71 @@ public final class OutcomeRecorder {
       long endOffset,
       DeliveryResult result,
       @Nullable String filter) {
+    createRanges(session, source, offset, endOffset, result, filter)
+        .forEach(range -> outbox.addEvent(EventQueue.Id.DELIVERIES, range));
+  }
+
+  /** As {@link #recordRange}, for a session that may still get some of these records. */
+  void recordRangeAfterDeliveries(
+      Session session,
+      ShardId source,
+      long offset,
+      long endOffset,
+      DeliveryResult result,
+      @Nullable String filter) {
+    createRanges(session, source, offset, endOffset, result, filter).forEach(outbox::deferRange);
+  }
+
+  private List<OutboxEvent.RangeOutcome> createRanges(
+      @Nullable Session session,
+      ShardId source,
+      long offset,
+      long endOffset,
+      DeliveryResult result,
+      @Nullable String filter) {
+    List<OutboxEvent.RangeOutcome> ranges = new ArrayList<>();
     ReportedStream stream = events.findStream(source.streamId());
-    long startOffset = stream == null ? endOffset : Math.max(offset, stream.getStartOffset(source));
-    if (stream != null && startOffset < endOffset) {
-      outbox.addEvent(
-          EventQueue.Id.DELIVERIES,
-          new OutboxEvent.RangeOutcome(
-              outbox.getTimeMillis(),
-              session == null ? null : session.getClientId(),
-              result,
-              new OutboxEvent.CommandReference(stream.getName(), source, startOffset, null),
-              endOffset,
-              filter));
+    if (stream != null) {
+      // The offsets below the base belong to an earlier stream of this name.
+      long baseOffset = context.metadataView().getMetadata().getBaseOffset(source);
+      stream.forEachReportedRange(
+          source,
+          Math.max(offset, baseOffset),
+          endOffset,
+          (partOffset, partEndOffset) ->
+              ranges.add(
+                  new OutboxEvent.RangeOutcome(
+                      outbox.getTimeMillis(),
+                      session == null ? null : session.getClientId(),
+                      result,
+                      new OutboxEvent.CommandReference(stream.getName(), source, partOffset, null),
+                      partEndOffset,
+                      filter)));
     }
+    return ranges;
   }
 
   void recordUnmatched(byte @Nullable [] key, ShardId source, long offset) {
     outbox.addEvent(
         EventQueue.Id.UNMATCHED,
-        new OutboxEvent.Unmatched(outbox.getTimeMillis(), key, createReference(source, offset)));
+        new OutboxEvent.Unmatched(
+            outbox.getTimeMillis(),
+            key,
+            createReference(source, offset, commands.findCommand(source, offset))));
   }
 
   private void recordOutcome(
       Session session,
       ShardId source,
       long offset,
+      @Nullable OriginalPosition origin,
       DeliveryResult result,
       int reasonCode,
       boolean mayBeSent) {
-    if (result != DeliveryResult.ABORTED && isReported(source, offset)) {
+    ShardId recordSource =
+        origin == null ? source : new ShardId(source.streamId(), origin.shardIndex());
+    long recordOffset = origin == null ? offset : origin.offset();
+    if (result != DeliveryResult.ABORTED && isReported(recordSource, recordOffset)) {
       outbox.addEvent(
           EventQueue.Id.DELIVERIES,
           new OutboxEvent.Outcome(
@@ -216,12 +313,12 @@ public final class OutcomeRecorder {
               result,
               mayBeSent,
               reasonCode,
-              createReference(source, offset)));
+              createReference(recordSource, recordOffset, commands.findCommand(source, offset))));
     }
   }
 
-  private OutboxEvent.CommandReference createReference(ShardId source, long offset) {
-    SourceMessage command = commands.findCommand(source, offset);
+  private OutboxEvent.CommandReference createReference(
+      ShardId source, long offset, @Nullable SourceMessage command) {
     byte[] correlationData =
         command == null ? null : command.message().properties().correlationData();
     boolean isStored =

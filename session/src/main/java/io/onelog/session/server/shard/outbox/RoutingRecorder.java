@@ -16,6 +16,7 @@ import io.onelog.session.server.state.PublishOptions;
 import io.onelog.session.server.state.Session;
 import io.onelog.session.server.state.SessionOperation;
 import io.onelog.session.server.state.SubscriberSet;
+import io.onelog.stream.mapping.MessageProperties;
 import io.onelog.stream.mapping.TopicFilter;
 import io.onelog.stream.record.Slice;
 import java.util.ArrayList;
@@ -61,11 +62,13 @@ public final class RoutingRecorder {
       boolean isDirect,
       boolean isHome) {
     StreamInterest interest = context.router().getInterests().findInterest(source.streamId());
+    outcomes.markIfUndecided(source, message);
     if (interest == null || !outcomes.isReported(source, message.offset())) {
       return false;
     }
-    outcomes.markIfUndecided(source, message);
-    if (isHome
+    boolean hasSubscriber = hasSubscriber(matches, message);
+    if (hasSubscriber
+        && isHome
         && isDirect
         && matches.size() == 1
         && matches.getFirst() instanceof ActiveSubscription only
@@ -75,10 +78,10 @@ public final class RoutingRecorder {
     }
     int startBytes = log.getBufferedBytes();
     outcomes.cacheCommand(source, message);
-    if (matches.isEmpty()) {
+    if (isHome && !hasSubscriber) {
       Slice key = interest.decodeKey(message.message().topic());
       outcomes.recordUnmatched(key.isNull() ? null : key.toByteArray(), source, message.offset());
-    } else if (!isHome) {
+    } else if (!isHome && hasSubscriber) {
       outbox.bufferChange(new EventChange.MarkMatched(source, message.offset()));
     }
     List<Long> cursorSessionIds = new ArrayList<>(0);
@@ -99,12 +102,31 @@ public final class RoutingRecorder {
     return true;
   }
 
+  /** A No Local subscription does not match the messages of its own session. */
+  private static boolean hasSubscriber(List<IndexEntry> matches, SourceMessage message) {
+    if (message.message().properties().publisherId() == MessageProperties.NO_PUBLISHER) {
+      return !matches.isEmpty();
+    }
+    List<ActiveSubscription> subscriptions = new ArrayList<>();
+    for (IndexEntry match : matches) {
+      if (!(match instanceof SubscriberSet set)) {
+        subscriptions.add((ActiveSubscription) match);
+      } else if (set.getSize() > 1) {
+        return true;
+      } else {
+        set.getConnected().forEachMember(subscriptions::add);
+        set.getOffline().forEachMember(subscriptions::add);
+      }
+    }
+    return PublishOptions.of(message.message()).mergeSubscriptions(subscriptions) != null;
+  }
+
   /**
    * Reports a range of {@code source} that was deleted before it was routed, and logs that it is
    * passed.
    */
   public void recordDeletedRecords(ShardId source, long offset, long endOffset) {
-    if (outcomes.isReported(source, endOffset - 1)) {
+    if (outcomes.mayReportFrom(source, offset)) {
       outcomes.recordRange(null, source, offset, endOffset, DeliveryResult.DELETED, null);
       log.appendOperation(new SessionOperation.Route(source, endOffset - 1, List.of(), List.of()));
     }

@@ -18,10 +18,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ExpiryTable {
   /** {@code seconds} is the record's own interval, so a change of its stream's default applies. */
-  private record Expiry(long startMs, long seconds) {}
+  private record Expiry(long startMs, long seconds, boolean isUndecided) {}
 
-  private static final Expiry DELETED = new Expiry(Long.MIN_VALUE, 0);
-  private static final Expiry ABORTED = new Expiry(Long.MIN_VALUE, 1);
+  private static final Expiry DELETED = new Expiry(Long.MIN_VALUE, 0, false);
+  private static final Expiry ABORTED = new Expiry(Long.MIN_VALUE, 1, false);
 
   private final SessionShardContext context;
   private Map<ShardId, Long2ObjectHashMap<Expiry>> current = new HashMap<>();
@@ -51,7 +51,10 @@ final class ExpiryTable {
         offset,
         command == null || command.hasUnknownOutcome()
             ? DELETED
-            : new Expiry(command.expiryStartMs(), command.message().properties().expirySeconds()));
+            : new Expiry(
+                command.expiryStartMs(),
+                command.message().properties().expirySeconds(),
+                command.isUndecided()));
   }
 
   /**
@@ -85,6 +88,10 @@ final class ExpiryTable {
     if (expiry == null) {
       known = previous.get(source);
       expiry = known == null ? null : known.get(offset);
+      if (expiry != null && expiry.isUndecided()) {
+        // Its transaction may have been aborted since the previous pass.
+        return null;
+      }
       if (expiry != null) {
         putExpiry(source, offset, expiry);
       }

@@ -15,6 +15,7 @@ import io.onelog.session.server.state.SessionShardState;
 public final class LeaderEvents {
 
   private final Replica replica;
+  private final OperationLog log;
   private final Outbox outbox;
   private final OutcomeCoverage coverage;
   private final UnmatchedResolver resolver;
@@ -31,6 +32,7 @@ public final class LeaderEvents {
       DeliveryParts parts) {
 
     this.replica = replica;
+    this.log = log;
     this.outbox = outbox;
     StreamCursors cursors = parts.cursors();
     coverage =
@@ -65,6 +67,18 @@ public final class LeaderEvents {
   /** Must be called when the metadata has changed, before more records are routed. */
   public void applySettings() {
     coverage.applySettings();
+  }
+
+  /**
+   * Returns false if the settings as of {@code metadataVersion} are not logged yet. Otherwise it
+   * runs {@code onCommitted} after their commit.
+   */
+  public boolean tryConfirmSettings(long metadataVersion, Runnable onCommitted) {
+    boolean isLogged = coverage.hasAppliedSettings(metadataVersion);
+    if (isLogged) {
+      log.runAfterCommit(onCommitted);
+    }
+    return isLogged;
   }
 
   public void onTick() {

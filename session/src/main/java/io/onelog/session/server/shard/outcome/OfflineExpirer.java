@@ -19,6 +19,7 @@ import io.onelog.session.server.state.FilterQueues;
 import io.onelog.session.server.state.Inbox;
 import io.onelog.session.server.state.InboxEntry;
 import io.onelog.session.server.state.QueuedDelivery;
+import io.onelog.session.server.state.QueuedRecord;
 import io.onelog.session.server.state.Session;
 import io.onelog.session.server.state.SessionOperation;
 import io.onelog.session.server.state.SessionShardState;
@@ -109,6 +110,9 @@ final class OfflineExpirer {
     if (isPassRunning) {
       job.runSteps();
     }
+    if (replica.isAvailableForRemovals() && !outcomes.isCongested()) {
+      parts.sweeper().resumeDeferredSweeps();
+    }
   }
 
   private void startPass() {
@@ -122,7 +126,7 @@ final class OfflineExpirer {
     Set<Session> sessions = new LinkedHashSet<>(state.listSessionsWithUnreadMessages());
     sessions.addAll(state.getShares().listGroups());
     for (FilterQueue queue : state.getQueues().getQueuesByFilter().values()) {
-      if (queue.getSources().stream().anyMatch(this::isReported)) {
+      if (queue.getSources().stream().anyMatch(source -> needsInspection(queue, source))) {
         queue.getSources().forEach(source -> unreferencedStreamIds.remove(source.streamId()));
         queue
             .getSubscribers()
@@ -137,7 +141,11 @@ final class OfflineExpirer {
 
   private boolean runStep() {
     // Releasing holds is the remedy for full disks.
-    if (!isPassRunning || lookup != null || log.isClosed() || !replica.isAvailableForRemovals()) {
+    if (!isPassRunning
+        || lookup != null
+        || log.isClosed()
+        || !replica.isAvailableForRemovals()
+        || outcomes.isCongested()) {
       return false;
     }
     if (!remainingSessions.isEmpty() && unknownRecords.size() < LOOKUP_RECORD_COUNT) {
@@ -217,7 +225,7 @@ final class OfflineExpirer {
     Inbox inbox = session.getInbox();
     for (long sequence : inbox.listSequences()) {
       InboxEntry entry = requireNonNull(inbox.getEntry(sequence));
-      if (!entry.received() && isReported(entry.source())) {
+      if (!entry.received() && outcomes.needsInspection(entry.source(), entry.offset())) {
         references.add(new CommandCache.Key(entry.source(), entry.offset()));
       }
     }
@@ -237,7 +245,7 @@ final class OfflineExpirer {
   private boolean requestUnknownRecords(Session session, List<QueuedDelivery> queued) {
     List<CommandCache.Key> references = listReferences(session);
     queued.stream()
-        .filter(delivery -> isReported(delivery.source()))
+        .filter(delivery -> outcomes.needsInspection(delivery.source(), delivery.offset()))
         .forEach(
             delivery -> references.add(new CommandCache.Key(delivery.source(), delivery.offset())));
     references.removeIf(
@@ -253,7 +261,7 @@ final class OfflineExpirer {
     for (long sequence : inbox.listSequences()) {
       InboxEntry entry = requireNonNull(inbox.getEntry(sequence));
       DeliveryResult result =
-          entry.received() || !isReported(entry.source())
+          entry.received() || !outcomes.needsInspection(entry.source(), entry.offset())
               ? null
               : expiries.findResult(entry.source(), entry.offset());
       // A retained message may have outlived its record, and a sent QoS 2 message does not expire.
@@ -292,7 +300,7 @@ final class OfflineExpirer {
     for (QueuedDelivery delivery : queued) {
       count += delivery.filters().size();
       boolean isSkipped = delivery.options() == null && !delivery.isRange();
-      if (isReported(delivery.source())
+      if (outcomes.needsInspection(delivery.source(), delivery.offset())
           && (isSkipped
               ? dueCount + delivery.filters().size() == count
               : delivery.isStale()
@@ -303,14 +311,16 @@ final class OfflineExpirer {
     return dueCount;
   }
 
-  private boolean hasUnreadRecords(BacklogCursor cursor) {
-    long[] positions = parts.cursors().getPositions(cursor.source().streamId());
-    return isReported(cursor.source())
-        && positions != null
-        && cursor.offset() < positions[cursor.source().index()];
+  private boolean needsInspection(FilterQueue queue, ShardId source) {
+    List<QueuedRecord> records = queue.getRecords(source);
+    return outcomes.needsInspection(source, records.getFirst().offset())
+        || outcomes.needsInspection(source, records.getLast().offset());
   }
 
-  private boolean isReported(ShardId source) {
-    return outcomes.isStreamReported(source.streamId());
+  private boolean hasUnreadRecords(BacklogCursor cursor) {
+    long[] positions = parts.cursors().getPositions(cursor.source().streamId());
+    return outcomes.needsInspection(cursor.source(), cursor.offset())
+        && positions != null
+        && cursor.offset() < positions[cursor.source().index()];
   }
 }

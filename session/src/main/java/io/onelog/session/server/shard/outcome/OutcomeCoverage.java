@@ -1,9 +1,9 @@
 package io.onelog.session.server.shard.outcome;
 
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.StreamKind;
-import io.onelog.metadata.TopicTemplate;
 import io.onelog.session.server.routing.StreamInterest;
 import io.onelog.session.server.routing.StreamInterests;
 import io.onelog.session.server.shard.OperationLog;
@@ -26,7 +26,10 @@ final class OutcomeCoverage {
   private final OperationLog log;
   private final Outbox outbox;
   private final StreamCursors cursors;
-  private final Set<Integer> startingStreamIds = new HashSet<>();
+
+  /** The streams whose change waits for a barrier. */
+  private final Set<Integer> changingStreamIds = new HashSet<>();
+
   private ClusterMetadata appliedImage = ClusterMetadata.EMPTY;
 
   /** A stream from this id on has no record that is older than this leader. */
@@ -50,8 +53,13 @@ final class OutcomeCoverage {
   /** Registers the home keys of the reported streams. */
   void registerKeys() {
     for (int streamId : state.getEvents().listStreamIds()) {
-      setReporting(streamId, true);
+      setReporting(streamId, state.getEvents().isReporting(streamId));
     }
+  }
+
+  /** Returns whether the settings as of {@code metadataVersion} are logged. */
+  boolean hasAppliedSettings(long metadataVersion) {
+    return appliedImage.getVersion() >= metadataVersion && changingStreamIds.isEmpty();
   }
 
   void close() {
@@ -74,43 +82,52 @@ final class OutcomeCoverage {
             ? metadata.getStreams().stream().map(StreamInfo::id).toList()
             : metadata.listChangedStreamIds(appliedImage);
     appliedImage = metadata;
-    streamIds.forEach(this::applySetting);
+    streamIds.forEach(streamId -> applySetting(streamId, false));
     firstNewStreamId = metadata.getNextStreamId();
   }
 
-  /** A deleted stream stays reported until its references are gone. */
-  private void applySetting(int streamId) {
+  /**
+   * A deleted stream stays reported until its references are gone. Outcomes are switched off behind
+   * a barrier, so that every earlier record keeps them.
+   */
+  private void applySetting(int streamId, boolean hasPassedBarrier) {
     StreamInfo stream = appliedImage.getStream(streamId);
     StreamInterest interest = context.router().getInterests().findInterest(streamId);
     if (stream == null || interest == null || log.isClosed()) {
       return;
     }
-    boolean isRequested =
-        isSwitchedOn(appliedImage)
-            && stream.getKind() == StreamKind.CLIENT
-            && stream.areEventsEnabled()
-            && !stream.config().template().equals(TopicTemplate.NONE);
+    boolean isRequested = isSwitchedOn(appliedImage) && stream.requestsOutcomes();
     long[] positions = cursors.getPositions(streamId);
-    if (isRequested == (state.getEvents().findStream(streamId) != null)) {
+    if (isRequested == state.getEvents().isReporting(streamId)) {
       return;
     }
-    if (!isRequested) {
+    if (!isRequested && !context.versionGate().isActive(ClusterVersion.V4)) {
       setReporting(streamId, false);
       outbox.bufferChange(new EventChange.StopOutcomes(streamId));
-    } else if (positions != null) {
+    } else if (positions != null && (isRequested || hasPassedBarrier)) {
       cursors.checkpointStream(streamId);
-      outbox.bufferChange(
-          new EventChange.StartOutcomes(streamId, stream.name(), positions.clone()));
-      setReporting(streamId, true);
-    } else if (startingStreamIds.add(streamId)) {
+      outbox.bufferChange(createChange(stream, isRequested, positions.clone()));
+      setReporting(streamId, isRequested);
+    } else if (changingStreamIds.add(streamId)) {
       cursors.startReading(
           interest,
-          streamId >= firstNewStreamId,
+          isRequested
+              && streamId >= firstNewStreamId
+              && state.getEvents().findStream(streamId) == null,
           () -> {
-            startingStreamIds.remove(streamId);
-            applySetting(streamId);
+            changingStreamIds.remove(streamId);
+            applySetting(streamId, true);
           });
     }
+  }
+
+  private EventChange createChange(StreamInfo stream, boolean isRequested, long[] offsets) {
+    if (!isRequested) {
+      return new EventChange.PauseOutcomes(stream.id(), offsets);
+    }
+    return state.getEvents().findStream(stream.id()) == null
+        ? new EventChange.StartOutcomes(stream.id(), stream.name(), offsets)
+        : new EventChange.ResumeOutcomes(stream.id(), offsets);
   }
 
   private static boolean isSwitchedOn(ClusterMetadata metadata) {

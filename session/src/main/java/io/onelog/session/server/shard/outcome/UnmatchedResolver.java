@@ -85,7 +85,7 @@ public final class UnmatchedResolver {
 
   /** Answers {@code query} with the present positions, once nothing below them is unresolved. */
   public void handleQuery(Endpoint sender, ResolvedOffsetsQuery query) {
-    long[] positions = cursors.getPositions(query.streamId());
+    long[] positions = findRoutedOffsets(query.streamId());
     if (positions != null) {
       cursors.checkpointStream(query.streamId());
       pendingReplies.putIfAbsent(
@@ -113,17 +113,12 @@ public final class UnmatchedResolver {
     for (int index = 0; index < query.offsets().length; index++) {
       ShardId source = query.sources().get(index);
       ReportedStream stream = state.getEvents().findStream(source.streamId());
-      long[] positions = cursors.getPositions(source.streamId());
-      if (stream == null
-          || positions == null
-          || source.index() >= positions.length
-          || positions[source.index()] <= query.offsets()[index]) {
+      long offset = query.offsets()[index];
+      if (stream == null || !isDecided(stream, source, offset)) {
         return;
       }
-      long offset = query.offsets()[index];
-      // A record from before this shard's start of outcomes has none, as if it had matched.
-      matched.set(
-          index, offset < stream.getStartOffset(source) || stream.hasMatched(source, offset));
+      // A record that this shard does not report has no outcome, as if it had matched.
+      matched.set(index, !stream.isReported(source, offset) || stream.hasMatched(source, offset));
       unknown.set(index, offset < stream.getKnownOffset(source));
     }
     // A new leader could otherwise route the records again, to other subscriptions.
@@ -136,6 +131,20 @@ public final class UnmatchedResolver {
             matched.toLongArray(),
             unknown.toLongArray());
     log.runAfterDeferredCommit(() -> messenger.send(sender, reply));
+  }
+
+  /** Returns whether the record is routed, or its stream is neither reported nor read. */
+  private boolean isDecided(ReportedStream stream, ShardId source, long offset) {
+    long[] positions = cursors.getPositions(source.streamId());
+    return positions == null
+        ? stream.getPauseOffsets() != null
+        : source.index() < positions.length && offset < positions[source.index()];
+  }
+
+  private long @Nullable [] findRoutedOffsets(int streamId) {
+    long[] positions = cursors.getPositions(streamId);
+    ReportedStream stream = state.getEvents().findStream(streamId);
+    return positions != null || stream == null ? positions : stream.getPauseOffsets();
   }
 
   public void handleReply(MatchQuery.Reply reply) {
@@ -234,7 +243,10 @@ public final class UnmatchedResolver {
         (leader, indexes) -> messenger.send(leader, messageFactory.apply(indexes.toIntArray())));
   }
 
-  /** The other shards answer for no stream that is deleted or no longer reported. */
+  /**
+   * The other shards answer for no stream that is deleted or no longer reported, so a gap counts
+   * its commands.
+   */
   private boolean isUndecidable(ShardId source) {
     return state.getEvents().findStream(source.streamId()) == null
         || context.logReader().isSourceDeleted(source);
@@ -243,7 +255,9 @@ public final class UnmatchedResolver {
   private void removeUndecidableCommands(Round current) {
     outbox.bufferChange(new EventChange.Remove(EventQueue.Id.UNMATCHED, current.commands().size()));
     for (OutboxEvent.Unmatched unmatched : current.commands()) {
-      if (!isUndecidable(unmatched.command().source())) {
+      if (isUndecidable(unmatched.command().source())) {
+        outbox.countLostEvents(EventQueue.Id.DELIVERIES, 1);
+      } else {
         outbox.addEvent(EventQueue.Id.UNMATCHED, unmatched);
       }
     }

@@ -32,11 +32,13 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -52,6 +54,7 @@ import org.agrona.collections.Long2ObjectHashMap;
  */
 public final class ExpirySweeper {
   private static final int MAX_MESSAGES_PER_READ = 1024;
+  private static final int MAX_RESUMED_SWEEPS = 64;
 
   /** The remaining {@code holds} of one stream shard, the lowest first. */
   private static final class Sweep {
@@ -86,6 +89,9 @@ public final class ExpirySweeper {
 
   /** The cursors whose search is running. */
   private final Set<CursorId> searchedCursors = new HashSet<>();
+
+  /** The cursors whose outcomes wait for room in the outbox. */
+  private final SequencedSet<CursorId> deferredSweeps = new LinkedHashSet<>();
 
   /** The copy at which each sweep last ended, which saves the next one from searching the log. */
   private final Map<ShardId, CopyPosition> neededCopies = new HashMap<>();
@@ -128,6 +134,18 @@ public final class ExpirySweeper {
         context.router().getInterests().findInterest(cursor.source().streamId());
     if (stream != null) {
       searchBacklog(new Sweep(cursor.source(), List.of(), Long.MAX_VALUE), session, cursor, stream);
+    }
+  }
+
+  /** Continues the sweeps that a congested outbox has stopped. */
+  public void resumeDeferredSweeps() {
+    for (int count = 0; count < MAX_RESUMED_SWEEPS && !deferredSweeps.isEmpty(); count++) {
+      CursorId cursorId = deferredSweeps.removeFirst();
+      Session session = state.findSession(cursorId.sessionId());
+      BacklogCursor cursor = session == null ? null : session.findBacklogCursor(cursorId.source());
+      if (session != null && cursor != null && hasNoConnection(session)) {
+        sweepBacklog(session, cursor);
+      }
     }
   }
 
@@ -254,8 +272,12 @@ public final class ExpirySweeper {
     List<ActiveSubscription> subscriptions = session.getSubscriptions();
     Consumer<MessagePage> onPage =
         page -> {
+          if (outcomes.isCongested(sweep.source)) {
+            deferredSweeps.add(cursorId);
+          }
           searchedCursors.remove(cursorId);
-          if (hasNoConnection(session)
+          if (!deferredSweeps.contains(cursorId)
+              && hasNoConnection(session)
               && context.router().getInterests().findInterest(sweep.source.streamId()) != null
               && cursor.equals(session.findBacklogCursor(sweep.source))
               && subscriptions.equals(session.getSubscriptions())) {
@@ -284,7 +306,7 @@ public final class ExpirySweeper {
     // Each subscriber needs its own outcome, so the records of a reported stream expire in inboxes.
     if (records.isEmpty()
         || records.getFirst().offset() >= sweep.endOffset
-        || outcomes.isStreamReported(sweep.source.streamId())) {
+        || outcomes.mayReportFrom(sweep.source, records.getFirst().offset())) {
       return;
     }
     QueuedRecord first = records.getFirst();
@@ -308,7 +330,11 @@ public final class ExpirySweeper {
               getQueuedRecords(filter, sweep.source).stream().limit(examined.size()).toList())) {
             long nextOffset =
                 skipExpiredMessages(
-                    sweep, page, message -> TopicFilter.matches(filter, message.message().topic()));
+                    sweep,
+                    page,
+                    message ->
+                        message.message().qos() > 0
+                            && TopicFilter.matches(filter, message.message().topic()));
             if (nextOffset > first.offset()) {
               log.appendOperation(
                   new SessionOperation.ReleaseQueued(filter, sweep.source, nextOffset));
@@ -376,7 +402,7 @@ public final class ExpirySweeper {
                 message -> {
                   DeliveryOptions options =
                       BacklogReader.matchSubscriptions(session.getSubscriptions(), cursor, message);
-                  return options != null && options.qos() > 0;
+                  return options != null && !isDroppedOffline(session, options);
                 }));
     if (nextOffset > cursor.offset()) {
       cursors.checkpointStream(sweep.source.streamId());
@@ -392,7 +418,7 @@ public final class ExpirySweeper {
               session,
               sweep.source,
               message.offset(),
-              options.qos() == 0 ? DeliveryResult.OFFLINE : DeliveryResult.EXPIRED);
+              isDroppedOffline(session, options) ? DeliveryResult.OFFLINE : DeliveryResult.EXPIRED);
         }
       }
       log.appendOperation(
@@ -400,14 +426,19 @@ public final class ExpirySweeper {
     }
   }
 
+  /** A share group counts as connected, so it keeps QoS 0 messages for its members. */
+  private static boolean isDroppedOffline(Session session, DeliveryOptions options) {
+    return options.qos() == 0 && !session.isConnected();
+  }
+
   /**
    * Returns the offset of the first message that {@code isSubscribed} and is still needed, or else
-   * the end of {@code page}. A QoS 0 message holds nothing.
+   * the end of {@code page}.
    */
   private long skipExpiredMessages(
       Sweep sweep, MessagePage page, Predicate<SourceMessage> isSubscribed) {
     for (SourceMessage message : page.messages()) {
-      if (message.message().qos() > 0 && !message.isAborted() && isSubscribed.test(message)) {
+      if (!message.isAborted() && isSubscribed.test(message)) {
         if (!hasExpired(sweep, message)) {
           sweep.endOffset = Math.min(sweep.endOffset, message.offset());
           return message.offset();

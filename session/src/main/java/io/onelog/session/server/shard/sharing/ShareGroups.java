@@ -2,13 +2,13 @@ package io.onelog.session.server.shard.sharing;
 
 import static java.util.Objects.requireNonNull;
 
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.loop.BudgetedJob;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.replication.Replica;
 import io.onelog.security.Principal;
 import io.onelog.session.SharedFilter;
 import io.onelog.session.Subscription;
-import io.onelog.session.protocol.DeliveryResult;
 import io.onelog.session.server.protocol.ShareFrame;
 import io.onelog.session.server.shard.OperationLog;
 import io.onelog.session.server.shard.SessionShardContext;
@@ -184,7 +184,7 @@ public final class ShareGroups {
     if (member != null && member.getStatus() != Status.SUBSCRIBED) {
       Group group = getOrCreateGroup(session);
       List<Long> returned = new ArrayList<>(member.getLeases().keySet());
-      endLeases(group, report.memberId(), new ArrayList<>(), returned);
+      endLeases(group, report.memberId(), new ArrayList<>(), returned, List.copyOf(returned));
       removeMember(group, report.memberId());
     }
   }
@@ -269,6 +269,7 @@ public final class ShareGroups {
   private void endLeases(Group group, ShareFrame.Report report) {
     List<Long> finished = new ArrayList<>();
     List<Long> returned = new ArrayList<>();
+    List<Long> sent = new ArrayList<>(report.sentLeases());
     ShareGroupMember member = getMember(group, report.memberId());
     // The entries that this shard has lost may have confirmed returns, which the member forgot.
     boolean hasLostEntries = report.acceptedLease() > member.getLastLease();
@@ -278,18 +279,20 @@ public final class ShareGroups {
         returned.add(number);
       } else if (isAccepted && Collections.binarySearch(report.heldLeases(), number) < 0) {
         (hasLostEntries ? returned : finished).add(number);
+        sent.add(number);
       }
     }
-    endLeases(group, report.memberId(), finished, returned);
+    sent.retainAll(returned);
+    endLeases(group, report.memberId(), finished, returned, sent);
   }
 
-  private void endLeases(Group group, long memberId, List<Long> finished, List<Long> returned) {
+  private void endLeases(
+      Group group, long memberId, List<Long> finished, List<Long> returned, List<Long> sent) {
     if (getMember(group, memberId).getStatus() == Status.ORPHANED) {
       context.metrics().endedSessionMessages.increment(returned.size());
       for (long number : returned) {
         ShareFrame.Lease lease = requireNonNull(getMember(group, memberId).getLeases().get(number));
-        outcomes.recordUnsent(
-            group.session, lease.source(), lease.offset(), DeliveryResult.UNSUBSCRIBED);
+        outcomes.recordDiscardedLease(group.session, lease, sent.contains(number));
       }
       finished.addAll(returned);
       returned.clear();
@@ -297,7 +300,12 @@ public final class ShareGroups {
     if (!finished.isEmpty() || !returned.isEmpty()) {
       context.metrics().returnedLeases.increment(returned.size());
       appendChange(
-          new ShareChange.EndLeases(group.session.getSessionId(), memberId, finished, returned));
+          new ShareChange.EndLeases(
+              group.session.getSessionId(),
+              memberId,
+              finished,
+              returned,
+              context.versionGate().isActive(ClusterVersion.V4) ? sent : List.of()));
     }
   }
 

@@ -162,7 +162,8 @@ public final class ShareMembers implements SharedSubscriptions {
             List.of(),
             List.of(),
             0,
-            false);
+            false,
+            List.of());
     log.runAfterCommit(() -> transport.sendReport(report));
   }
 
@@ -286,7 +287,8 @@ public final class ShareMembers implements SharedSubscriptions {
         held,
         membership.getReturnedLeases(),
         membership.getAcceptedLease() + Math.max(0, freeCount),
-        membership.isSubscribed());
+        membership.isSubscribed(),
+        membership.getSentLeases());
   }
 
   /**
