@@ -44,10 +44,11 @@ class Mqtt31Test {
   @CsvSource({
     "PUBREL, 6a 02 0001",
     "SUBSCRIBE, 8a 06 0001 0001 61 01",
+    "SUBSCRIBE with unused bits in its QoS, 82 06 0001 0001 61 f1",
     "UNSUBSCRIBE, aa 05 0001 0001 61",
     "PUBLISH at QoS 0, 38 03 0001 61"
   })
-  void shouldAcceptDuplicateFlag(String description, String packet) {
+  void shouldAcceptUnusedFlags(String description, String packet) {
     TestClient client = fixture.connect(MQTT_3_1);
 
     client.sendHex(packet + "c0 00");

@@ -137,6 +137,9 @@ public final class ControlDecoder {
   private Subscription readSubscription(ProtocolVersion version, int identifier) {
     String filter = topicSyntax.readFilter(fields);
     int options = fields.readByte();
+    if (version == ProtocolVersion.MQTT_3_1) {
+      options &= QOS_MASK;
+    }
     int allowedMask = version == ProtocolVersion.MQTT_5 ? MQTT_5_OPTIONS_MASK : QOS_MASK;
     if ((options & ~allowedMask) != 0) {
       throw createMalformed("subscription options=" + options + " have reserved bits set");
