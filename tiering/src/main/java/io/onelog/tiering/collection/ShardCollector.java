@@ -139,7 +139,7 @@ public final class ShardCollector {
                   name ->
                       name.endOffset() > index.startOffset()
                           && log.hasEntry(name.lastIndex(), name.lastEpoch())
-                          && !walk.listedKeys.contains(directory.getPrefix() + name.format()));
+                          && walk.provesUnlisted(directory.getPrefix() + name.format()));
           // A cut from before a loss or a restore may list them.
           boolean keepsOrphans = walk.hasSkippedManifest || backupStartOffset.getAsLong() < 0;
           client.deleteObjects(keepsOrphans ? List.of() : orphanKeys, onDone, onFailure);
@@ -180,7 +180,7 @@ public final class ShardCollector {
         if (range.entries().endOffset() <= startOffset) {
           continue;
         }
-        if (key.compareTo(afterKey) > 0 && key.compareTo(lastKey) <= 0) {
+        if (coversKey(key)) {
           listedKeys.add(key);
         }
         if (range.isManifest() && mayListKeyOfPage(range)) {
@@ -189,6 +189,14 @@ public final class ShardCollector {
         }
       }
       onDone.run();
+    }
+
+    boolean provesUnlisted(String key) {
+      return coversKey(key) && !listedKeys.contains(key);
+    }
+
+    private boolean coversKey(String key) {
+      return key.compareTo(afterKey) > 0 && key.compareTo(lastKey) <= 0;
     }
 
     private boolean mayListKeyOfPage(RemoteRange manifest) {

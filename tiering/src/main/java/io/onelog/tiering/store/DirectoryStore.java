@@ -14,6 +14,7 @@ import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
@@ -116,10 +117,14 @@ final class DirectoryStore implements BlockingStore {
       if (keys.size() == maxKeyCount) {
         return;
       }
-      if (Files.isDirectory(root.resolve(key))) {
-        addKeys(key + "/", prefix, afterKey, maxKeyCount, keys);
-      } else if (key.compareTo(afterKey) > 0) {
-        keys.add(key);
+      try {
+        if (isDirectory(root.resolve(key))) {
+          addKeys(key + "/", prefix, afterKey, maxKeyCount, keys);
+        } else if (key.compareTo(afterKey) > 0) {
+          keys.add(key);
+        }
+      } catch (NoSuchFileException _) {
+        // It was deleted after its directory had been read.
       }
     }
   }
@@ -157,6 +162,11 @@ final class DirectoryStore implements BlockingStore {
     } catch (DirectoryNotEmptyException _) {
       // It has other objects.
     }
+  }
+
+  /** Unlike {@link Files#isDirectory}, it does not take an I/O error for an absent subtree. */
+  private static boolean isDirectory(Path path) throws IOException {
+    return Files.readAttributes(path, BasicFileAttributes.class).isDirectory();
   }
 
   private static List<Path> listDirectory(Path directory) throws IOException {

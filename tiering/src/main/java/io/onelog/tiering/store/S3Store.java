@@ -15,9 +15,11 @@ import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
@@ -36,6 +38,7 @@ final class S3Store implements BlockingStore {
   private final StoreLocation location;
   private final String bucket;
   private final String rootPrefix;
+  private final S3Listings listings;
   private final int maxConnections;
   private final Duration requestTimeout;
   private @Nullable S3Client client;
@@ -45,11 +48,15 @@ final class S3Store implements BlockingStore {
     this.maxConnections = maxConnections;
     this.requestTimeout = requestTimeout;
     bucket = location.url().getAuthority();
+    listings = new S3Listings(bucket);
     String path = location.url().getPath().replaceAll("^/+|/+$", "");
     rootPrefix = path.isEmpty() ? "" : path + "/";
   }
 
-  /** Objects carry checksums and are read back, so the SDK adds none that a server might refuse. */
+  /**
+   * Objects carry checksums and are read back, so the SDK adds none that a server might refuse. A
+   * deletion requires one, and some servers accept only Content-MD5.
+   */
   private synchronized S3Client getClient() {
     if (client == null) {
       S3ClientBuilder builder =
@@ -57,6 +64,7 @@ final class S3Store implements BlockingStore {
               .httpClientBuilder(Apache5HttpClient.builder().maxConnections(maxConnections))
               .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
               .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+              .addPlugin(LegacyMd5Plugin.create())
               .overrideConfiguration(overrides -> overrides.apiCallTimeout(requestTimeout));
       if (location.endpoint() != null) {
         builder.endpointOverride(location.endpoint()).forcePathStyle(true);
@@ -88,7 +96,9 @@ final class S3Store implements BlockingStore {
       if (e.statusCode() == HttpURLConnection.HTTP_PRECON_FAILED) {
         throw new FileAlreadyExistsException(key);
       }
-      throw e;
+      throw convertFailure(e);
+    } catch (SdkException e) {
+      throw convertFailure(e);
     }
   }
 
@@ -116,40 +126,51 @@ final class S3Store implements BlockingStore {
       if (e.statusCode() == RANGE_NOT_SATISFIABLE) {
         return new byte[0];
       }
-      throw e;
+      throw convertFailure(e);
+    } catch (SdkException e) {
+      throw convertFailure(e);
     }
   }
 
-  /** A server may end a page early. */
   @Override
-  public List<String> listKeys(String prefix, String afterKey, int maxKeyCount) {
-    return getClient()
-        .listObjectsV2Paginator(
-            list ->
-                list.bucket(bucket)
-                    .prefix(rootPrefix + prefix)
-                    .startAfter(afterKey.isEmpty() ? null : rootPrefix + afterKey)
-                    .maxKeys(maxKeyCount))
-        .contents()
-        .stream()
-        .limit(maxKeyCount)
-        .map(object -> object.key().substring(rootPrefix.length()))
-        .toList();
+  public List<String> listKeys(String prefix, String afterKey, int maxKeyCount) throws IOException {
+    try {
+      return listings
+          .listKeys(
+              getClient(),
+              rootPrefix + prefix,
+              afterKey.isEmpty() ? "" : rootPrefix + afterKey,
+              maxKeyCount)
+          .stream()
+          .map(key -> key.substring(rootPrefix.length()))
+          .toList();
+    } catch (SdkException e) {
+      throw convertFailure(e);
+    }
   }
 
   @Override
   public void deleteObjects(List<String> keys) throws IOException {
     List<ObjectIdentifier> objects =
         keys.stream().map(key -> ObjectIdentifier.builder().key(rootPrefix + key).build()).toList();
-    List<S3Error> errors =
-        getClient()
-            .deleteObjects(
-                request ->
-                    request.bucket(bucket).delete(delete -> delete.objects(objects).quiet(true)))
-            .errors();
+    List<S3Error> errors;
+    try {
+      errors =
+          getClient()
+              .deleteObjects(
+                  request ->
+                      request.bucket(bucket).delete(delete -> delete.objects(objects).quiet(true)))
+              .errors();
+    } catch (SdkException e) {
+      throw convertFailure(e);
+    }
     if (!errors.isEmpty()) {
       throw new IOException(
           "cannot delete key=" + errors.getFirst().key() + ": " + errors.getFirst().message());
     }
+  }
+
+  private static IOException convertFailure(SdkException failure) {
+    return new IOException(failure.getMessage(), failure);
   }
 }
