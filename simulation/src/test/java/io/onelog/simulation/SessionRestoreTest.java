@@ -79,6 +79,31 @@ class SessionRestoreTest extends RestoreFixture {
         .hasSize(areSessionsOlder ? 2 : 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void shouldReleasePacketIdsOfLostDeliveriesBeforeTheirReuse(boolean isConnectedInBackup) {
+    createTopic(Map.of());
+    ScriptedDevice meter = connectDevice("meter");
+    meter.subscribe(ORDERS);
+    if (!isConnectedInBackup) {
+      meter.disconnect(false);
+    }
+    RestoredCluster restored = backUpAndRestore();
+    ScriptedDevice dispatcher = connectDevice(restored, "dispatcher");
+    List<String> commands = List.of("queued", "live", "last");
+    dispatcher.startExchange(ORDERS, commands.getFirst(), 1, false);
+
+    ScriptedDevice resumed = restored.openDevice(ClusterShape.MQTT_PORT);
+    resumed.holdPacketId(1);
+    resumed.holdPacketId(2);
+    assertThat(resumed.connect("meter", false, null)).isZero();
+    dispatcher.startExchange(ORDERS, commands.get(1), 2, false);
+    dispatcher.startExchange(ORDERS, commands.getLast(), 3, false);
+
+    restored.simulator.runUntil(() -> resumed.getPayloads().contains(commands.getLast()), TIMEOUT);
+    assertThat(resumed.getPayloads()).isEqualTo(commands);
+  }
+
   @Test
   void shouldRestoreRetainedMessagesFromEvictedRecords() {
     createTopic(Map.of("local.retention.ms", "0"));

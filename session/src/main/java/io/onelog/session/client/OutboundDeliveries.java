@@ -156,6 +156,10 @@ final class OutboundDeliveries {
       channel.expediteRequests();
     }
     int qos = deliver.delivery().qos();
+    if (deliver.releasesPacketId()) {
+      // Its PUBCOMP precedes the PUBREC, and so matches no exchange.
+      receiver.onRelease(deliver.delivery().packetId());
+    }
     Delivery delivery = deliver.applyDeadline(loop);
     if (delivery == null) {
       channel.countExpiredDelivery();

@@ -44,7 +44,8 @@ public record LargeDeliveryFrame(long payloadId, boolean omitsPayload, ShardFram
                 deliver.sequence(),
                 replaced,
                 deliver.needsPromptCompletion(),
-                deliver.deadline())));
+                deliver.deadline(),
+                deliver.releasesPacketId())));
   }
 
   private SessionEvent.Deliver getDeliver() {

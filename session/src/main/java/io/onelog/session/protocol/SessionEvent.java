@@ -49,6 +49,8 @@ public sealed interface SessionEvent {
    * @param needsPromptCompletion whether further deliveries may soon wait for a {@link
    *     SessionRequest.Complete} of this connection
    * @param deadline null if the message has no expiry
+   * @param releasesPacketId whether a PUBREL precedes the PUBLISH, because the device may hold the
+   *     packet id from a delivery that the log has lost
    */
   @TypeId(3)
   record Deliver(
@@ -56,7 +58,8 @@ public sealed interface SessionEvent {
       long sequence,
       Delivery delivery,
       boolean needsPromptCompletion,
-      @Nullable DeliveryDeadline deadline)
+      @Nullable DeliveryDeadline deadline,
+      @Since(V4) boolean releasesPacketId)
       implements SessionEvent {
     /**
      * Returns the result of {@link DeliveryDeadline#applyToDelivery} by the clocks of {@code loop}.

@@ -1,6 +1,7 @@
 package io.onelog.session.server.state;
 
 import static io.onelog.core.codec.ClusterVersion.V3;
+import static io.onelog.core.codec.ClusterVersion.V4;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.ClusterVersion;
@@ -248,6 +249,11 @@ public sealed interface SessionOperation {
   /** Consumes every session id and connection epoch up to {@code lastId}. */
   @TypeId(120)
   record SkipIds(long lastId) implements SessionOperation {}
+
+  /** The connections are those of a backup's cluster, and so are sent no further entry. */
+  @Since(V4)
+  @TypeId(2500)
+  record LimitRestoredConnections() implements SessionOperation {}
 
   /** Replaces the options of a subscription for the records from the shard's cursors on. */
   @TypeId(41)

@@ -242,6 +242,10 @@ public final class SessionShardState {
       case SessionOperation.Barrier _ -> {}
       case SessionOperation.SkipEpoch _ -> consumeId(getNextConnectionEpoch());
       case SessionOperation.SkipIds skip -> consumeId(skip.lastId());
+      case SessionOperation.LimitRestoredConnections _ ->
+          sessions.forEach(
+              each ->
+                  prepareChange(each).limitLatestConnection(each.getLatestConnectionEndSequence()));
       case SessionOperation.DropBacklog drop ->
           dropBacklog(getSession(drop.sessionId()), drop.streamId());
       case SessionOperation.DropCursors drop -> cursorsByStreamId.remove(drop.streamId());

@@ -13,7 +13,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,7 @@ public final class ScriptedDevice implements ConnectionHandler {
   private final Simulator simulator;
   private final Deque<Integer> reasonCodes = new ArrayDeque<>();
   private final List<String> payloads = new ArrayList<>();
+  private final Set<Integer> heldPacketIds = new HashSet<>();
   private @Nullable Connection socket;
   private int nextPacketId = 1;
   private int releaseCount;
@@ -149,6 +152,11 @@ public final class ScriptedDevice implements ConnectionHandler {
     simulator.runUntil(() -> releaseCount > 0, TIMEOUT);
   }
 
+  /** Takes each QoS 2 PUBLISH with {@code packetId} for a resend, until a PUBREL releases it. */
+  public void holdPacketId(int packetId) {
+    heldPacketIds.add(packetId);
+  }
+
   public boolean isSessionPresent() {
     return isSessionPresent;
   }
@@ -198,7 +206,9 @@ public final class ScriptedDevice implements ConnectionHandler {
       case Packets.PUBLISH -> receiveDelivery(header >> 1 & 0b11, body);
       case Packets.PUBREL -> {
         releaseCount++;
-        sendAcknowledgment(Packets.PUBCOMP, Packets.readUnsignedShort(body));
+        int packetId = Packets.readUnsignedShort(body);
+        heldPacketIds.remove(packetId);
+        sendAcknowledgment(Packets.PUBCOMP, packetId);
       }
       default -> {}
     }
@@ -207,8 +217,11 @@ public final class ScriptedDevice implements ConnectionHandler {
   private void receiveDelivery(int qos, ByteBuffer body) {
     Packets.readString(body);
     if (qos > 0) {
-      sendAcknowledgment(
-          qos == 1 ? Packets.PUBACK : Packets.PUBREC, Packets.readUnsignedShort(body));
+      int packetId = Packets.readUnsignedShort(body);
+      sendAcknowledgment(qos == 1 ? Packets.PUBACK : Packets.PUBREC, packetId);
+      if (qos == 2 && heldPacketIds.contains(packetId)) {
+        return;
+      }
     }
     int propertyBytes = Packets.readVariableInteger(body);
     payloads.add(UTF_8.decode(body.position(body.position() + propertyBytes)).toString());

@@ -1,8 +1,11 @@
 package io.onelog.session.server.shard.delivery;
 
 import io.onelog.core.LatencySampler;
+import io.onelog.core.codec.ClusterVersion;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.loop.BudgetedJob;
 import io.onelog.core.time.AgeReference;
+import io.onelog.metadata.ShardInfo;
 import io.onelog.replication.BulkWriteDetector;
 import io.onelog.replication.Replica;
 import io.onelog.session.Delivery;
@@ -26,6 +29,7 @@ import io.onelog.session.server.state.Session;
 import io.onelog.session.server.state.SessionOperation;
 import io.onelog.stream.mapping.MessageProperties;
 import io.onelog.stream.mapping.MqttMessage;
+import io.onelog.stream.protocol.ConnectionEpochs;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.Objects;
@@ -54,6 +58,8 @@ public final class Dispatcher {
   private final SequencedSet<GatewayChannel> resumedChannels = new LinkedHashSet<>();
   private final BacklogReader<Receiver> backlogs;
   private final BulkWriteDetector bulkWrites;
+  private final VersionGate versionGate;
+  private final long minIdSinceLoss;
 
   public Dispatcher(
       SessionShardContext context,
@@ -70,6 +76,9 @@ public final class Dispatcher {
       OutcomeRecorder outcomes) {
     this.window = window;
     bulkWrites = replica.createBulkWriteDetector();
+    versionGate = replica.getVersionGate();
+    minIdSinceLoss =
+        ConnectionEpochs.getFloorAfterLosses(replica.getLeaderEpoch() / ShardInfo.LOSS_EPOCH_STEP);
     this.receivers = receivers;
     this.expiries = expiries;
     this.guard = guard;
@@ -477,7 +486,16 @@ public final class Dispatcher {
                 sequence,
                 delivery,
                 needsPromptCompletion(receiver),
-                deadline));
+                deadline,
+                options.qos() == 2 && !started && mayHoldLostPacketIds(receiver.session)));
+  }
+
+  /**
+   * After a loss or a restore, an inbox repeats sequences. A device that still holds the packet id
+   * of a lost one, which can be any, would discard the new message as a resend (MQTT-4.3.3-10).
+   */
+  private boolean mayHoldLostPacketIds(Session session) {
+    return session.getSessionId() < minIdSinceLoss && versionGate.isActive(ClusterVersion.V4);
   }
 
   /** Returns whether the Receive Maximum or the inbox may soon hold back deliveries. */

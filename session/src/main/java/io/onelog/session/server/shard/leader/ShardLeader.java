@@ -2,7 +2,6 @@ package io.onelog.session.server.shard.leader;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.loop.BudgetedJob;
-import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.replication.Replica;
 import io.onelog.session.CredentialChange;
@@ -59,7 +58,6 @@ import io.onelog.session.server.state.Session;
 import io.onelog.session.server.state.SessionOperation;
 import io.onelog.session.server.state.SessionShardState;
 import io.onelog.stream.client.FenceClient;
-import io.onelog.stream.protocol.ConnectionEpochs;
 import io.onelog.transport.Endpoint;
 import java.util.List;
 import java.util.Map;
@@ -373,7 +371,7 @@ public final class ShardLeader implements ShareTransport.Leader {
   void start(List<SessionOperation> firstOperations) {
     events.start();
     firstOperations.forEach(log::appendOperation);
-    skipIdsOfLostEntries();
+    LossRecorder.recordLoss(context.metadataView().getMetadata(), replica, state, log);
     cursors.reconcileStreams();
     context.router().addTarget(state.getShardIndex(), inboxRouter);
     events.applySettings();
@@ -410,16 +408,6 @@ public final class ShardLeader implements ShareTransport.Leader {
     cursors.close();
     wills.close();
     usedShards.close();
-  }
-
-  /** Stream shards keep state under the ids that were issued before an accepted loss. */
-  private void skipIdsOfLostEntries() {
-    long floor = ConnectionEpochs.getFloorAfterLosses(leaderEpoch / ShardInfo.LOSS_EPOCH_STEP);
-    if (state.getLastConnectionEpoch() < floor) {
-      log.appendOperation(
-          new SessionOperation.SkipIds(
-              ConnectionEpochs.getNextEpoch(floor, state.getShardIndex())));
-    }
   }
 
   /** Handles one request of each channel, and returns false if it can handle none. */
