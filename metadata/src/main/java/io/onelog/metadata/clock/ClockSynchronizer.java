@@ -1,11 +1,11 @@
 package io.onelog.metadata.clock;
 
+import io.onelog.metadata.ClusterMetadata;
 import io.micrometer.core.instrument.Gauge;
 import io.onelog.core.Environment;
 import io.onelog.core.disk.FileSystem;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.core.time.ClusterClock;
-import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.CommandSubmitter;
 import io.onelog.metadata.MetadataView;
 import io.onelog.transport.Endpoint;
@@ -190,7 +190,9 @@ public final class ClockSynchronizer implements PeerListener {
   }
 
   private void updateClock() {
-    if (metadata.getMetadata().getVersion() > ClusterMetadata.EMPTY.getVersion()) {
+    // A restore has yet to import the timeline on which its records and sessions have their ages.
+    if (metadata.getMetadata().getVersion() > ClusterMetadata.EMPTY.getVersion()
+        && !metadata.getMetadata().getMembership().isRestoring()) {
       elapsedTracker.onRegistered(metadata.getMetadata().getMembership().timeline());
     }
     ClockSample own = new ClockSample(createResponse(createRequest()), clock.getMonotonicMillis());
