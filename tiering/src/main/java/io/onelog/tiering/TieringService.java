@@ -78,12 +78,11 @@ public final class TieringService {
               nodeId,
               config.deletedStreamRetention().plus(config.collectionInterval()));
       environment.loop().schedulePeriodic(config.collectionInterval(), collector::startCollection);
-      controllerBackups =
+      ControllerBackupWriter backups =
           new ControllerBackupWriter(
               environment.loop(), client, metadata, config.getBackupInterval(), controllerStates);
-      environment
-          .loop()
-          .schedulePeriodic(config.checkInterval(), controllerBackups::startBackupIfDue);
+      controllerBackups = backups;
+      environment.loop().schedulePeriodic(config.checkInterval(), backups::startBackupIfDue);
       cuts =
           new CutCoordinator(
               environment,
@@ -92,7 +91,7 @@ public final class TieringService {
               client,
               messenger,
               metadata,
-              controllerStates,
+              () -> backups.isHistoryLatest() ? controllerStates.get() : null,
               metadataService::isControllerLeader);
       environment.loop().schedulePeriodic(config.checkInterval(), cuts::startCutIfDue);
     }

@@ -7,6 +7,7 @@ import io.onelog.core.codec.ClusterVersion;
 import io.onelog.metadata.StreamKind;
 import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.log.CommittedLogReader;
+import io.onelog.replication.log.PlaceholderBuilder;
 import io.onelog.replication.log.ReplicaLog;
 import io.onelog.replication.log.ShardSnapshot;
 import io.onelog.replication.remote.RemoteIndex;
@@ -240,18 +241,31 @@ public final class LeaderUploads implements UploadableLog {
   }
 
   /**
-   * Compaction's copies are entries that no range holds. Other logs need entries only if tiered.
+   * Compaction's copies are entries that no range holds. Other logs need entries only if tiered. A
+   * log has no hole, so placeholders join the ranges of one that is no longer tiered to its end.
    */
   private ReplicaImage createImage(Snapshot stored) {
     ShardSnapshot snapshot = ShardSnapshot.decode(stored);
     long firstIndex = stored.index() + 1;
     boolean isCompacted = log.getStateMachine().getRetentionPolicy().keepsCompactedRecords();
+    long uploadedOffset = snapshot.getRemoteIndex().getEndOffset();
+    ByteBuffer placeholders = ByteBuffer.allocate(0);
     if (isCompacted) {
       firstIndex = Math.min(firstIndex, storedLog.getFirstIndex());
     } else if (isTiered()) {
       firstIndex =
           Math.clamp(
               storedLog.getFirstIndex(), snapshot.getRemoteIndex().getLastIndex() + 1, firstIndex);
+    } else if (uploadedOffset > snapshot.getLogStartOffset()) {
+      firstIndex -= Math.ceilDiv(snapshot.getEndOffset() - uploadedOffset, Integer.MAX_VALUE);
+      placeholders =
+          PlaceholderBuilder.encodeEntries(
+              storedLog,
+              log.getStateMachine(),
+              firstIndex,
+              stored.index(),
+              uploadedOffset,
+              snapshot.getEndOffset());
     }
     return new ReplicaImage(
         stored,
@@ -260,6 +274,7 @@ public final class LeaderUploads implements UploadableLog {
         snapshot.getRemoteIndex(),
         isCompacted,
         firstIndex,
+        placeholders,
         storedLog.getEpochHistory().stream()
             .filter(start -> start.firstIndex() <= stored.index())
             .toList());

@@ -104,8 +104,18 @@ public final class PlaceholderBuilder {
         });
   }
 
-  /** The last entries cover the offsets, so no prefix of them overlaps an original entry. */
   private ByteBuffer encodeEntries(long baseOffset, long endOffset) {
+    return encodeEntries(log, stateMachine, firstIndex, lastIndex, baseOffset, endOffset);
+  }
+
+  /** The last entries cover the offsets, so no prefix of them overlaps an original entry. */
+  public static ByteBuffer encodeEntries(
+      ShardLog log,
+      ShardStateMachine stateMachine,
+      long firstIndex,
+      long lastIndex,
+      long baseOffset,
+      long endOffset) {
     WireWriter entries = new WireWriter();
     long offset = baseOffset;
     for (long index = firstIndex; index <= lastIndex; index++) {

@@ -2,6 +2,7 @@ package io.onelog.replication.remote;
 
 import io.onelog.storage.EpochStart;
 import io.onelog.storage.Snapshot;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
@@ -11,6 +12,8 @@ import java.util.List;
  * @param endOffset the end offset of the snapshot's entry
  * @param logStartOffset as in the snapshot, like {@code remoteIndex}
  * @param isCompacted whether records below the log start can be read
+ * @param placeholders if not empty, they replace the entries from {@code firstIndex}, and cover the
+ *     offsets of the records that the stream's settings keep out of the store
  */
 public record ReplicaImage(
     Snapshot snapshot,
@@ -19,6 +22,7 @@ public record ReplicaImage(
     RemoteIndex remoteIndex,
     boolean isCompacted,
     long firstIndex,
+    ByteBuffer placeholders,
     List<EpochStart> epochHistory) {
   /** Returns the least position of a reader, if entry {@code firstIndex} has {@code baseOffset}. */
   public long findFirstReadableOffset(long baseOffset) {

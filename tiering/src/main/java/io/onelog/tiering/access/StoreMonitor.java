@@ -125,6 +125,27 @@ public final class StoreMonitor {
         onFailure);
   }
 
+  /**
+   * Claims the generation after {@code generation}, in which the store has backups of a history
+   * that this cluster has abandoned. All later backups then have greater keys than those.
+   */
+  public void supersedeGeneration(int generation) {
+    loop.execute(
+        () -> {
+          if (mayDelete && getOwnerGeneration() == generation) {
+            store.putObjectIfAbsent(
+                StoreKeys.formatOwnerKey(generation + 1),
+                view.getMetadata().getClusterId().getBytes(UTF_8),
+                loop::execute,
+                () ->
+                    LOGGER.warn(
+                        "The store has backups from after the state that this cluster continues, so later backups get generation={}",
+                        generation + 1),
+                _ -> {});
+          }
+        });
+  }
+
   private void startCheck() {
     if (isChecking) {
       if (++skippedCheckCount >= STABLE_CHECK_COUNT) {

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +33,7 @@ public final class ControllerBackupWriter {
   private boolean isWriting;
   private long dueAtNanos = Long.MIN_VALUE;
   private int failureCount;
+  private boolean isHistoryLatest;
   private volatile @Nullable String problem;
 
   /** {@code states} supplies null unless the voter is current. */
@@ -53,6 +55,11 @@ public final class ControllerBackupWriter {
     return problem;
   }
 
+  /** Returns whether a new backup or cut is known to get a greater key than any in the store. */
+  public boolean isHistoryLatest() {
+    return isHistoryLatest;
+  }
+
   public void startBackupIfDue() {
     long startNanos = loop.getMonotonicNanos();
     if (isWriting || startNanos < dueAtNanos || !client.getMonitor().mayUpload()) {
@@ -64,12 +71,27 @@ public final class ControllerBackupWriter {
       return;
     }
     isWriting = true;
+    client.listAllKeys(
+        BackupKeys.CONTROLLER_PREFIX,
+        backupKeys ->
+            client.listAllKeys(
+                BackupKeys.CUTS_PREFIX,
+                cutKeys ->
+                    passBarrier(
+                        Stream.concat(backupKeys.stream(), cutKeys.stream()).toList(), startNanos),
+                this::onFailure),
+        this::onFailure);
+  }
+
+  /** After the barrier, this voter has every state of its own history in {@code storedKeys}. */
+  private void passBarrier(List<String> storedKeys, long startNanos) {
     long timeMillis = BackupObject.readBackupTime(loop.getClock());
     metadata.submit(
         new Command.Barrier(),
         result -> {
           if (result.isOk()) {
-            writeBackupOnceApplied(metadata.getReceivedVersion(), startNanos, timeMillis);
+            writeBackupOnceApplied(
+                storedKeys, metadata.getReceivedVersion(), startNanos, timeMillis);
           } else {
             isWriting = false;
           }
@@ -77,25 +99,34 @@ public final class ControllerBackupWriter {
   }
 
   /** The state at {@code version} has everything that was committed at {@code timeMillis}. */
-  private void writeBackupOnceApplied(long version, long startNanos, long timeMillis) {
+  private void writeBackupOnceApplied(
+      List<String> storedKeys, long version, long startNanos, long timeMillis) {
     ControllerStateMachine state = states.get();
     if (state == null || !client.getMonitor().mayUpload()) {
       isWriting = false;
       return;
     }
     if (state.getVersion() < version) {
-      loop.schedule(POLL_INTERVAL, () -> writeBackupOnceApplied(version, startNanos, timeMillis));
+      loop.schedule(
+          POLL_INTERVAL, () -> writeBackupOnceApplied(storedKeys, version, startNanos, timeMillis));
       return;
     }
     int generation = client.getMonitor().getOwnerGeneration();
+    int skipCount = state.getMetadata().getIdentifierSkips().size();
+    isHistoryLatest =
+        storedKeys.stream()
+            .noneMatch(
+                stored ->
+                    BackupKeys.isAfterVersion(stored, generation, skipCount, state.getVersion()));
+    if (!isHistoryLatest) {
+      client.getMonitor().supersedeGeneration(generation);
+      onFailure(new IOException("an abandoned history has later keys in generation=" + generation));
+      return;
+    }
     String key =
         BackupKeys.CONTROLLER_PREFIX
             + BackupKeys.formatSnapshotName(
-                generation,
-                state.getMetadata().getIdentifierSkips().size(),
-                state.getVersion(),
-                timeMillis,
-                metadata.getNodeId());
+                generation, skipCount, state.getVersion(), timeMillis, metadata.getNodeId());
     Supplier<byte[]> encoder = state.captureSnapshot();
     Runnable deleteEarlierBackups =
         () ->

@@ -56,7 +56,7 @@ public final class EntryCopier {
     }
   }
 
-  private void writeEntries(@Nullable ByteBuffer entries, long lastIndex, Runnable onCopied) {
+  void writeEntries(@Nullable ByteBuffer entries, long lastIndex, Runnable onCopied) {
     if (entries == null) {
       onUnreadable.run();
       return;

@@ -28,11 +28,13 @@ public final class ShardBackupWriter {
    * A verified backup.
    *
    * @param remoteStartOffset it needs no range that ends at or below this offset
+   * @param hasContent false if the stream's settings kept its latest records out of it
    */
   public record Backup(
       String prefix,
       BackupObject.LogExtent extent,
       long remoteStartOffset,
+      boolean hasContent,
       long timeMillis,
       long writtenAtNanos) {
     public long getNextIndex() {
@@ -52,6 +54,9 @@ public final class ShardBackupWriter {
   private @Nullable Backup reservedBackup;
 
   private long remoteStartOffset = -1;
+
+  /** Whether this leadership's keys are known to follow all others of the shard. */
+  private boolean isHistoryLatest;
 
   /** The commit index that the next backup must reach, or 0 until {@link #prepareBackup}. */
   private long requiredIndex;
@@ -83,8 +88,11 @@ public final class ShardBackupWriter {
     return remoteStartOffset;
   }
 
+  /** Returns null if the latest backup lacks records that the stream's settings now include. */
   public @Nullable Backup getLatestBackup() {
-    return latestBackup;
+    return latestBackup != null && (latestBackup.hasContent() || !log.isContentBackedUp())
+        ? latestBackup
+        : null;
   }
 
   public void setReservedBackup(@Nullable Backup backup) {
@@ -129,21 +137,15 @@ public final class ShardBackupWriter {
   /** {@code onEnded} gets false if the disk could not supply the log, or the leadership ended. */
   public void writeBackup(Consumer<Boolean> onEnded, Consumer<IOException> onFailure) {
     Attempt attempt = new Attempt(requireNonNull(stream), requiredAtMillis, onEnded, onFailure);
-    Backup unchanged =
-        latestBackup != null && latestBackup.getNextIndex() > requiredIndex ? latestBackup : null;
+    Backup latest = getLatestBackup();
+    Backup unchanged = latest != null && latest.getNextIndex() > requiredIndex ? latest : null;
     requiredIndex = 0;
-    // A deposed leader would give the current time to a log that lacks later commits.
-    log.confirmLeadership(
-        isConfirmed -> {
-          if (!isConfirmed) {
-            loop.execute(() -> onEnded.accept(false));
-          } else if (unchanged != null) {
-            attempt.writeHead(
-                unchanged.prefix(), unchanged.extent(), unchanged.remoteStartOffset());
-          } else {
-            log.readImage(attempt::writeSnapshot);
-          }
-        });
+    if (isHistoryLatest) {
+      attempt.start(unchanged, List.of());
+    } else {
+      client.listAllKeys(
+          BackupKeys.formatShardPrefix(directory), keys -> attempt.start(null, keys), onFailure);
+    }
   }
 
   private final class Attempt {
@@ -151,12 +153,9 @@ public final class ShardBackupWriter {
     private final long timeMillis;
     private final Consumer<Boolean> onEnded;
     private final Consumer<IOException> onFailure;
+    private final int generation = client.getMonitor().getOwnerGeneration();
     private final String prefix =
-        BackupKeys.formatBackupPrefix(
-            directory,
-            client.getMonitor().getOwnerGeneration(),
-            log.getEpoch(),
-            sequences.getAsLong());
+        BackupKeys.formatBackupPrefix(directory, generation, log.getEpoch(), sequences.getAsLong());
 
     private final EntryCopier copier;
 
@@ -172,19 +171,50 @@ public final class ShardBackupWriter {
       copier = createCopier(prefix, () -> onEnded.accept(false), onFailure);
     }
 
+    /** {@code earlierKeys} were in the store before this leadership wrote any. */
+    void start(@Nullable Backup unchanged, List<String> earlierKeys) {
+      // A deposed leader would give the current time to a log that lacks later commits.
+      log.confirmLeadership(
+          isConfirmed -> {
+            if (!isConfirmed) {
+              loop.execute(() -> onEnded.accept(false));
+            } else if (earlierKeys.stream()
+                .anyMatch(
+                    key -> BackupKeys.isSinceEpoch(key, directory, generation, log.getEpoch()))) {
+              client.getMonitor().supersedeGeneration(generation);
+              loop.execute(() -> onEnded.accept(false));
+            } else if (unchanged != null) {
+              writeHead(
+                  unchanged.prefix(),
+                  unchanged.extent(),
+                  unchanged.remoteStartOffset(),
+                  unchanged.hasContent());
+            } else {
+              isHistoryLatest = true;
+              log.readImage(this::writeSnapshot);
+            }
+          });
+    }
+
     void writeSnapshot(@Nullable ReplicaImage image) {
       if (image == null) {
         onEnded.accept(false);
         return;
       }
+      boolean hasContent = log.isContentBackedUp();
+      Runnable writeHead =
+          () ->
+              writeHead(prefix, createExtent(image), image.remoteIndex().startOffset(), hasContent);
       copier.writePart(
           prefix + BackupKeys.SNAPSHOT_NAME,
           image.snapshot().state(),
-          () ->
-              copier.copyEntries(
-                  image.firstIndex(),
-                  image.snapshot().index(),
-                  () -> writeHead(prefix, createExtent(image), image.remoteIndex().startOffset())));
+          () -> {
+            if (image.placeholders().hasRemaining()) {
+              copier.writeEntries(image.placeholders(), image.snapshot().index(), writeHead);
+            } else {
+              copier.copyEntries(image.firstIndex(), image.snapshot().index(), writeHead);
+            }
+          });
     }
 
     private BackupObject.LogExtent createExtent(ReplicaImage image) {
@@ -199,7 +229,11 @@ public final class ShardBackupWriter {
           copier.getPartCount());
     }
 
-    void writeHead(String backupPrefix, BackupObject.LogExtent extent, long newRemoteStartOffset) {
+    void writeHead(
+        String backupPrefix,
+        BackupObject.LogExtent extent,
+        long newRemoteStartOffset,
+        boolean hasContent) {
       String key = backupPrefix + BackupKeys.formatHeadName(timeMillis);
       copier.writeObject(
           key,
@@ -211,6 +245,7 @@ public final class ShardBackupWriter {
                     backupPrefix,
                     extent,
                     newRemoteStartOffset,
+                    hasContent,
                     timeMillis,
                     loop.getMonotonicNanos());
             latestBackup = written;

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>NAME has the form of a key under {@code controller/}. OWNER is the generation of the cluster's
- * key under {@link StoreKeys#OWNERS_PREFIX}.
+ * key under {@link StoreKeys#OWNERS_PREFIX}. Copies of the disks repeat versions and epochs, so a
+ * writer that finds a key beyond its own position has the cluster claim the next generation.
  */
 public final class BackupKeys {
   public static final String CONTROLLER_PREFIX = "controller/";
@@ -50,6 +51,34 @@ public final class BackupKeys {
         version,
         timeMillis,
         nodeId);
+  }
+
+  /**
+   * Returns whether {@code key}, of a controller's backup or a cut, has {@code ownerGeneration} and
+   * a state after that of {@code skipCount} and {@code version}.
+   */
+  public static boolean isAfterVersion(
+      String key, int ownerGeneration, int skipCount, long version) {
+    String name = key.substring(key.indexOf('/') + 1);
+    return name.startsWith(formatGeneration(ownerGeneration))
+        && name.compareTo(formatSnapshotName(ownerGeneration, skipCount, version + 1, 0, 0)) >= 0;
+  }
+
+  /** Returns whether {@code key} has {@code ownerGeneration}, and {@code epoch} or a later one. */
+  public static boolean isSinceEpoch(
+      String key, ShardDirectory directory, int ownerGeneration, int epoch) {
+    return key.startsWith(formatShardPrefix(directory) + formatGeneration(ownerGeneration))
+        && key.compareTo(formatBackupPrefix(directory, ownerGeneration, epoch, 0)) >= 0;
+  }
+
+  /** Returns OWNER of {@code headKey}, which is that of an intact head of {@code directory}. */
+  public static int parseOwnerGeneration(String headKey, ShardDirectory directory) {
+    int start = formatShardPrefix(directory).length();
+    return Integer.parseInt(headKey, start, headKey.indexOf('-', start), 10);
+  }
+
+  private static String formatGeneration(int ownerGeneration) {
+    return String.format(Locale.ROOT, "%010d-", ownerGeneration);
   }
 
   /** Returns the prefix of all backups of a shard. */

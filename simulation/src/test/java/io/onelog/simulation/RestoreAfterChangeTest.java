@@ -1,0 +1,133 @@
+package io.onelog.simulation;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.simulation.cluster.SimulatedNode;
+import io.onelog.testkit.SimulatedDisk;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Restores of a cluster whose disks, clocks or settings have changed during its life. */
+@Execution(ExecutionMode.CONCURRENT)
+class RestoreAfterChangeTest extends RestoreFixture {
+  private static final String REMOTE_STORAGE = "remote.storage.enable";
+
+  @ParameterizedTest
+  @CsvSource({"300,1", "0,3"})
+  void shouldSupersedeBackupsOfHistoryThatCopiesOfDisksHaveAbandoned(
+      int abandonedCommitCount, int abandonedStartCount) {
+    createEvictedTopic();
+    // Its checkers, unlike those of the fixture's cluster, allow a loss.
+    RestoredCluster source = backUpAndRestore();
+    List<SimulatedNode> nodes = source.cluster.getNodes();
+    stopNodes(source);
+    List<SimulatedDisk.Image> copies =
+        nodes.stream().map(node -> node.getHost().getDisk().copyImage()).toList();
+    int entryCount = source.cluster.getConsensus().getEntryCount();
+    for (int count = 0; count < abandonedStartCount; count++) {
+      stopNodes(source);
+      startNodes(source);
+    }
+    appendValue(source.kafka, PARTITION, "abandoned");
+    for (int count = 0; count < abandonedCommitCount; count++) {
+      source.kafka.commitOffset(TOPIC, count % RECORD_COUNT);
+    }
+    waitForBackups(source.cluster);
+    stopNodes(source);
+    source.cluster.getConsensus().rollBackLogs(entryCount);
+    for (int index = 0; index < nodes.size(); index++) {
+      nodes.get(index).getHost().getDisk().restoreImage(copies.get(index));
+    }
+
+    startNodes(source);
+    appendValue(source.kafka, PARTITION, "new");
+    source.simulator.runFor(BACKUP_DELAY.multipliedBy(3));
+
+    assertThat(
+            restoreCluster(new RestoredCluster(source.cluster)).kafka.readAllValues(PARTITION, 0))
+        .containsValue("new")
+        .isEqualTo(source.kafka.readAllValues(PARTITION, 0));
+  }
+
+  @Test
+  void shouldMeasureAgesOnTimelineOfSource() {
+    Duration step = Duration.ofHours(1);
+    RestoredCluster source = backUpAndRestore();
+    source.cluster.getNodes().forEach(node -> node.getHost().adjustClock(step));
+    source.simulator.runFor(BACKUP_DELAY.multipliedBy(3));
+    source.kafka.createTopic(TOPIC, 0, Map.of("retention.ms", "1800000"));
+    source.simulator.runFor(Duration.ofSeconds(1));
+    long offset = appendValue(source.kafka, PARTITION, "recent");
+    source.simulator.runFor(BACKUP_DELAY.multipliedBy(2));
+    RestoredCluster restored = new RestoredCluster(source.cluster);
+    restored.cluster.getNodes().forEach(node -> node.getHost().adjustClock(step));
+
+    restoreCluster(restored).simulator.runFor(BACKUP_DELAY.multipliedBy(3));
+
+    assertThat(restored.kafka.readAllValues(PARTITION, offset)).containsEntry(offset, "recent");
+  }
+
+  @Test
+  void shouldKeepUploadedRecordsOfStreamThatNoLongerUploads() {
+    createEvictedTopic();
+    waitForUploads(RECORD_COUNT);
+    NavigableMap<Long, String> expected = kafka.readAllValues(PARTITION, 0);
+    kafka.changeSetting(TOPIC, REMOTE_STORAGE, "false");
+    scenario.simulator.runFor(Duration.ofSeconds(1));
+    appendValue(kafka, PARTITION, "local");
+    scenario.simulator.runFor(BACKUP_DELAY);
+
+    RestoredCluster restored = backUpAndRestore();
+
+    assertThat(restored.kafka.readAllValues(PARTITION, 0)).isEqualTo(expected);
+    restored.kafka.changeSetting(TOPIC, REMOTE_STORAGE, "true");
+    expected.put(appendValue(restored.kafka, PARTITION, "new"), "new");
+    restored.simulator.runFor(BACKUP_DELAY.multipliedBy(3));
+    assertThat(restored.kafka.readAllValues(PARTITION, 0)).isEqualTo(expected);
+    assertThat(
+            restoreCluster(new RestoredCluster(restored.cluster)).kafka.readAllValues(PARTITION, 0))
+        .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0", "500", "1000", "1500"})
+  void shouldBackUpRecordsOfIdleStreamOnceItUploads(int delayMillis) {
+    createTopic(Map.of(REMOTE_STORAGE, "false"));
+    long offset = appendValue(kafka, PARTITION, "early");
+    waitForBackups();
+    scenario.simulator.runFor(BACKUP_DELAY.plusMillis(delayMillis));
+
+    kafka.changeSetting(TOPIC, REMOTE_STORAGE, "true");
+
+    assertThat(backUpAndRestore().kafka.readAllValues(PARTITION, offset))
+        .containsEntry(offset, "early");
+  }
+
+  private void waitForUploads(long endOffset) {
+    var archiveId = cluster.getShardId(PARTITION);
+    runUntil(
+        () ->
+            requireNonNull(scenario.getLeader(archiveId).getReplica(archiveId))
+                    .getRemoteIndex()
+                    .getEndOffset()
+                == endOffset);
+  }
+
+  private static void stopNodes(RestoredCluster target) {
+    target.cluster.getNodes().forEach(node -> node.getHost().losePower());
+    target.kafka.closeConnections();
+  }
+
+  private static void startNodes(RestoredCluster target) {
+    target.startNodes();
+    target.waitForPreferredLeaders();
+  }
+}
