@@ -10,6 +10,7 @@ import io.onelog.replication.Replica;
 import io.onelog.simulation.client.kafka.ScriptedTransactions;
 import io.onelog.simulation.cluster.SimulatedCluster;
 import io.onelog.simulation.cluster.SimulatedLimits;
+import io.onelog.simulation.cluster.SimulatedNode;
 import io.onelog.stream.server.shard.ShardTransactions;
 import io.onelog.tiering.layout.BackupKeys;
 import io.onelog.tiering.layout.StoreKeys;
@@ -23,6 +24,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Which deleted stream is restored, and for how long. {@link StreamRestoreScenario} checks what it
@@ -140,6 +143,48 @@ class StreamRestoreTest extends RestoreFixture {
 
     assertThat(restored.kafka.readAllValues(PARTITION, 0))
         .isEqualTo(kafka.readAllValues(PARTITION, 0));
+  }
+
+  @Test
+  void shouldIgnoreShardThatEarlierRestoreHasLost() {
+    createTopic(Map.of());
+    NavigableMap<String, byte[]> earlierObjects = backUpAndCopyObjects();
+    kafka.addPartitions(TOPIC, 2);
+    waitForBackups();
+    RestoredCluster restored = new RestoredCluster(cluster);
+    replaceObjects(restored, BackupKeys.CONTROLLER_PREFIX, earlierObjects);
+    restoreCluster(restored).kafka.changeSetting(TOPIC, "retention.ms", "123456789");
+    waitForBackups(restored.cluster);
+    restored.kafka.deleteTopic(TOPIC);
+
+    assertThat(restoreStream(restored.cluster, -1).status()).isEqualTo(CommandResult.Status.OK);
+
+    restored.simulator.runFor(Duration.ofSeconds(1));
+    StreamInfo stream = requireNonNull(restored.cluster.getMetadata().getStreamByName(TOPIC));
+    assertThat(stream.getShardCount()).isEqualTo(1);
+    assertThat(stream.config().retentionMs()).isEqualTo(123_456_789);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10, 20, 40, 80})
+  void shouldElectLeaderWithoutNodeThatFailsDuringLoad(int delayMillis) {
+    createTopic(Map.of("cleanup.policy", "compact", "min.compaction.lag.ms", "3600000"));
+    appendRecords();
+    NavigableMap<Long, String> expected = kafka.readAllValues(PARTITION, 0);
+    backUpAndDeleteTopic();
+    assertThat(restoreStream(-1).status()).isEqualTo(CommandResult.Status.OK);
+    scenario.simulator.runFor(Duration.ofMillis(delayMillis));
+    SimulatedNode failed = cluster.getNodes().getLast();
+
+    failed.getHost().losePower();
+
+    scenario.simulator.runFor(BACKUP_DELAY);
+    ShardId restoredId = cluster.getShardId(PARTITION);
+    runUntil(() -> listLeaders(restoredId).anyMatch(Replica::isAvailableForWrites));
+    expected.put(appendValue(kafka, PARTITION, "new"), "new");
+    failed.start();
+    scenario.simulation.recover();
+    assertThat(kafka.readAllValues(PARTITION, 0)).isEqualTo(expected);
   }
 
   private Stream<Replica> listLeaders(ShardId leaderShardId) {

@@ -43,9 +43,11 @@ final class Election {
     return votes.containsKey(nodeId);
   }
 
-  boolean areLogsEqual() {
-    return votes.values().stream()
-        .allMatch(vote -> compareLogs(vote, votes.firstEntry().getValue()) == 0);
+  /** Returns whether every intact member of {@code shard} has voted, with the same log. */
+  boolean areLogsEqual(ShardInfo shard) {
+    return votes.size() >= shard.isr().size() - shard.damaged().size()
+        && votes.values().stream()
+            .allMatch(vote -> compareLogs(vote, votes.firstEntry().getValue()) == 0);
   }
 
   /** Requires that {@code nodeId} is an intact ISR member. */
@@ -75,7 +77,8 @@ final class Election {
       }
       if (!votes.containsKey(nodeId)) {
         isVoteMissing |= shard.isIntactIsrMember(nodeId);
-      } else if (isEligible(shard, metadata, getVote(nodeId))) {
+      } else if (isEligible(shard, metadata, getVote(nodeId))
+          || isGreatestLiveBackup(shard, metadata, getVote(nodeId))) {
         if (nodeId == shard.successorId()) {
           return nodeId;
         }
@@ -97,6 +100,20 @@ final class Election {
     int quorum = predatesSkip ? metadata.getMinCommitQuorum() : metadata.getCommitQuorum();
     return Quorums.canElect(
         shard, id -> votes.containsKey(id) && compareLogs(getVote(id), vote) <= 0, quorum);
+  }
+
+  /** A deleted stream writes no further backup, so a dead replica can have loaded no later one. */
+  private boolean isGreatestLiveBackup(ShardInfo shard, ClusterMetadata metadata, LogEnd vote) {
+    if (!shard.awaitsBackup() || metadata.findRestorePoint(vote.shardId().streamId()) != null) {
+      return false;
+    }
+    long liveCount =
+        shard.isr().stream()
+            .filter(id -> shard.isIntactIsrMember(id) && metadata.isAlive(id))
+            .count();
+    return countVotesUpTo(vote) == votes.size()
+        && votes.keySet().stream().filter(metadata::isAlive).count()
+            >= Math.max(liveCount, ShardInfo.MIN_ISR_SIZE);
   }
 
   /** Returns a positive value if {@code firstId} is the better leader. */

@@ -81,7 +81,7 @@ final class ElectionCoordinator {
                     shardId,
                     election.getLeaderEpoch(),
                     leaderId,
-                    shard.awaitsBackup() && election.areLogsEqual()));
+                    shard.awaitsBackup() && election.areLogsEqual(shard)));
           }
         });
   }

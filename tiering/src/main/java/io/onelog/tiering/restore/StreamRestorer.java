@@ -13,11 +13,8 @@ import io.onelog.tiering.layout.ShardDirectory;
 import io.onelog.tiering.layout.StoreKeys;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,33 +32,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StreamRestorer {
   private static final int MAX_CONCURRENT_READS = 32;
-
-  /** The latest backups of the shards of a deleted stream. */
-  private record Candidate(Map<ShardDirectory, BackupObject.ShardHead> heads) {
-    /** The latest head has the latest settings. */
-    BackupObject.ShardHead getLatestHead() {
-      return Collections.max(
-          heads.values(),
-          Comparator.comparingInt(BackupObject.ShardHead::shardCount)
-              .thenComparingLong(BackupObject.ShardHead::timeMillis));
-    }
-
-    String getDirectory() {
-      return heads.keySet().iterator().next().getStreamDirectory();
-    }
-
-    long getTimeMillis() {
-      return heads.values().stream()
-          .mapToLong(BackupObject.ShardHead::timeMillis)
-          .min()
-          .orElseThrow();
-    }
-
-    String describe() {
-      return "id %d as of %s"
-          .formatted(getLatestHead().stream().id(), Instant.ofEpochMilli(getTimeMillis()));
-    }
-  }
 
   /**
    * The outcome of a restore.
@@ -119,7 +89,7 @@ public final class StreamRestorer {
     private final String name;
     private final int streamId;
     private final Consumer<Outcome> callback;
-    private final Map<UUID, Candidate> candidates = new TreeMap<>();
+    private final Map<UUID, StreamBackups> candidates = new TreeMap<>();
     private final Deque<Map.Entry<ShardDirectory, List<String>>> unreadHeads = new ArrayDeque<>();
     private int readCount;
     private boolean isEnded;
@@ -152,7 +122,7 @@ public final class StreamRestorer {
         new HeadSearch(
                 client,
                 next.getValue(),
-                result -> addHead(next.getKey(), result == null ? null : result.head()),
+                result -> addHead(next.getKey(), result),
                 this::failRequest)
             .start();
       }
@@ -161,19 +131,18 @@ public final class StreamRestorer {
       }
     }
 
-    private void addHead(ShardDirectory directory, BackupObject.@Nullable ShardHead head) {
-      if (head != null && head.stream().name().equals(name)) {
+    private void addHead(ShardDirectory directory, HeadSearch.@Nullable Result result) {
+      if (result != null && result.head().stream().name().equals(name)) {
         candidates
-            .computeIfAbsent(directory.streamUuid(), _ -> new Candidate(new LinkedHashMap<>()))
-            .heads()
-            .put(directory, head);
+            .computeIfAbsent(directory.streamUuid(), _ -> new StreamBackups())
+            .addHead(directory, result);
       }
       readCount--;
       continueReads();
     }
 
     private void selectCandidate(List<String> markerKeys) {
-      List<Candidate> selected =
+      List<StreamBackups> selected =
           candidates.values().stream()
               .filter(
                   candidate -> streamId < 0 || candidate.getLatestHead().stream().id() == streamId)
@@ -192,7 +161,9 @@ public final class StreamRestorer {
             "several deleted streams were called '%s'; select one by its id: %s"
                 .formatted(
                     name,
-                    selected.stream().map(Candidate::describe).collect(Collectors.joining(", "))));
+                    selected.stream()
+                        .map(StreamBackups::describe)
+                        .collect(Collectors.joining(", "))));
       } else {
         // Without its marker, the stream is kept for a whole retention again.
         client.deleteObjects(
@@ -202,13 +173,13 @@ public final class StreamRestorer {
       }
     }
 
-    private static List<String> listMarkers(Candidate candidate, List<String> markerKeys) {
+    private static List<String> listMarkers(StreamBackups candidate, List<String> markerKeys) {
       return markerKeys.stream()
           .filter(key -> key.startsWith(StoreKeys.DELETIONS_PREFIX + candidate.getDirectory()))
           .toList();
     }
 
-    private boolean isExpired(Candidate candidate, List<String> markerKeys) {
+    private boolean isExpired(StreamBackups candidate, List<String> markerKeys) {
       long expiredMillis =
           loop.getClock().getRetentionReference().subtractAge(retention.toMillis());
       return !markerKeys.isEmpty()
@@ -218,20 +189,13 @@ public final class StreamRestorer {
               < 0;
     }
 
-    private void submitCommand(Candidate candidate) {
+    private void submitCommand(StreamBackups candidate) {
       BackupObject.ShardHead latest = candidate.getLatestHead();
-      Map<Integer, Integer> generations = new TreeMap<>();
       Map<Integer, BackupObject.ShardHead> headsByIndex = new TreeMap<>();
-      candidate.heads().entrySet().stream()
-          .sorted(Comparator.comparingLong(entry -> entry.getValue().timeMillis()))
-          .forEach(
-              entry -> {
-                generations.put(entry.getKey().shardId().index(), entry.getKey().logGeneration());
-                headsByIndex.put(entry.getKey().shardId().index(), entry.getValue());
-              });
+      candidate.selectBackups().forEach((index, backup) -> headsByIndex.put(index, backup.head()));
       // Readers may hold a position in any stream of this name.
       List<BackupObject.ShardHead> heads =
-          candidates.values().stream().flatMap(each -> each.heads().values().stream()).toList();
+          candidates.values().stream().flatMap(StreamBackups::streamAllHeads).toList();
       long firstOffset =
           OffsetGap.computeUnusedOffset(
               heads.stream()
@@ -246,7 +210,7 @@ public final class StreamRestorer {
       metadata.submit(
           new Command.RestoreStream(
               UnsavedHandoffs.markAsPending(latest.stream(), headsByIndex::get),
-              indexes.stream().map(index -> generations.getOrDefault(index, 0)).toList(),
+              candidate.listLogGenerations(),
               heads.stream().mapToInt(head -> head.log().getLastEpoch()).max().orElseThrow(),
               firstOffset),
           result ->
@@ -254,7 +218,9 @@ public final class StreamRestorer {
                   new Outcome(
                       result,
                       candidate.getTimeMillis(),
-                      indexes.stream().filter(index -> !generations.containsKey(index)).toList())));
+                      indexes.stream()
+                          .filter(index -> !headsByIndex.containsKey(index))
+                          .toList())));
     }
 
     void failRequest(IOException cause) {
