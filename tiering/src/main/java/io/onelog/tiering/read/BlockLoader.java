@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Loads, verifies and caches compressed blocks. One request loads an extent of adjacent blocks. */
@@ -36,12 +37,14 @@ final class BlockLoader {
 
   /**
    * Gives {@code onLoaded} block {@code blockIndex}, and as many of the next as are in memory and
-   * fit {@code maxEntryBytes}. A callback may run during the call.
+   * fit {@code maxEntryBytes}. A callback may run during the call, and none does if {@code mayLoad}
+   * refuses the size of a request.
    */
   void loadBlocks(
       OpenObject object,
       int blockIndex,
       int maxEntryBytes,
+      IntPredicate mayLoad,
       Consumer<List<LoadedBlock>> onLoaded,
       Consumer<IOException> onFailure) {
     int endIndex = blockIndex + 1;
@@ -58,6 +61,9 @@ final class BlockLoader {
       int maxEndIndex = cache.hasRoom(requestBytes) ? endIndex : blockIndex + 1;
       extent =
           new Extent(object, blockIndex, findRequestEnd(object, blockIndex, maxEndIndex), false);
+      if (!mayLoad.test(extent.getSizeBytes())) {
+        return;
+      }
       extent.startLoad();
     }
     if (extent.bytes != null) {
@@ -67,7 +73,7 @@ final class BlockLoader {
           loaded -> {
             // An earlier waiter may have caused its eviction.
             loaded.addToCache();
-            loadBlocks(object, blockIndex, maxEntryBytes, onLoaded, onFailure);
+            loadBlocks(object, blockIndex, maxEntryBytes, mayLoad, onLoaded, onFailure);
           },
           onFailure);
     }

@@ -7,7 +7,6 @@ import io.onelog.core.disk.IoExecutor;
 import io.onelog.core.loop.Cancellable;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.core.object.ObjectStore;
-import io.onelog.replication.ResultCallback;
 import io.onelog.replication.log.EntryCursor;
 import io.onelog.replication.remote.CandidateSpans;
 import io.onelog.replication.remote.PrefetchStatus;
@@ -26,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,7 +60,7 @@ public final class RemoteReader implements RemoteLogReader {
   }
 
   /** The loaded blocks from a target on, and the ranges after their object. */
-  private record Location(
+  record Location(
       OpenObject object, List<BlockLoader.LoadedBlock> blocks, List<RemoteRange> laterRanges) {}
 
   private final EventLoop loop;
@@ -97,7 +97,7 @@ public final class RemoteReader implements RemoteLogReader {
     footers = new FooterLoader(requests, cache);
     blocks = new BlockLoader(requests, cache, loop.getWorkBudget(), config.requestBytes());
     decoder = new BlockDecoder(loop, executor);
-    prefetcher = new Prefetcher(loop);
+    prefetcher = new Prefetcher(loop, config.cacheBytes());
     failures = environment.metrics().counter("onelog.tiering.read.failures");
   }
 
@@ -109,8 +109,13 @@ public final class RemoteReader implements RemoteLogReader {
       int maxBytes,
       IoClass ioClass,
       ReadCallback callback) {
-    new Read(shardId, index, maxBytes, ioClass != IoClass.REDELIVERY, callback)
-        .readTarget(Target.ofOffset(offset));
+    Read read = new Read(shardId, index, maxBytes, ioClass != IoClass.REDELIVERY, callback);
+    Location prefetched = prefetcher.takeLocation(shardId, offset);
+    if (prefetched == null) {
+      read.readTarget(Target.ofOffset(offset));
+    } else {
+      read.decodeLocation(prefetched, Target.ofOffset(offset));
+    }
   }
 
   @Override
@@ -129,17 +134,18 @@ public final class RemoteReader implements RemoteLogReader {
   @Override
   public PrefetchStatus prefetch(
       ShardId shardId, RemoteIndex index, long offset, int maxBytes, Runnable onChange) {
-    Consumer<ResultCallback> loader =
-        callback ->
+    Consumer<Prefetcher.Prefetch> loader =
+        prefetch ->
             locateTarget(
                 shardId,
                 index,
                 Target.ofOffset(offset),
                 maxBytes,
-                _ -> callback.onResult(true),
+                prefetch::tryReserve,
+                prefetch::complete,
                 failure -> {
                   recordFailure(shardId, failure);
-                  callback.onResult(false);
+                  prefetch.fail();
                 });
     return prefetcher.prefetch(shardId, offset, loader, onChange);
   }
@@ -169,12 +175,16 @@ public final class RemoteReader implements RemoteLogReader {
         .startSearch(finder, index.ranges());
   }
 
-  /** {@code onLocated} gets null if there is no such entry. A callback may run during the call. */
+  /**
+   * {@code onLocated} gets null if there is no such entry. A callback may run during the call, and
+   * none does if {@code mayLoad} refuses the size of a request.
+   */
   private void locateTarget(
       ShardId shardId,
       RemoteIndex index,
       Target target,
       int maxBytes,
+      IntPredicate mayLoad,
       Consumer<@Nullable Location> onLocated,
       Consumer<IOException> onFailure) {
     ShardDirectory directory = directories.apply(shardId);
@@ -193,13 +203,14 @@ public final class RemoteReader implements RemoteLogReader {
                 int blockIndex = findBlock(object, target);
                 if (blockIndex == object.getBlockCount()) {
                   Target later = target.skipThrough(object.footer().entries().lastIndex());
-                  locateTarget(shardId, index, later, maxBytes, onLocated, onFailure);
+                  locateTarget(shardId, index, later, maxBytes, mayLoad, onLocated, onFailure);
                   return;
                 }
                 blocks.loadBlocks(
                     object,
                     blockIndex,
                     Math.min(maxBytes, BlockDecoder.BUFFER_BYTES),
+                    mayLoad,
                     loaded ->
                         onLocated.accept(
                             new Location(object, loaded, ranges.subList(1, ranges.size()))),
@@ -279,6 +290,7 @@ public final class RemoteReader implements RemoteLogReader {
           index,
           target,
           maxBytes,
+          _ -> true,
           location -> {
             if (location == null) {
               loop.execute(() -> finishRead(ReadCallback::onNotFound));
@@ -293,7 +305,7 @@ public final class RemoteReader implements RemoteLogReader {
       OpenObject object = location.object();
       int firstIndex = location.blocks().getFirst().blockIndex();
       int lastIndex = location.blocks().getLast().blockIndex();
-      if (mayReadAhead && blocks.isSequential(object, firstIndex)) {
+      if (mayReadAhead && !prefetcher.isContended() && blocks.isSequential(object, firstIndex)) {
         readAhead(object, lastIndex + 1, location.laterRanges(), config.readAheadBytes());
       }
       decoder.decodeBlocks(

@@ -14,6 +14,7 @@ import io.onelog.replication.remote.RemoteIndex;
 import io.onelog.storage.Entry;
 import io.onelog.storage.IoClass;
 import io.onelog.storage.ReadCallback;
+import io.onelog.storage.SegmentSummary;
 import io.onelog.testkit.SimulatedObjectStore;
 import io.onelog.testkit.SimulatedObjectStore.Fault;
 import io.onelog.testkit.SimulatedProcess;
@@ -55,6 +56,7 @@ class RemoteReaderTest {
               .gather(Gatherers.windowFixed(200))
               .map(part -> GeneratedLog.writeObject(part, BLOCK_BYTES, store.getObjects()))
               .toList());
+  private final SimpleMeterRegistry metrics = new SimpleMeterRegistry();
   private RemoteReader reader = createReader(1 << 20);
 
   /**
@@ -85,6 +87,55 @@ class RemoteReaderTest {
     public void onDamaged(long firstIndex, long lastIndex) {
       hasFailed = true;
       callCount++;
+    }
+  }
+
+  /** Reads one range as a Fetch does, which polls again once it has a permit for cold reads. */
+  private final class PollingReader implements Runnable {
+    private static final int MAX_BYTES = 16 << 10;
+
+    private final long endOffset;
+    private long offset;
+    private boolean isBusy;
+
+    PollingReader(SegmentSummary range) {
+      offset = range.baseOffset();
+      endOffset = range.endOffset();
+    }
+
+    boolean isFinished() {
+      return offset >= endOffset;
+    }
+
+    @Override
+    public void run() {
+      if (!isBusy && !isFinished() && isPrefetched()) {
+        isBusy = true;
+        process.schedule(Duration.ofMillis(30), this::startRead);
+      }
+    }
+
+    private boolean isPrefetched() {
+      return reader.prefetch(SHARD_ID, index, offset, MAX_BYTES, this) == PrefetchStatus.READY;
+    }
+
+    private void startRead() {
+      isBusy = isPrefetched();
+      if (isBusy) {
+        Outcome outcome = new Outcome();
+        reader.readByOffset(SHARD_ID, index, offset, MAX_BYTES, IoClass.HISTORICAL, outcome);
+        finishRead(outcome);
+      }
+    }
+
+    private void finishRead(Outcome outcome) {
+      if (outcome.callCount == 0) {
+        process.schedule(Duration.ofMillis(1), () -> finishRead(outcome));
+      } else {
+        offset = getEntry(outcome.indexes.getLast()).getEndOffset();
+        isBusy = false;
+        run();
+      }
     }
   }
 
@@ -130,6 +181,30 @@ class RemoteReaderTest {
 
     assertThat(waitCount).isLessThan(readCount / 20);
     assertThat(store.getRequestCount()).isLessThan(readCount / 2);
+  }
+
+  @Test
+  void shouldLoadEachBlockAboutOnceForMoreReadersThanCacheHolds() {
+    reader = createReader(64 << 10);
+    List<PollingReader> readers =
+        index.ranges().stream().map(range -> new PollingReader(range.entries())).toList();
+
+    readers.forEach(PollingReader::run);
+    simulator.runUntil(() -> readers.stream().allMatch(PollingReader::isFinished), TIMEOUT);
+
+    assertThat(metrics.counter("onelog.tiering.read.bytes").count())
+        .isLessThan(1.5 * store.getObjects().values().stream().mapToInt(each -> each.length).sum());
+  }
+
+  @Test
+  void shouldLoadForOtherReadersAfterOneHasLeft() {
+    reader = createReader(1);
+    reader.prefetch(SHARD_ID, index, 0, 8192, () -> {});
+    PollingReader other = new PollingReader(index.ranges().getLast().entries());
+
+    other.run();
+
+    simulator.runUntil(other::isFinished, TIMEOUT);
   }
 
   @Test
@@ -243,7 +318,7 @@ class RemoteReaderTest {
 
   private RemoteReader createReader(int cacheBytes) {
     return new RemoteReader(
-        new Environment(process, new SimpleMeterRegistry()),
+        new Environment(process, metrics),
         new RemoteReadConfig(cacheBytes, 16, 16 << 10, 64 << 10, Duration.ofSeconds(5)),
         store,
         new RangeFinder(process, store),
