@@ -3,6 +3,8 @@ package io.onelog.simulation;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.onelog.core.ShardId;
+import io.onelog.replication.Replica;
 import io.onelog.simulation.cluster.SimulatedNode;
 import io.onelog.testkit.SimulatedDisk;
 import java.time.Duration;
@@ -78,7 +80,7 @@ class RestoreAfterChangeTest extends RestoreFixture {
   @Test
   void shouldKeepUploadedRecordsOfStreamThatNoLongerUploads() {
     createEvictedTopic();
-    waitForUploads(RECORD_COUNT);
+    runUntil(() -> getArchiveLeader().getRemoteIndex().getEndOffset() == RECORD_COUNT);
     NavigableMap<Long, String> expected = kafka.readAllValues(PARTITION, 0);
     kafka.changeSetting(TOPIC, REMOTE_STORAGE, "false");
     scenario.simulator.runFor(Duration.ofSeconds(1));
@@ -111,14 +113,28 @@ class RestoreAfterChangeTest extends RestoreFixture {
         .containsEntry(offset, "early");
   }
 
-  private void waitForUploads(long endOffset) {
-    var archiveId = cluster.getShardId(PARTITION);
-    runUntil(
-        () ->
-            requireNonNull(scenario.getLeader(archiveId).getReplica(archiveId))
-                    .getRemoteIndex()
-                    .getEndOffset()
-                == endOffset);
+  @Test
+  void shouldUploadStreamThatIsNoLongerCompacted() {
+    createTopic(
+        Map.of("cleanup.policy", "compact", "segment.ms", "1000", "local.retention.ms", "0"));
+    for (int number = 0; number < RECORD_COUNT; number++) {
+      kafka.appendRecord(PARTITION, kafka.createRecord("key-" + number % 150, "value-" + number));
+      scenario.simulator.runFor(Duration.ofMillis(20));
+    }
+    runUntil(() -> getArchiveLeader().getLogStartOffset() > RECORD_COUNT / 2);
+    kafka.changeSetting(TOPIC, "cleanup.policy", "delete");
+    appendRecords();
+
+    runUntil(() -> getArchiveLeader().getLocalStartOffset() > RECORD_COUNT * 3 / 2);
+
+    NavigableMap<Long, String> values = kafka.readAllValues(PARTITION, 0);
+    assertThat(values.tailMap(50L)).hasSize(2 * RECORD_COUNT - 50);
+    assertThat(backUpAndRestore().kafka.readAllValues(PARTITION, 0)).isEqualTo(values);
+  }
+
+  private Replica getArchiveLeader() {
+    ShardId archiveId = cluster.getShardId(PARTITION);
+    return requireNonNull(scenario.getLeader(archiveId).getReplica(archiveId));
   }
 
   private static void stopNodes(RestoredCluster target) {

@@ -1,11 +1,11 @@
 package io.onelog.metadata.clock;
 
-import io.onelog.metadata.ClusterMetadata;
 import io.micrometer.core.instrument.Gauge;
 import io.onelog.core.Environment;
 import io.onelog.core.disk.FileSystem;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.core.time.ClusterClock;
+import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.CommandSubmitter;
 import io.onelog.metadata.MetadataView;
 import io.onelog.transport.Endpoint;

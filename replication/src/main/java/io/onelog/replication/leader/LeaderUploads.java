@@ -250,12 +250,12 @@ public final class LeaderUploads implements UploadableLog {
     boolean isCompacted = log.getStateMachine().getRetentionPolicy().keepsCompactedRecords();
     long uploadedOffset = snapshot.getRemoteIndex().getEndOffset();
     ByteBuffer placeholders = ByteBuffer.allocate(0);
-    if (isCompacted) {
-      firstIndex = Math.min(firstIndex, storedLog.getFirstIndex());
-    } else if (isTiered()) {
+    if (isTiered()) {
       firstIndex =
           Math.clamp(
               storedLog.getFirstIndex(), snapshot.getRemoteIndex().getLastIndex() + 1, firstIndex);
+    } else if (isCompacted) {
+      firstIndex = Math.min(firstIndex, storedLog.getFirstIndex());
     } else if (uploadedOffset > snapshot.getLogStartOffset()) {
       firstIndex -= Math.ceilDiv(snapshot.getEndOffset() - uploadedOffset, Integer.MAX_VALUE);
       placeholders =

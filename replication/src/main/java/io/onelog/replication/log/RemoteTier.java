@@ -3,7 +3,6 @@ package io.onelog.replication.log;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TieringConfig;
-import io.onelog.replication.ShardStateMachine;
 import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.protocol.SnapshotChunk.LogOrigin;
 import io.onelog.replication.remote.CandidateSpans;
@@ -34,7 +33,6 @@ public final class RemoteTier {
 
   private final ReplicationContext context;
   private final ShardLog log;
-  private final ShardStateMachine stateMachine;
   private RemoteIndex appliedIndex = RemoteIndex.EMPTY;
 
   /** That of the stored snapshot, or an earlier one. */
@@ -42,10 +40,9 @@ public final class RemoteTier {
 
   private long nextHistoricalReadNanos = Long.MIN_VALUE;
 
-  RemoteTier(ReplicationContext context, ShardLog log, ShardStateMachine stateMachine) {
+  RemoteTier(ReplicationContext context, ShardLog log) {
     this.context = context;
     this.log = log;
-    this.stateMachine = stateMachine;
   }
 
   /**
@@ -68,14 +65,17 @@ public final class RemoteTier {
     return appliedIndex.findFirstOffset(log.getStartOffset());
   }
 
-  /** Returns whether entries are uploaded. Compaction needs its chunks on disk. */
+  /**
+   * Returns whether entries are uploaded. Compaction rewrites its chunks, so they are uploaded only
+   * once it is off: they follow the log start, and are read by their indexes.
+   */
   public boolean isTiered() {
     StreamInfo stream = context.getMetadata().getStoredStream(log.getShardId().streamId());
     return context.getRemoteStore() != null
         && stream != null
         && !stream.isInternal()
         && stream.config().getTiering().isEnabled()
-        && !stateMachine.getRetentionPolicy().keepsCompactedRecords();
+        && !stream.config().cleanup().isCompacted();
   }
 
   /**

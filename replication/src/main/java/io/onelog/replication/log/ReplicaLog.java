@@ -41,7 +41,7 @@ public final class ReplicaLog {
     this.storedLog = storedLog;
     this.stateMachine = stateMachine;
     this.progressListener = progressListener;
-    remoteTier = new RemoteTier(context, storedLog, stateMachine);
+    remoteTier = new RemoteTier(context, storedLog);
     repairer = new LogRepairer(context, storedLog, remoteTier);
     driver =
         new StateMachineDriver(
