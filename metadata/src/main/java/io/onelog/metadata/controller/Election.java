@@ -111,7 +111,7 @@ final class Election {
         shard.isr().stream()
             .filter(id -> shard.isIntactIsrMember(id) && metadata.isAlive(id))
             .count();
-    return countVotesUpTo(vote) == votes.size()
+    return votes.values().stream().allMatch(other -> compareLogs(other, vote) <= 0)
         && votes.keySet().stream().filter(metadata::isAlive).count()
             >= Math.max(liveCount, ShardInfo.MIN_ISR_SIZE);
   }
