@@ -1,5 +1,6 @@
 package io.onelog.replication;
 
+import java.time.Duration;
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.VersionGate;
 import io.onelog.core.time.AppendTime;
@@ -185,6 +186,11 @@ public interface Replica extends RecordSource {
   /** Returns the first offset on this replica's disk. Reads below it go to the object store. */
   default long getLocalStartOffset() {
     return getLogStartOffset();
+  }
+
+  /** Returns an upper bound of the time for which a deleted stream can be restored, or zero. */
+  default Duration getStreamRestorePeriod() {
+    return Duration.ZERO;
   }
 
   /** Returns the ranges that the object store holds. */

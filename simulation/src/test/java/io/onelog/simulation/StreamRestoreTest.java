@@ -1,5 +1,11 @@
 package io.onelog.simulation;
 
+import io.onelog.stream.server.retained.RetainedSource;
+import io.onelog.simulation.cluster.ClusterShape;
+import io.onelog.simulation.client.mqtt.ScriptedDevice;
+import io.onelog.metadata.Command;
+import io.onelog.metadata.TopicTemplate;
+import io.onelog.metadata.StreamConfig;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -185,6 +191,59 @@ class StreamRestoreTest extends RestoreFixture {
     failed.start();
     scenario.simulation.recover();
     assertThat(kafka.readAllValues(PARTITION, 0)).isEqualTo(expected);
+  }
+
+  @Test
+  void shouldRestoreRetainedMessagesThatStreamHadInherited() {
+    ScriptedDevice publisher = connectDevice("publisher");
+    publisher.publish("plant/meter/kept", "inherited", true);
+    publisher.publish("plant/meter/replaced", "superseded", true);
+    StreamConfig config =
+        StreamConfig.createDefault(TOPIC).withTemplate(TopicTemplate.parse("plant/{key}/#"));
+    cluster.getNodes().getFirst().submitCommand(new Command.CreateStream(TOPIC, 1, config, false), _ -> {});
+    scenario.simulator.runFor(Duration.ofSeconds(1));
+    publisher.publish("plant/meter/replaced", "own", true);
+
+    for (int round = 0; round < 2; round++) {
+      backUpAndDeleteTopic();
+      assertThat(readRetainedMessages()).isEmpty();
+      // The archive is rebuilt from a snapshot.
+      waitForBackups();
+      cluster.getNodes().forEach(node -> node.getHost().losePower());
+      scenario.simulation.recover();
+      kafka.closeConnections();
+
+      assertThat(restoreStream(-1).status()).isEqualTo(CommandResult.Status.OK);
+
+      scenario.simulation.recover();
+      assertThat(readRetainedMessages()).containsExactlyInAnyOrder("inherited", "own");
+    }
+    backUpAndDeleteTopic();
+    assertThat(readRetainedMessages()).isEmpty();
+    ShardId catchAllId = new ShardId(cluster.getMetadata().getCatchAllStreamId(), 0);
+    runUntil(
+        () ->
+            listLeaders(catchAllId)
+                .anyMatch(
+                    leader ->
+                        ((RetainedSource) leader.getStateMachine()).getRetainedTable().getExtraBytes() == 0));
+  }
+
+  private List<String> readRetainedMessages() {
+    ScriptedDevice reader = connectDevice("reader");
+    reader.subscribe("plant/#");
+    scenario.simulator.runFor(Duration.ofMillis(500));
+    reader.disconnect(true);
+    return reader.getPayloads();
+  }
+
+  private ScriptedDevice connectDevice(String clientId) {
+    ScriptedDevice device =
+        new ScriptedDevice(
+            scenario.simulator,
+            cluster.getNodes().getFirst().getHost().getAddress(ClusterShape.MQTT_PORT));
+    assertThat(device.connect(clientId, true, null)).isZero();
+    return device;
   }
 
   private Stream<Replica> listLeaders(ShardId leaderShardId) {

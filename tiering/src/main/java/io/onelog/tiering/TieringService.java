@@ -121,7 +121,8 @@ public final class TieringService {
         new RemoteStore(
             reader,
             new LogLoader(environment.loop(), client, view, logStore::sync),
-            monitor::mayUpload));
+            monitor::mayUpload,
+ config.deletedStreamRetention().plus(config.collectionInterval().multipliedBy(2))));
     loops.add(
         new ShardTiering(
             environment,

@@ -1,5 +1,7 @@
 package io.onelog.replication.node;
 
+import io.onelog.replication.remote.RemoteStore;
+import java.time.Duration;
 import static io.onelog.core.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
@@ -203,6 +205,12 @@ final class ShardReplica implements Replica {
   @Override
   public long getLocalStartOffset() {
     return Math.max(log.getLogStartOffset(), log.getStoredLog().getStartOffset());
+  }
+
+  @Override
+  public Duration getStreamRestorePeriod() {
+    RemoteStore store = context.getRemoteStore();
+    return store == null ? Duration.ZERO : store.streamRestorePeriod();
   }
 
   @Override

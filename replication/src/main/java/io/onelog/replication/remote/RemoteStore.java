@@ -1,5 +1,6 @@
 package io.onelog.replication.remote;
 
+import java.time.Duration;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -7,6 +8,7 @@ import java.util.function.BooleanSupplier;
  *
  * @param isAvailable whether the store answers and belongs to this cluster. Otherwise replicas keep
  *     their local copies for as long as their disks allow.
+ * @param streamRestorePeriod from a stream's deletion to the collection of its objects
  */
 public record RemoteStore(
-    RemoteLogReader reader, BackupLoader backups, BooleanSupplier isAvailable) {}
+    RemoteLogReader reader, BackupLoader backups, BooleanSupplier isAvailable, Duration streamRestorePeriod) {}

@@ -1,5 +1,7 @@
 package io.onelog.stream.server.retained;
 
+import static io.onelog.core.codec.ClusterVersion.V4;
+import io.onelog.core.codec.Since;
 import io.onelog.core.codec.RecordCodec;
 import io.onelog.core.codec.TypeId;
 import io.onelog.metadata.TopicTemplate;
@@ -139,6 +141,49 @@ public sealed interface RetainedChange {
     @Override
     public long getOffset() {
       return -1;
+    }
+  }
+
+  /** A change of the {@link InheritanceArchive}. */
+  @Since(V4)
+  sealed interface ArchiveChange extends RetainedChange {
+    long endOffset();
+
+    @Override
+    default long getOffset() {
+      return endOffset() - 1;
+    }
+  }
+
+  /** Copies the messages that the next {@link TransferRemoval} of {@code streamId} removes. */
+  @Since(V4)
+  @TypeId(2501)
+  record TransferArchival(long endOffset, int streamId, long elapsedMillis)
+      implements ArchiveChange {}
+
+  /** Returns the archived messages of {@code originalId}, which is restored as {@code streamId}. */
+  @Since(V4)
+  @TypeId(2502)
+  record ArchiveRestoration(long endOffset, int streamId, int originalId)
+      implements ArchiveChange {}
+
+  /** Removes the messages that were archived before {@code elapsedMillis}. */
+  @Since(V4)
+  @TypeId(2503)
+  record ArchiveExpiry(long endOffset, long elapsedMillis) implements ArchiveChange {}
+
+  /**
+   * Adds {@code messages} to the archive of a stream. Occurs only in snapshots.
+   *
+   * @param streamId the stream's latest id
+   */
+  @Since(V4)
+  @TypeId(2504)
+  record ArchivePart(int originalId, int streamId, long elapsedMillis, List<Update> messages)
+      implements ArchiveChange {
+    @Override
+    public long endOffset() {
+      return 0;
     }
   }
 }

@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  * 73 WILL_RELEASED       reservationId
  * 74 COMMITTED_CHANGE    0, then a RetainedChange (only in snapshots and hand-offs)
  * 75 CHANGE              0, then a RetainedChange
+ * 76 ARCHIVE_CHANGE      1 in a snapshot and otherwise 0, bytes of an ArchiveChange in cluster version 4
  * 79 KEEP_TIMESTAMPS     0 (the retained records of the entry are stored with their timestamps)
  * </pre>
  */
@@ -53,6 +54,9 @@ public final class RetainedPart implements StatePart {
   private static final byte WILL_RELEASED = 73;
   private static final byte COMMITTED_CHANGE = 74;
   private static final byte CHANGE = 75;
+
+  @Since(V4)
+  private static final byte ARCHIVE_CHANGE = 76;
 
   @Since(V4)
   private static final byte KEEP_TIMESTAMPS = 79;
@@ -194,6 +198,14 @@ public final class RetainedPart implements StatePart {
         log);
   }
 
+  /** As {@link #logChange}. */
+  @Since(V4)
+  public void logArchiveChange(
+      VersionGate versionGate, RetainedChange.ArchiveChange change, WireWriter log) {
+    versionGate.requireActive(V4, "an archive of retained messages");
+    changes.logAndApply(writeArchiveChange(change, false, changes.clearScratch()), log);
+  }
+
   /** Applies {@code change} of a snapshot, all of which is committed by the time it is used. */
   public void restoreChange(RetainedChange change) {
     isUsed = true;
@@ -207,6 +219,7 @@ public final class RetainedPart implements StatePart {
       RETAINED_PUBLISHER,
       COMMITTED_CHANGE,
       CHANGE,
+      ARCHIVE_CHANGE,
       DELETION_OFFSET,
       DELETION_NUMBER,
       WILL_RESERVED,
@@ -241,6 +254,15 @@ public final class RetainedPart implements StatePart {
       case WILL_RELEASED -> table.getWills().removeReservation(id);
       case COMMITTED_CHANGE -> restoreChange(RetainedChange.CODEC.read(input));
       case CHANGE -> table.addChange(RetainedChange.CODEC.read(input));
+      case ARCHIVE_CHANGE -> {
+        RetainedChange change =
+            RetainedChange.CODEC.read(new WireReader(input.readBytes()).setClusterVersion(V4));
+        if (id == 0) {
+          table.addChange(change);
+        } else {
+          restoreChange(change);
+        }
+      }
       case DELETION_OFFSET -> deletionOffsets.put((int) id, input.readUnsignedVarint());
       case DELETION_NUMBER -> deletionNumber = id;
       case REPLACEMENT_SPAN ->
@@ -266,7 +288,13 @@ public final class RetainedPart implements StatePart {
     spans.listSpans().forEach(span -> writeSpan(span, 0, log));
     snapshot.addItems(
         table.listChanges(),
-        change -> StateChanges.writeRecord(COMMITTED_CHANGE, 0, RetainedChange.CODEC, change, log));
+        change -> {
+          if (change instanceof RetainedChange.ArchiveChange archiveChange) {
+            writeArchiveChange(archiveChange, true, log);
+          } else {
+            StateChanges.writeRecord(COMMITTED_CHANGE, 0, RetainedChange.CODEC, change, log);
+          }
+        });
   }
 
   @Override
@@ -280,6 +308,15 @@ public final class RetainedPart implements StatePart {
       VersionGate versionGate, RetainedChange change, WireWriter log) {
     versionGate.requireActive(V3, "a hand-off");
     return StateChanges.writeRecord(COMMITTED_CHANGE, 0, RetainedChange.CODEC, change, log);
+  }
+
+  @Since(V4)
+  private static WireWriter writeArchiveChange(
+      RetainedChange.ArchiveChange change, boolean isCommitted, WireWriter log) {
+    WireWriter output = new WireWriter().setClusterVersion(V4);
+    RetainedChange.CODEC.write(output, change);
+    return StateChanges.startChange(ARCHIVE_CHANGE, isCommitted ? 1 : 0, log)
+        .writeBytes(output.getView());
   }
 
   private static WireWriter writeDeletionOffset(int streamId, long offset, WireWriter log) {

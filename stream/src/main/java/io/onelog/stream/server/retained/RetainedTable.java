@@ -63,6 +63,7 @@ public final class RetainedTable {
 
   private final NavigableMap<Integer, Transfer> transfersByStreamId = new TreeMap<>();
   private final Tombstones tombstones = new Tombstones();
+  private final InheritanceArchive archive = new InheritanceArchive(this);
 
   /** The offsets of the messages that a {@link QuotaRelease} has removed from {@link #usage}. */
   private final LongHashSet releasedOffsets = new LongHashSet();
@@ -102,7 +103,7 @@ public final class RetainedTable {
    * Returns the memory that the table takes beyond {@link #getSizeBytes()}, which the quota counts.
    */
   public long getExtraBytes() {
-    return releasedBytes + tombstones.getChargedBytes() + wills.getChargedBytes();
+    return releasedBytes + tombstones.getChargedBytes() + wills.getChargedBytes() + archive.getSizeBytes();
   }
 
   public boolean isQuotaReleased(String topic) {
@@ -112,6 +113,10 @@ public final class RetainedTable {
 
   public Tombstones getTombstones() {
     return tombstones;
+  }
+
+  public InheritanceArchive getArchive() {
+    return archive;
   }
 
   public boolean hasMessage(String topic) {
@@ -397,6 +402,7 @@ public final class RetainedTable {
         topic -> changes.add(new QuotaRelease(0, Long.MAX_VALUE, List.of(topic))));
     changes.addAll(tombstones.listChanges());
     changes.addAll(transfersByStreamId.values());
+    changes.addAll(archive.listChanges());
     changes.addAll(uncommitted.getChanges());
     return changes;
   }
@@ -425,7 +431,12 @@ public final class RetainedTable {
         yield true;
       }
       case TransferRemoval removal -> {
-        removeTransferredMessages(removal.streamId());
+        listTransferredMessages(removal.streamId()).forEach(each -> removeMessage(each.stored().topic()));
+        transfersByStreamId.remove(removal.streamId());
+        yield true;
+      }
+      case RetainedChange.ArchiveChange archiveChange -> {
+        archive.applyChange(archiveChange);
         yield true;
       }
       case TransferCancellation cancellation -> {
@@ -470,14 +481,14 @@ public final class RetainedTable {
     }
   }
 
-  private void removeTransferredMessages(int streamId) {
-    Transfer transfer = transfersByStreamId.remove(streamId);
-    if (transfer != null) {
-      findMessages(transfer.template())
-          .filter(stored -> stored.offset() < transfer.endOffset())
-          .toList()
-          .forEach(stored -> removeMessage(stored.topic()));
-    }
+  List<Update> listTransferredMessages(int streamId) {
+    Transfer transfer = transfersByStreamId.get(streamId);
+    return transfer == null
+        ? List.of()
+        : findMessages(transfer.template())
+            .filter(stored -> stored.offset() < transfer.endOffset())
+            .map(each -> new Update(each, Policy.UNLIMITED, clientKeysByOffset.get(each.offset())))
+            .toList();
   }
 
   private List<String> listTopics(Removal removal) {

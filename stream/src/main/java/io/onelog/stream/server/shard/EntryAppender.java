@@ -1,5 +1,7 @@
 package io.onelog.stream.server.shard;
 
+import io.onelog.core.codec.ClusterVersion;
+import io.onelog.core.codec.Since;
 import io.onelog.core.StageSampler;
 import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.Since;
@@ -192,6 +194,15 @@ final class EntryAppender {
     state
         .getRetainedPart()
         .logChange(createChange.apply(entry.batches().getEndOffset()), entry.changes());
+  }
+
+  @Since(ClusterVersion.V4)
+  void logArchiveChange(LongFunction<RetainedChange.ArchiveChange> createChange) {
+    EntryBuffer entry = getOpenEntry();
+    state
+        .getRetainedPart()
+        .logArchiveChange(
+            replica.getVersionGate(), createChange.apply(entry.batches().getEndOffset()), entry.changes());
   }
 
   boolean isFull() {

@@ -1,5 +1,7 @@
 package io.onelog.stream.server.shard;
 
+import io.onelog.core.time.ClusterClock;
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.StreamDeletion;
 import io.onelog.metadata.StreamInfo;
@@ -15,10 +17,11 @@ import java.util.TreeSet;
 /**
  * Logs, on a leader of the catch-all stream, which streams have taken over topics with retained
  * messages. Those messages are removed when the stream is deleted, because it alone knew which of
- * them it had superseded. It also logs the offset at which the topics of a deleted built-in stream
+ * them it had superseded. They are archived for its restore. It also logs the offset at which the topics of a deleted built-in stream
  * begin.
  */
 final class RetainedTransfers {
+  private final ClusterClock clock;
   private final Replica replica;
   private final boolean isCatchAll;
   private final StreamShardState state;
@@ -28,7 +31,8 @@ final class RetainedTransfers {
   private int streamCount;
 
   RetainedTransfers(
-      Replica replica, TopicTemplate template, StreamShardState state, EntryAppender appender) {
+      ClusterClock clock, Replica replica, TopicTemplate template, StreamShardState state, EntryAppender appender) {
+    this.clock = clock;
     this.replica = replica;
     this.isCatchAll = template.isCatchAll();
     this.state = state;
@@ -61,11 +65,12 @@ final class RetainedTransfers {
     for (int streamId : List.copyOf(streamIds)) {
       if (metadata.isStreamDeleted(streamId)) {
         streamIds.remove(streamId);
-        appender.logRetainedChange(
-            endOffset ->
-                metadata.isStreamIdSkipped(streamId)
-                    ? new RetainedChange.TransferCancellation(endOffset, streamId)
-                    : new RetainedChange.TransferRemoval(endOffset, streamId));
+        if (metadata.isStreamIdSkipped(streamId)) {
+          appender.logRetainedChange(
+              endOffset -> new RetainedChange.TransferCancellation(endOffset, streamId));
+        } else {
+          logRemoval(streamId);
+        }
       }
     }
     metadata.getRecentDeletions().forEach(this::logDeletionIfNew);
@@ -74,8 +79,14 @@ final class RetainedTransfers {
       if (StreamKind.isCreatedAfter(stream.id(), firstUncheckedStreamId - 1)
           && !stream.isInternal()
           && !template.isCatchAll()
-          && state.getRetainedTable().hasTopicOf(template)
+          && (state.getRetainedTable().hasTopicOf(template)
+              || state.getRetainedTable().getArchive().hasArchive(stream.getOriginalId()))
           && streamIds.add(stream.id())) {
+        if (stream.getOriginalId() != stream.id() && isArchiving()) {
+          appender.logArchiveChange(
+              endOffset ->
+                  new RetainedChange.ArchiveRestoration(endOffset, stream.id(), stream.getOriginalId()));
+        }
         appender.logRetainedChange(
             endOffset -> new RetainedChange.Transfer(endOffset, stream.id(), template));
       }
@@ -92,9 +103,22 @@ final class RetainedTransfers {
       appender.logRetainedChange(
           endOffset ->
               new RetainedChange.Transfer(endOffset, deletion.streamId(), deletion.template()));
-      appender.logRetainedChange(
-          endOffset -> new RetainedChange.TransferRemoval(endOffset, deletion.streamId()));
+      logRemoval(deletion.streamId());
     }
     state.getRetainedPart().setDeletionNumber(deletion.number(), appender.getOpenEntry().changes());
+  }
+
+  private void logRemoval(int streamId) {
+    if (isArchiving()) {
+      appender.logArchiveChange(
+          endOffset ->
+              new RetainedChange.TransferArchival(endOffset, streamId, clock.getLatestElapsedMillis()));
+    }
+    appender.logRetainedChange(endOffset -> new RetainedChange.TransferRemoval(endOffset, streamId));
+  }
+
+  private boolean isArchiving() {
+    return replica.getStreamRestorePeriod().isPositive()
+        && replica.getVersionGate().isActive(ClusterVersion.V4);
   }
 }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Frees, on a leader of the catch-all stream, the retained messages that a newer stream has
  * replaced or deleted. While any topics are transferred, it asks their shards about one page of
- * topics per interval.
+ * topics per interval. It also frees the archived messages of streams that can no longer be restored.
  */
 final class SupersededMessageRemover {
   private static final Duration QUERY_INTERVAL = Duration.ofSeconds(1);
@@ -43,8 +43,9 @@ final class SupersededMessageRemover {
   }
 
   void scheduleQueryIfNeeded() {
-    if (timer == null && !state.getRetainedTable().listTransferStreamIds().isEmpty()) {
-      timer = context.loop().schedule(QUERY_INTERVAL, this::queryNextPage);
+    if (timer == null
+        && (hasTransfers() || state.getRetainedTable().getArchive().hasArchiveBefore(Long.MAX_VALUE))) {
+      timer = context.loop().schedule(QUERY_INTERVAL, this::onTimer);
     }
   }
 
@@ -75,6 +76,28 @@ final class SupersededMessageRemover {
     }
   }
 
+  private boolean hasTransfers() {
+    return !state.getRetainedTable().listTransferStreamIds().isEmpty();
+  }
+
+  private void onTimer() {
+    if (hasTransfers()) {
+      queryNextPage();
+    }
+    long expiredMillis =
+        context
+            .loop()
+            .getClock()
+            .getRetentionReference()
+            .subtractAge(replica.getStreamRestorePeriod().toMillis());
+    if (replica.isWritable() && state.getRetainedTable().getArchive().hasArchiveBefore(expiredMillis)) {
+      appender.logArchiveChange(
+          endOffset -> new RetainedChange.ArchiveExpiry(endOffset, expiredMillis));
+    }
+    timer = null;
+    scheduleQueryIfNeeded();
+  }
+
   private void queryNextPage() {
     if (state.getRetainedTable().listTopicsAfter(afterTopic, 1).isEmpty()) {
       afterTopic = "";
@@ -97,8 +120,6 @@ final class SupersededMessageRemover {
       }
     }
     topicsByShard.forEach(this::sendQuery);
-    timer = null;
-    scheduleQueryIfNeeded();
   }
 
   private void sendQuery(ShardId shard, List<String> topics) {
