@@ -15,6 +15,8 @@ import io.onelog.simulation.cluster.ClusterShape;
 import io.onelog.simulation.cluster.SimulatedCluster;
 import io.onelog.simulation.cluster.SimulatedNode;
 import io.onelog.tiering.layout.BackupKeys;
+import io.onelog.tiering.restore.RestorePlanner;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +28,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sessions and streams agree after a restore, whichever of their backups is the newer one. */
@@ -179,6 +182,53 @@ class SessionRestoreTest extends RestoreFixture {
         .forEach(
             number -> publisher.publish("$streams/" + TOPIC + "/key" + number, "later", false));
     restored.simulator.runUntil(() -> resumed.getPayloads().size() == restoredCount + 9, TIMEOUT);
+  }
+
+  @Test
+  void shouldStoreQos2PublishOfSessionWithOpenShardThatRestoredControllerLacks() {
+    createTopic(Map.of());
+    NavigableMap<String, byte[]> earlierObjects = backUpAndCopyObjects();
+    splitTopic(cluster);
+    ScriptedDevice meter = connectDevice("meter");
+    for (int packetId = 1; packetId <= 8; packetId++) {
+      meter.startExchange("$streams/" + TOPIC + "/key" + packetId, "old", packetId, false);
+      meter.finishExchange(packetId);
+    }
+    waitForBackups();
+    RestoredCluster restored = new RestoredCluster(cluster);
+    replaceObjects(restored, BackupKeys.CONTROLLER_PREFIX, earlierObjects);
+    restoreCluster(restored).openDevice(ClusterShape.MQTT_PORT).connect("meter", false, null);
+    restored.simulator.runFor(Duration.ofSeconds(1));
+
+    assertThat(connectDevice(restored, "meter").startExchange(ORDERS, "new", 9, false)).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource(RestorePlanner.Selection.class)
+  void shouldNotReplayStreamThatWasDeletedAfterRestoredTime(RestorePlanner.Selection selection) {
+    createTopic(Map.of());
+    ScriptedDevice dispatcher = connectDevice("dispatcher");
+    dispatcher.publish(ORDERS, "before the subscription", false);
+    ScriptedDevice meter = connectDevice("meter");
+    meter.subscribe(ORDERS);
+    meter.disconnect(false);
+    dispatcher.publish(ORDERS, "queued", false);
+    NavigableMap<String, byte[]> earlierObjects = backUpAndCopyObjects();
+    kafka.deleteTopic(TOPIC);
+    scenario.simulator.runFor(BACKUP_DELAY);
+    RestoredCluster restored = new RestoredCluster(cluster);
+    NavigableMap<String, byte[]> objects = restored.store.getObjects();
+    objects.keySet().removeIf(key -> !key.startsWith(SESSION_BACKUPS));
+    objects.putAll(earlierObjects);
+    restored.selection = selection;
+
+    connectDevice(restoreCluster(restored), "dispatcher").publish(ORDERS, "new", false);
+
+    ScriptedDevice resumed = connectDevice(restored, "meter");
+    restored.simulator.runUntil(() -> resumed.getPayloads().contains("new"), TIMEOUT);
+    assertThat(resumed.getPayloads())
+        .isEqualTo(
+            selection == RestorePlanner.Selection.CUT ? List.of("queued", "new") : List.of("new"));
   }
 
   @Test

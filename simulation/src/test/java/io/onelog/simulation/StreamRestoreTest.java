@@ -1,22 +1,22 @@
 package io.onelog.simulation;
 
-import io.onelog.stream.server.retained.RetainedSource;
-import io.onelog.simulation.cluster.ClusterShape;
-import io.onelog.simulation.client.mqtt.ScriptedDevice;
-import io.onelog.metadata.Command;
-import io.onelog.metadata.TopicTemplate;
-import io.onelog.metadata.StreamConfig;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
+import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
+import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.TopicTemplate;
 import io.onelog.replication.Replica;
 import io.onelog.simulation.client.kafka.ScriptedTransactions;
+import io.onelog.simulation.client.mqtt.ScriptedDevice;
+import io.onelog.simulation.cluster.ClusterShape;
 import io.onelog.simulation.cluster.SimulatedCluster;
 import io.onelog.simulation.cluster.SimulatedLimits;
 import io.onelog.simulation.cluster.SimulatedNode;
+import io.onelog.stream.server.retained.RetainedSource;
 import io.onelog.stream.server.shard.ShardTransactions;
 import io.onelog.tiering.layout.BackupKeys;
 import io.onelog.tiering.layout.StoreKeys;
@@ -200,7 +200,10 @@ class StreamRestoreTest extends RestoreFixture {
     publisher.publish("plant/meter/replaced", "superseded", true);
     StreamConfig config =
         StreamConfig.createDefault(TOPIC).withTemplate(TopicTemplate.parse("plant/{key}/#"));
-    cluster.getNodes().getFirst().submitCommand(new Command.CreateStream(TOPIC, 1, config, false), _ -> {});
+    cluster
+        .getNodes()
+        .getFirst()
+        .submitCommand(new Command.CreateStream(TOPIC, 1, config, false), _ -> {});
     scenario.simulator.runFor(Duration.ofSeconds(1));
     publisher.publish("plant/meter/replaced", "own", true);
 
@@ -226,7 +229,10 @@ class StreamRestoreTest extends RestoreFixture {
             listLeaders(catchAllId)
                 .anyMatch(
                     leader ->
-                        ((RetainedSource) leader.getStateMachine()).getRetainedTable().getExtraBytes() == 0));
+                        ((RetainedSource) leader.getStateMachine())
+                                .getRetainedTable()
+                                .getExtraBytes()
+                            == 0));
   }
 
   private List<String> readRetainedMessages() {

@@ -144,6 +144,10 @@ public final class LogReader {
         || lostShards.isLost(source);
   }
 
+  public LostShards getLostShards() {
+    return lostShards;
+  }
+
   /** Returns {@code message} with the expiry that applies to it now. */
   public SourceMessage resolveExpiry(ShardId source, SourceMessage message) {
     return message.withDefaultExpiry(metadataView.getMetadata().getStream(source.streamId()));

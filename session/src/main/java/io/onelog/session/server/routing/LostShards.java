@@ -6,13 +6,14 @@ import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandSubmitter;
 import io.onelog.metadata.MetadataView;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /**
  * Finds the shards to which sessions refer, and whose addition the controller has lost in a restore
  * or an accepted loss. A barrier tells such a shard from one that this node has yet to learn of.
  */
-final class LostShards {
+public final class LostShards {
   private final MetadataView metadataView;
   private final CommandSubmitter controller;
   private final Set<ShardId> askedShardIds = new HashSet<>();
@@ -28,6 +29,22 @@ final class LostShards {
 
   boolean isLost(ShardId shardId) {
     return !lostShardIds.isEmpty() && lostShardIds.contains(shardId);
+  }
+
+  /** Returns false, and asks the controller, while any of {@code shardIds} may be lost. */
+  public boolean checkShards(List<ShardId> shardIds) {
+    ClusterMetadata metadata = metadataView.getMetadata();
+    if (metadata.getIdentifierSkips().isEmpty()) {
+      return true;
+    }
+    List<ShardId> uncertainIds =
+        shardIds.stream().filter(id -> isMissing(metadata, id) && !isLost(id)).toList();
+    uncertainIds.forEach(this::checkShard);
+    return uncertainIds.isEmpty();
+  }
+
+  public List<ShardId> removeLostShards(List<ShardId> shardIds) {
+    return lostShardIds.isEmpty() ? shardIds : shardIds.stream().filter(id -> !isLost(id)).toList();
   }
 
   /** Makes {@link #isLost} true after this call, if the controller lacks {@code shardId}. */

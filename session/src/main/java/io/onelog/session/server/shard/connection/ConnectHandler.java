@@ -181,6 +181,11 @@ public final class ConnectHandler {
     if (refusal != null) {
       return refusal;
     }
+    // A QoS 2 publish would wait for ever for an open shard that the controller has lost.
+    if (session != null
+        && !context.logReader().getLostShards().checkShards(session.getOpenShards())) {
+      return CloseReason.SERVER_BUSY;
+    }
     if (!memory.admitConnect(options, session)) {
       return CloseReason.MEMORY_LIMIT;
     }
@@ -266,7 +271,7 @@ public final class ConnectHandler {
             session.getSessionId(),
             session.getConnectionEpoch(),
             session.getExpirySeconds(),
-            session.getOpenShards());
+            context.logReader().getLostShards().removeLostShards(session.getOpenShards()));
     Runnable reply =
         () -> {
           if (predecessors.getConnectionCount(session.getClientId()) == 0) {

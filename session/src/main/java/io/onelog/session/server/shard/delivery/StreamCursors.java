@@ -2,6 +2,9 @@ package io.onelog.session.server.shard.delivery;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.loop.BudgetedJob;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.RestorePoint;
+import io.onelog.metadata.StreamInfo;
 import io.onelog.session.server.protocol.MessagePage;
 import io.onelog.session.server.protocol.Poll;
 import io.onelog.session.server.protocol.Selection;
@@ -186,8 +189,7 @@ public final class StreamCursors {
         continue;
       }
       if (!interest.isCatchAll()) {
-        // The stream is younger than the subscriptions, so all of it is theirs.
-        startStream(streamId, new long[interest.getShardCount()]);
+        startStream(streamId, listFirstOffsets(interest));
       } else if (isAwaitingCatchAll(streamId)) {
         startAtDeletionOffsets(interest);
       } else if (!isPinned(streamId)) {
@@ -236,6 +238,22 @@ public final class StreamCursors {
     skippedSourceWaiter.checkWaits();
     retryBarriers();
     completeBarriers();
+  }
+
+  /**
+   * A stream with subscribers and no cursors is younger than the subscriptions, so all of it is
+   * theirs. But if the backups are of different instants, this shard may have seen its deletion.
+   * Otherwise its restored records are all newer than the restored time.
+   */
+  private long[] listFirstOffsets(StreamInterest interest) {
+    ClusterMetadata metadata = context.metadataView().getMetadata();
+    RestorePoint point = metadata.findRestorePoint(interest.getStreamId());
+    StreamInfo stream = metadata.getStream(interest.getStreamId());
+    long[] offsets = new long[interest.getShardCount()];
+    if (point != null && !point.isCut() && stream != null) {
+      Arrays.fill(offsets, stream.getGapEndOffset());
+    }
+    return offsets;
   }
 
   /** Every subscription is older than the added shards, because none starts during a split. */
