@@ -1,6 +1,5 @@
 package io.onelog.replication;
 
-import java.time.Duration;
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.VersionGate;
 import io.onelog.core.time.AppendTime;
@@ -10,6 +9,7 @@ import io.onelog.replication.remote.RemoteIndex;
 import io.onelog.storage.Entry;
 import io.onelog.storage.SegmentSummary;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

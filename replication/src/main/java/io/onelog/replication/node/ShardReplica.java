@@ -1,7 +1,5 @@
 package io.onelog.replication.node;
 
-import io.onelog.replication.remote.RemoteStore;
-import java.time.Duration;
 import static io.onelog.core.Invariants.checkInvariant;
 import static java.util.Objects.requireNonNull;
 
@@ -30,9 +28,11 @@ import io.onelog.replication.remote.CandidateSpans;
 import io.onelog.replication.remote.PrefetchStatus;
 import io.onelog.replication.remote.RecordQuery;
 import io.onelog.replication.remote.RemoteIndex;
+import io.onelog.replication.remote.RemoteStore;
 import io.onelog.storage.IoClass;
 import io.onelog.storage.SegmentSummary;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;

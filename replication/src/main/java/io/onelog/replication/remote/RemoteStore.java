@@ -11,4 +11,7 @@ import java.util.function.BooleanSupplier;
  * @param streamRestorePeriod from a stream's deletion to the collection of its objects
  */
 public record RemoteStore(
-    RemoteLogReader reader, BackupLoader backups, BooleanSupplier isAvailable, Duration streamRestorePeriod) {}
+    RemoteLogReader reader,
+    BackupLoader backups,
+    BooleanSupplier isAvailable,
+    Duration streamRestorePeriod) {}

@@ -1,8 +1,9 @@
 package io.onelog.stream.server.retained;
 
 import static io.onelog.core.codec.ClusterVersion.V4;
-import io.onelog.core.codec.Since;
+
 import io.onelog.core.codec.RecordCodec;
+import io.onelog.core.codec.Since;
 import io.onelog.core.codec.TypeId;
 import io.onelog.metadata.TopicTemplate;
 import java.util.List;

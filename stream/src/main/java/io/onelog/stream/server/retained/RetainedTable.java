@@ -103,7 +103,10 @@ public final class RetainedTable {
    * Returns the memory that the table takes beyond {@link #getSizeBytes()}, which the quota counts.
    */
   public long getExtraBytes() {
-    return releasedBytes + tombstones.getChargedBytes() + wills.getChargedBytes() + archive.getSizeBytes();
+    return releasedBytes
+        + tombstones.getChargedBytes()
+        + wills.getChargedBytes()
+        + archive.getSizeBytes();
   }
 
   public boolean isQuotaReleased(String topic) {
@@ -431,7 +434,8 @@ public final class RetainedTable {
         yield true;
       }
       case TransferRemoval removal -> {
-        listTransferredMessages(removal.streamId()).forEach(each -> removeMessage(each.stored().topic()));
+        listTransferredMessages(removal.streamId())
+            .forEach(each -> removeMessage(each.stored().topic()));
         transfersByStreamId.remove(removal.streamId());
         yield true;
       }

@@ -1,7 +1,5 @@
 package io.onelog.stream.server.shard;
 
-import io.onelog.core.codec.ClusterVersion;
-import io.onelog.core.codec.Since;
 import io.onelog.core.StageSampler;
 import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.Since;
@@ -202,7 +200,9 @@ final class EntryAppender {
     state
         .getRetainedPart()
         .logArchiveChange(
-            replica.getVersionGate(), createChange.apply(entry.batches().getEndOffset()), entry.changes());
+            replica.getVersionGate(),
+            createChange.apply(entry.batches().getEndOffset()),
+            entry.changes());
   }
 
   boolean isFull() {

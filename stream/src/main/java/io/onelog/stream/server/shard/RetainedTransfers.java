@@ -1,7 +1,7 @@
 package io.onelog.stream.server.shard;
 
-import io.onelog.core.time.ClusterClock;
 import io.onelog.core.codec.ClusterVersion;
+import io.onelog.core.time.ClusterClock;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.StreamDeletion;
 import io.onelog.metadata.StreamInfo;
@@ -17,8 +17,8 @@ import java.util.TreeSet;
 /**
  * Logs, on a leader of the catch-all stream, which streams have taken over topics with retained
  * messages. Those messages are removed when the stream is deleted, because it alone knew which of
- * them it had superseded. They are archived for its restore. It also logs the offset at which the topics of a deleted built-in stream
- * begin.
+ * them it had superseded. They are archived for its restore. It also logs the offset at which the
+ * topics of a deleted built-in stream begin.
  */
 final class RetainedTransfers {
   private final ClusterClock clock;
@@ -31,7 +31,11 @@ final class RetainedTransfers {
   private int streamCount;
 
   RetainedTransfers(
-      ClusterClock clock, Replica replica, TopicTemplate template, StreamShardState state, EntryAppender appender) {
+      ClusterClock clock,
+      Replica replica,
+      TopicTemplate template,
+      StreamShardState state,
+      EntryAppender appender) {
     this.clock = clock;
     this.replica = replica;
     this.isCatchAll = template.isCatchAll();
@@ -85,7 +89,8 @@ final class RetainedTransfers {
         if (stream.getOriginalId() != stream.id() && isArchiving()) {
           appender.logArchiveChange(
               endOffset ->
-                  new RetainedChange.ArchiveRestoration(endOffset, stream.id(), stream.getOriginalId()));
+                  new RetainedChange.ArchiveRestoration(
+                      endOffset, stream.id(), stream.getOriginalId()));
         }
         appender.logRetainedChange(
             endOffset -> new RetainedChange.Transfer(endOffset, stream.id(), template));
@@ -112,9 +117,11 @@ final class RetainedTransfers {
     if (isArchiving()) {
       appender.logArchiveChange(
           endOffset ->
-              new RetainedChange.TransferArchival(endOffset, streamId, clock.getLatestElapsedMillis()));
+              new RetainedChange.TransferArchival(
+                  endOffset, streamId, clock.getLatestElapsedMillis()));
     }
-    appender.logRetainedChange(endOffset -> new RetainedChange.TransferRemoval(endOffset, streamId));
+    appender.logRetainedChange(
+        endOffset -> new RetainedChange.TransferRemoval(endOffset, streamId));
   }
 
   private boolean isArchiving() {

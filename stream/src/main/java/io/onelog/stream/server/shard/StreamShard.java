@@ -247,7 +247,8 @@ final class StreamShard
             template,
             context.config().maxRetainedBytes(),
             accounts.retainedMessages());
-    RetainedTransfers transfers = new RetainedTransfers(context.loop().getClock(), replica, template, state, appender);
+    RetainedTransfers transfers =
+        new RetainedTransfers(context.loop().getClock(), replica, template, state, appender);
     ProducerClock clock = new ProducerClock(context.loop().getClock(), state.getProducers());
     ProducerAdmission admission =
         new ProducerAdmission(

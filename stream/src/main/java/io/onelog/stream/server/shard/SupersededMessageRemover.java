@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Frees, on a leader of the catch-all stream, the retained messages that a newer stream has
  * replaced or deleted. While any topics are transferred, it asks their shards about one page of
- * topics per interval. It also frees the archived messages of streams that can no longer be restored.
+ * topics per interval. It also frees the archived messages of streams that can no longer be
+ * restored.
  */
 final class SupersededMessageRemover {
   private static final Duration QUERY_INTERVAL = Duration.ofSeconds(1);
@@ -44,7 +45,8 @@ final class SupersededMessageRemover {
 
   void scheduleQueryIfNeeded() {
     if (timer == null
-        && (hasTransfers() || state.getRetainedTable().getArchive().hasArchiveBefore(Long.MAX_VALUE))) {
+        && (hasTransfers()
+            || state.getRetainedTable().getArchive().hasArchiveBefore(Long.MAX_VALUE))) {
       timer = context.loop().schedule(QUERY_INTERVAL, this::onTimer);
     }
   }
@@ -90,7 +92,8 @@ final class SupersededMessageRemover {
             .getClock()
             .getRetentionReference()
             .subtractAge(replica.getStreamRestorePeriod().toMillis());
-    if (replica.isWritable() && state.getRetainedTable().getArchive().hasArchiveBefore(expiredMillis)) {
+    if (replica.isWritable()
+        && state.getRetainedTable().getArchive().hasArchiveBefore(expiredMillis)) {
       appender.logArchiveChange(
           endOffset -> new RetainedChange.ArchiveExpiry(endOffset, expiredMillis));
     }
