@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * 73 WILL_RELEASED       reservationId
  * 74 COMMITTED_CHANGE    0, then a RetainedChange (only in snapshots and hand-offs)
  * 75 CHANGE              0, then a RetainedChange
- * 76 ARCHIVE_CHANGE      1 in a snapshot and otherwise 0, bytes of an ArchiveChange in cluster version 4
+ * 76 ARCHIVE_CHANGE      1 in a snapshot and otherwise 0, bytes of a RetainedChange in cluster version 4
  * 79 KEEP_TIMESTAMPS     0 (the retained records of the entry are stored with their timestamps)
  * </pre>
  */
@@ -200,10 +200,10 @@ public final class RetainedPart implements StatePart {
 
   /** As {@link #logChange}. */
   @Since(V4)
-  public void logArchiveChange(
-      VersionGate versionGate, RetainedChange.ArchiveChange change, WireWriter log) {
-    versionGate.requireActive(V4, "an archive of retained messages");
-    changes.logAndApply(writeArchiveChange(change, false, changes.clearScratch()), log);
+  public void logArchiveChange(RetainedChange.ArchiveChange change, WireWriter log) {
+    WireWriter output = new WireWriter().setClusterVersion(V4);
+    RetainedChange.CODEC.write(output, change);
+    changes.logAndApply(changes.startChange(ARCHIVE_CHANGE, 0).writeBytes(output.getView()), log);
   }
 
   /** Applies {@code change} of a snapshot, all of which is committed by the time it is used. */
@@ -286,15 +286,23 @@ public final class RetainedPart implements StatePart {
         wills.stream().mapToLong(WillReservations.Reservation::id).toArray(),
         index -> writeReservation(wills.get(index), log));
     spans.listSpans().forEach(span -> writeSpan(span, 0, log));
+    List<RetainedChange> all = table.listChanges();
+    int archiveIndex =
+        (int)
+            all.stream().takeWhile(each -> !(each instanceof RetainedChange.ArchiveChange)).count();
     snapshot.addItems(
-        table.listChanges(),
-        change -> {
-          if (change instanceof RetainedChange.ArchiveChange archiveChange) {
-            writeArchiveChange(archiveChange, true, log);
-          } else {
-            StateChanges.writeRecord(COMMITTED_CHANGE, 0, RetainedChange.CODEC, change, log);
-          }
-        });
+        all.subList(0, archiveIndex),
+        change -> StateChanges.writeRecord(COMMITTED_CHANGE, 0, RetainedChange.CODEC, change, log));
+    snapshot.addItems(
+        all.subList(archiveIndex, all.size()), each -> writeLaterChange(each, snapshot));
+  }
+
+  /** Writes the first change of the archive, or any change that follows it. */
+  @Since(V4)
+  private static void writeLaterChange(RetainedChange change, SnapshotEncoder snapshot) {
+    WireWriter output = new WireWriter().setClusterVersion(V4);
+    RetainedChange.CODEC.write(output, change);
+    StateChanges.startChange(ARCHIVE_CHANGE, 1, snapshot.getOutput()).writeBytes(output.getView());
   }
 
   @Override
@@ -308,15 +316,6 @@ public final class RetainedPart implements StatePart {
       VersionGate versionGate, RetainedChange change, WireWriter log) {
     versionGate.requireActive(V3, "a hand-off");
     return StateChanges.writeRecord(COMMITTED_CHANGE, 0, RetainedChange.CODEC, change, log);
-  }
-
-  @Since(V4)
-  private static WireWriter writeArchiveChange(
-      RetainedChange.ArchiveChange change, boolean isCommitted, WireWriter log) {
-    WireWriter output = new WireWriter().setClusterVersion(V4);
-    RetainedChange.CODEC.write(output, change);
-    return StateChanges.startChange(ARCHIVE_CHANGE, isCommitted ? 1 : 0, log)
-        .writeBytes(output.getView());
   }
 
   private static WireWriter writeDeletionOffset(int streamId, long offset, WireWriter log) {

@@ -196,13 +196,11 @@ final class EntryAppender {
 
   @Since(ClusterVersion.V4)
   void logArchiveChange(LongFunction<RetainedChange.ArchiveChange> createChange) {
+    replica.getVersionGate().requireActive(ClusterVersion.V4, "an archive of retained messages");
     EntryBuffer entry = getOpenEntry();
     state
         .getRetainedPart()
-        .logArchiveChange(
-            replica.getVersionGate(),
-            createChange.apply(entry.batches().getEndOffset()),
-            entry.changes());
+        .logArchiveChange(createChange.apply(entry.batches().getEndOffset()), entry.changes());
   }
 
   boolean isFull() {

@@ -36,6 +36,10 @@ public final class SnapshotEncoder implements SlicedTask {
     return !sortsKeys;
   }
 
+  public WireWriter getOutput() {
+    return output;
+  }
+
   public void addItem(Runnable writeItem) {
     groups.add(new ItemGroup(1, _ -> writeItem.run()));
   }
