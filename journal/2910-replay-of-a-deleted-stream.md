@@ -7,6 +7,6 @@
 **Fix.** A [cut](2700-restore-one-cut.md) excludes that. After a restore without a cut, such a stream is read from the end of its gap.
 If it was in fact new, all its records are newer than the restored time.
 
-**Left open.** With `--latest`, or backups from before cluster version 4, the queues that the deletion removed are in no backup.
+**Left open.** With `--latest`, or backups from before cluster version 4, a backlog that the deletion has removed is in no backup.
 
 **Test.** `SessionRestoreTest.shouldNotReplayStreamThatWasDeletedAfterRestoredTime`.

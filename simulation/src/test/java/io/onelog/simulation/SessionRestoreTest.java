@@ -226,9 +226,7 @@ class SessionRestoreTest extends RestoreFixture {
 
     ScriptedDevice resumed = connectDevice(restored, "meter");
     restored.simulator.runUntil(() -> resumed.getPayloads().contains("new"), TIMEOUT);
-    assertThat(resumed.getPayloads())
-        .isEqualTo(
-            selection == RestorePlanner.Selection.CUT ? List.of("queued", "new") : List.of("new"));
+    assertThat(resumed.getPayloads()).containsExactly("queued", "new");
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.onelog.core.ShardId;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
+import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
@@ -180,7 +181,7 @@ class StreamRestoreTest extends RestoreFixture {
     backUpAndDeleteTopic();
     assertThat(restoreStream(-1).status()).isEqualTo(CommandResult.Status.OK);
     scenario.simulator.runFor(Duration.ofMillis(delayMillis));
-    SimulatedNode failed = cluster.getNodes().getLast();
+    SimulatedNode failed = cluster.getNodes(NodeRole.STORAGE).getLast();
 
     failed.getHost().losePower();
 
@@ -195,6 +196,7 @@ class StreamRestoreTest extends RestoreFixture {
 
   @Test
   void shouldRestoreRetainedMessagesThatStreamHadInherited() {
+    scenario.simulation.recover();
     ScriptedDevice publisher = connectDevice("publisher");
     publisher.publish("plant/meter/kept", "inherited", true);
     publisher.publish("plant/meter/replaced", "superseded", true);
@@ -247,7 +249,11 @@ class StreamRestoreTest extends RestoreFixture {
     ScriptedDevice device =
         new ScriptedDevice(
             scenario.simulator,
-            cluster.getNodes().getFirst().getHost().getAddress(ClusterShape.MQTT_PORT));
+            cluster
+                .getNodes(NodeRole.GATEWAY)
+                .getFirst()
+                .getHost()
+                .getAddress(ClusterShape.MQTT_PORT));
     assertThat(device.connect(clientId, true, null)).isZero();
     return device;
   }
