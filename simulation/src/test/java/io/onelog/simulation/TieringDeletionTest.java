@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.metadata.NodeRole;
+import io.onelog.replication.remote.RemoteIndex;
 import io.onelog.simulation.cluster.ClusterShape;
 import io.onelog.simulation.cluster.SimulatedLimits;
 import io.onelog.testkit.SimulatedObjectStore.Fault;
@@ -48,6 +49,26 @@ class TieringDeletionTest extends TieringFixture {
     assertThat(listKeys())
         .isNotEmpty()
         .allMatch(key -> ObjectName.parseKey(key).endOffset() > startOffset);
+  }
+
+  @Test
+  void shouldEvictLastRecordsOfIdleShard() {
+    changeSetting("local.retention.ms", "0");
+    for (int round = 0; round < 2; round++) {
+      scenario.runLoad(Duration.ofSeconds(1));
+      waitForUploads();
+
+      runUntil(
+          () ->
+              listReplicas().stream()
+                  .allMatch(
+                      replica -> replica.getLocalStartOffset() == getLeader().getCommitOffset()));
+    }
+    scenario.simulator.runFor(LOAD_DURATION);
+    RemoteIndex index = getLeader().getRemoteIndex();
+    scenario.simulator.runFor(LOAD_DURATION);
+    assertThat(getLeader().getRemoteIndex()).isEqualTo(index);
+    finishWithNewGroup();
   }
 
   @Test

@@ -134,7 +134,9 @@ public final class LeaderUploads implements UploadableLog {
   public long estimatePendingBytes() {
     long uploadOffset = getUploadOffset();
     if (uploadOffset >= log.getCommitOffset()) {
-      return 0;
+      return uploadOffset > getLogStartOffset() && log.getRemoteTier().needsUploadWithoutRecords()
+          ? 1
+          : 0;
     }
     double pendingBytes = 1;
     for (SegmentSummary segment : storedLog.getSegments()) {

@@ -1,5 +1,6 @@
 package io.onelog.replication.log;
 
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TieringConfig;
@@ -12,6 +13,7 @@ import io.onelog.replication.remote.RemoteIndex;
 import io.onelog.replication.remote.RemoteLogReader;
 import io.onelog.replication.remote.RemoteStore;
 import io.onelog.storage.Entry;
+import io.onelog.storage.EntryType;
 import io.onelog.storage.EpochStart;
 import io.onelog.storage.IoClass;
 import io.onelog.storage.ReadCallback;
@@ -38,6 +40,7 @@ public final class RemoteTier {
   /** That of the stored snapshot, or an earlier one. */
   private RemoteIndex storedIndex = RemoteIndex.EMPTY;
 
+  private long evictionBlockedIndex;
   private long nextHistoricalReadNanos = Long.MIN_VALUE;
 
   RemoteTier(ReplicationContext context, ShardLog log) {
@@ -82,6 +85,7 @@ public final class RemoteTier {
    * Returns the last entry of the segments that {@code config} and the free space can spare, or 0.
    */
   long findLastEvictableIndex(StreamConfig config) {
+    evictionBlockedIndex = 0;
     if (appliedIndex.getLastIndex() < log.getFirstIndex() || !isTiered()) {
       return 0;
     }
@@ -96,11 +100,35 @@ public final class RemoteTier {
     for (SegmentSummary segment : segments) {
       if (segment.endOffset() > evictableOffset
           || segment.lastIndex() > appliedIndex.getLastIndex()) {
+        if (segment.baseOffset() < segment.endOffset()
+            && segment.endOffset() <= Math.min(evictableOffset, appliedIndex.getEndOffset())) {
+          evictionBlockedIndex = appliedIndex.getLastIndex() + 1;
+        }
         break;
       }
       lastIndex = segment.lastIndex();
     }
     return lastIndex;
+  }
+
+  /**
+   * Returns whether uploaded records stay on the disk only for the entries without records that
+   * follow them in their segment, as the entry with the last index does in an idle shard.
+   */
+  public boolean needsUploadWithoutRecords() {
+    return evictionBlockedIndex > appliedIndex.getLastIndex()
+        && context.getVersionGate().isActive(ClusterVersion.V4);
+  }
+
+  /** The index after such an upload starts a new segment, so that it blocks no eviction again. */
+  void prepareAppend(Entry entry) {
+    if (entry.getType() == EntryType.REMOTE_INDEX) {
+      RemoteIndex index = RemoteIndex.decode(entry.sliceState());
+      if (index.getEndOffset() == appliedIndex.getEndOffset()
+          && index.getLastIndex() > appliedIndex.getLastIndex()) {
+        log.closeLastSegment();
+      }
+    }
   }
 
   /** A timestamp in the future does not keep the segments that follow it on the disk. */

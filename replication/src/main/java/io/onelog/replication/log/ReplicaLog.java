@@ -115,6 +115,7 @@ public final class ReplicaLog {
 
   /** Appends {@code entry} and applies it, unless the state is being replayed. */
   public void appendAndApply(Entry entry) {
+    remoteTier.prepareAppend(entry);
     storedLog.append(entry);
     driver.applyIfNext(entry);
   }

@@ -59,7 +59,8 @@ public interface UploadableLog {
   }
 
   /**
-   * Returns about how many bytes follow {@link #getUploadOffset}, or 0 if no committed record does.
+   * Returns about how many bytes follow {@link #getUploadOffset}, or 0 if no committed record does
+   * and no eviction waits for the other entries.
    */
   long estimatePendingBytes();
 

@@ -16,7 +16,7 @@ final class RangeBuilder {
   private @Nullable SegmentSummary summary;
   private int lastEpoch;
 
-  /** A committed record must exist at {@code uploadOffset}, and the range includes it. */
+  /** The range includes the record at {@code uploadOffset}, if that is committed. */
   RangeBuilder(long commitIndex, long uploadOffset, long targetBytes) {
     this.commitIndex = commitIndex;
     this.uploadOffset = uploadOffset;
