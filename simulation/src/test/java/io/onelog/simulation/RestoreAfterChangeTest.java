@@ -7,6 +7,7 @@ import io.onelog.core.ShardId;
 import io.onelog.replication.Replica;
 import io.onelog.simulation.cluster.SimulatedNode;
 import io.onelog.testkit.SimulatedDisk;
+import io.onelog.tiering.layout.BackupKeys;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -130,6 +131,21 @@ class RestoreAfterChangeTest extends RestoreFixture {
     NavigableMap<Long, String> values = kafka.readAllValues(PARTITION, 0);
     assertThat(values.tailMap(50L)).hasSize(2 * RECORD_COUNT - 50);
     assertThat(backUpAndRestore().kafka.readAllValues(PARTITION, 0)).isEqualTo(values);
+  }
+
+  @Test
+  void shouldReplaceBackupOfIdleShardThatHasLostObject() {
+    createTopic(Map.of());
+    appendValue(kafka, PARTITION, "early");
+    RestoredCluster source = backUpAndRestore();
+    source.simulator.runFor(BACKUP_DELAY.multipliedBy(2));
+
+    source.store.getObjects().keySet().removeIf(key -> key.endsWith(BackupKeys.SNAPSHOT_NAME));
+
+    source.simulator.runFor(BACKUP_DELAY.multipliedBy(3));
+    assertThat(
+            restoreCluster(new RestoredCluster(source.cluster)).kafka.readAllValues(PARTITION, 0))
+        .containsValue("early");
   }
 
   private Replica getArchiveLeader() {

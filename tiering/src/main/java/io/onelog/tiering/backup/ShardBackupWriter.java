@@ -10,12 +10,15 @@ import io.onelog.tiering.access.StoreClient;
 import io.onelog.tiering.layout.BackupKeys;
 import io.onelog.tiering.layout.ShardDirectory;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -257,8 +260,21 @@ public final class ShardBackupWriter {
           });
     }
 
+    private static boolean hasAllParts(Backup backup, Set<String> keys) {
+      return keys.contains(backup.prefix() + BackupKeys.SNAPSHOT_NAME)
+          && IntStream.range(0, backup.extent().partCount())
+              .allMatch(
+                  index -> keys.contains(backup.prefix() + BackupKeys.formatEntriesName(index)));
+    }
+
     private void deleteEarlierBackups(
         Backup written, String headKey, String reservedPrefix, List<String> keys) {
+      if (!hasAllParts(written, new HashSet<>(keys))) {
+        // An idle shard would otherwise renew the head of this backup for ever.
+        latestBackup = null;
+        onFailure.accept(new IOException("an object of the backup " + headKey + " is missing"));
+        return;
+      }
       NavigableSet<String> keptPrefixes = new TreeSet<>(List.of(reservedPrefix));
       keys.stream()
           .filter(BackupKeys::isCutKey)
