@@ -193,6 +193,11 @@ public interface Replica extends RecordSource {
     return Duration.ZERO;
   }
 
+  /** Returns the time between two backups, or zero without an object store. */
+  default Duration getBackupInterval() {
+    return Duration.ZERO;
+  }
+
   /** Returns the ranges that the object store holds. */
   default RemoteIndex getRemoteIndex() {
     return RemoteIndex.EMPTY;

@@ -108,6 +108,8 @@ class TieringDeletionTest extends TieringFixture {
   @Test
   void shouldDeleteOrphansOnEveryPageButKeepObjectsOfAnotherHistory() {
     evictRecords();
+    // The last segment needs one more upload.
+    runUntil(() -> getLeader().getLocalStartOffset() == getLeader().getCommitOffset());
     List<String> expectedKeys = new ArrayList<>(listKeys());
     ObjectName first = requireNonNull(ObjectName.parseKey(expectedKeys.getFirst()));
     for (int number = 0; number < 2_500; number++) {

@@ -214,6 +214,12 @@ final class ShardReplica implements Replica {
   }
 
   @Override
+  public Duration getBackupInterval() {
+    RemoteStore store = context.getRemoteStore();
+    return store == null ? Duration.ZERO : store.backupInterval();
+  }
+
+  @Override
   public RemoteIndex getRemoteIndex() {
     return log.getRemoteTier().getIndex();
   }

@@ -14,4 +14,5 @@ public record RemoteStore(
     RemoteLogReader reader,
     BackupLoader backups,
     BooleanSupplier isAvailable,
+    Duration backupInterval,
     Duration streamRestorePeriod) {}

@@ -27,6 +27,7 @@ final class MovedMessageRemover {
   private static final Duration PAGE_INTERVAL = Duration.ofMillis(10);
   private static final Duration PASS_INTERVAL = Duration.ofMinutes(1);
   private static final Duration FIRST_QUERY_INTERVAL = Duration.ofSeconds(2);
+  private static final int AWAITED_BACKUP_COUNT = 3;
   private static final int MAX_PAGE_TOPICS = 1024;
   private static final int MAX_PAGE_CHARS = 64 << 10;
 
@@ -98,7 +99,11 @@ final class MovedMessageRemover {
     if (topics.isEmpty()) {
       if (pass.hasFoundMessage && !pass.isRemoval) {
         awaitingPass = pass;
-        awaitReaders(pass, FIRST_QUERY_INTERVAL);
+        // A restore without a cut may pair this shard with an older controller or child.
+        timer =
+            loop.schedule(
+                replica.getBackupInterval().multipliedBy(AWAITED_BACKUP_COUNT),
+                () -> awaitReaders(pass, FIRST_QUERY_INTERVAL));
       }
       return;
     }
