@@ -304,7 +304,9 @@ public final class RecordReader {
     if (nextByte < 0) {
       return -1;
     }
-    decompressed.reserve(DECOMPRESSION_CHUNK_BYTES).put((byte) nextByte);
+    target = decompressed.reserve(DECOMPRESSION_CHUNK_BYTES);
+    target.array()[target.position()] = (byte) nextByte;
+    target.position(target.position() + 1);
     return 1;
   }
 
