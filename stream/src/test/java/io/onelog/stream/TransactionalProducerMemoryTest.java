@@ -109,6 +109,28 @@ class TransactionalProducerMemoryTest {
     assertThat(openTransaction(50)).isEqualTo(ProduceError.NONE);
   }
 
+  @Test
+  void shouldRefuseBatchThatAwaitedCoordinatorAcrossMarker() {
+    startCoordinators();
+    isCoordinatorSilent = true;
+    ProducedBatch late =
+        createBatch(OPEN_PRODUCER_ID, 1, "id").withTransaction(new TransactionalWrite("id", false));
+    Messenger messenger = cluster.storage.getNode(leaderId).messenger();
+
+    ProduceResult result =
+        cluster.waitForResult(
+            done -> {
+              cluster.getService(leaderId).appendValidated(late, done::accept);
+              messenger.send(
+                  messenger.getLocalEndpoint(),
+                  new TransactionMarker(cluster.shard, OPEN_PRODUCER_ID, 1, 1, 0, false));
+              cluster.simulator.runFor(Duration.ofMillis(100));
+              isCoordinatorSilent = false;
+            });
+
+    assertThat(result.error()).isEqualTo(ProduceError.NOT_ENOUGH_REPLICAS);
+  }
+
   private void startCoordinators() {
     cluster.metadata.executeCommand(0, new Command.CreateTransactionStream());
     cluster.shrinkFollower(HeapShare.PRODUCERS.computeRequiredHeapBytes(8_000));

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SequencedMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +53,7 @@ final class BatchForwarder implements PeerListener {
       Principal principal,
       boolean isIdempotent,
       long receivedNanos,
+      BooleanSupplier isClientClosed,
       ProduceCallback callback) {}
 
   /** The batches of one shard that have no outcome. */
@@ -102,7 +104,11 @@ final class BatchForwarder implements PeerListener {
   }
 
   /** As {@link BatchDispatcher#dispatchBatch}, wherever the shard's leader is. */
-  void forwardBatch(ProducedBatch batch, Principal principal, ProduceCallback callback) {
+  void forwardBatch(
+      ProducedBatch batch,
+      Principal principal,
+      BooleanSupplier isClientClosed,
+      ProduceCallback callback) {
     if (!heldBytes.tryAddBatch(batch)) {
       callback.onComplete(heldBytes.createRefusal());
       return;
@@ -116,7 +122,14 @@ final class BatchForwarder implements PeerListener {
             && new RecordBatch().wrap(batch.sent(), batch.sent().position()).getProducerId()
                 != RecordBatch.NO_PRODUCER_ID;
     Write write =
-        new Write(nextId++, batch, principal, isIdempotent, loop.getMonotonicNanos(), callback);
+        new Write(
+            nextId++,
+            batch,
+            principal,
+            isIdempotent,
+            loop.getMonotonicNanos(),
+            isClientClosed,
+            callback);
     ShardQueue queue = queuesByShard.computeIfAbsent(batch.shardId(), _ -> new ShardQueue());
     queue.waitingBySequence.put(write.sequence(), write);
     if (queue.waitingBySequence.size() == 1) {
@@ -213,6 +226,14 @@ final class BatchForwarder implements PeerListener {
   }
 
   private void sendBatch(ShardQueue queue, Write write) {
+    // The client may have aborted this transaction, and begun the next one in the same epoch.
+    if (write.batch().transaction() != null && write.isClientClosed().getAsBoolean()) {
+      completeWrite(
+          write,
+          ProduceResult.createFailure(
+              ProduceError.REQUEST_TIMED_OUT, "the client has closed its connection"));
+      return;
+    }
     long attemptId = nextId++;
     queue.sentByAttemptId.put(attemptId, write);
     queuesByAttemptId.put(attemptId, queue);

@@ -6,6 +6,7 @@ import io.onelog.core.ShardId;
 import io.onelog.kafka.cluster.ShardAccess;
 import io.onelog.kafka.cluster.ShardResolver;
 import io.onelog.kafka.protocol.KafkaConnectionState;
+import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.security.Principal;
 import io.onelog.stream.record.ProduceError;
@@ -65,8 +66,9 @@ final class PartitionWrite {
       ShardWriter writer,
       ProducedBatch batch,
       Principal principal,
-      KafkaConnectionState client,
+      KafkaRequest request,
       Runnable onDone) {
+    KafkaConnectionState client = request.getClientState();
 
     ProduceCallback callback =
         result -> {
@@ -79,7 +81,7 @@ final class PartitionWrite {
     if (client.getSite() == null) {
       writer.dispatcher().dispatchBatch(batch, callback);
     } else {
-      writer.forwarder().forwardBatch(batch, principal, callback);
+      writer.forwarder().forwardBatch(batch, principal, request::isClosed, callback);
     }
   }
 

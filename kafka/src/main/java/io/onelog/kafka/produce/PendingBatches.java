@@ -121,7 +121,7 @@ final class PendingBatches {
         write.getShardId(),
         (writer, onDone) -> {
           context.queuedBytes().addAndGet(-sizeBytes);
-          write.appendBatch(writer, batch, principal, request.getClientState(), onDone);
+          write.appendBatch(writer, batch, principal, request, onDone);
         });
   }
 

@@ -4,6 +4,7 @@ import static io.onelog.kafka.testing.KafkaCluster.TOPIC;
 import static io.onelog.kafka.testing.Requests.assertError;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.onelog.core.ShardId;
 import io.onelog.kafka.testing.KafkaCluster;
@@ -103,6 +104,20 @@ class PartitionTransactionTest {
     assertThat(listAbortedOffsets(1)).containsExactly(1L, 0L);
     assertThat(listAbortedOffsets(2)).containsExactly(2L, 0L);
     assertThat(listAbortedOffsets(4)).containsExactly(4L);
+  }
+
+  /**
+   * {@code kafka-transactions.sh find-hanging} takes an old timestamp for a hanging transaction.
+   */
+  @Test
+  void shouldDescribeAgeOfOpenTransactionAtFollower() {
+    producer.sendValue(0, "open");
+    cluster.runFor(Duration.ofMillis(100));
+
+    assertThat(
+            describeProducer(cluster.connect((leaderId + 1) % KafkaCluster.NODE_COUNT))
+                .lastTimestamp())
+        .isCloseTo(describeProducer(leader).lastTimestamp(), within(1_000L));
   }
 
   @Test

@@ -77,6 +77,22 @@ class SameEpochTransactionTest {
     assertThat(produceWithRetries("committed")).isEqualTo(Errors.UNKNOWN_PRODUCER_ID);
   }
 
+  @Test
+  void shouldRefuseLateBatchThatFollowsRefusedOne() {
+    assertThat(producer.addPartitions(TOPIC, 0)).containsExactly(Errors.NONE);
+    beginNextTransaction(false, 0);
+    producer.sendValue(0, "committed");
+
+    for (int sequence = 0; sequence < 3; sequence++) {
+      producer.setSequence(0, sequence);
+      assertThat(producer.produceValue(0, "late")).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    }
+
+    producer.setSequence(0, 1);
+    producer.sendValue(0, "next");
+    assertThat(commitAndRead()).containsExactly("committed", "next");
+  }
+
   /** The late batch has the next sequence, so nothing in the shard contradicts it. */
   @Test
   void shouldDiscardBatchOfClosedConnection() {

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.onelog.core.ShardId;
 import io.onelog.kafka.testing.GroupClient;
 import io.onelog.kafka.testing.KafkaCluster;
+import io.onelog.kafka.testing.Requests;
 import io.onelog.kafka.testing.TransactionalProducer;
 import io.onelog.kafka.testing.WireClient;
 import io.onelog.metadata.ClusterMetadata;
@@ -83,6 +84,26 @@ class TransactionFailoverTest {
     cluster.runFor(Duration.ofSeconds(1));
     assertThat(producer.readCommittedValues(0)).containsExactly("prepared");
     assertThat(producer.fetchOffset(true).committedOffset()).isEqualTo(1);
+  }
+
+  @Test
+  void shouldNotForwardBatchAfterItsClientHasClosed() {
+    KafkaCluster cluster = KafkaCluster.createWithSites(false);
+    int leaderId = cluster.getShard(0).leaderId();
+    int otherId = (leaderId + 1) % KafkaCluster.NODE_COUNT;
+    TransactionalProducer producer = TransactionalProducer.start(cluster, otherId, false);
+    assertThat(producer.addPartitions(TOPIC, 0)).containsExactly(Errors.NONE);
+    WireClient client = cluster.connectInSite(otherId);
+    cluster.getProcess(leaderId).pause();
+
+    var _ = client.send(producer.createProduce(0, "abandoned"), 11);
+    cluster.runFor(Duration.ofMillis(10));
+    client.closeGracefully();
+    cluster.runFor(Duration.ofMillis(10));
+    cluster.crashNode(leaderId);
+    cluster.runFor(Duration.ofSeconds(6));
+
+    assertThat(Requests.getValues(Requests.fetch(cluster.connectToLeader(0), 0))).isEmpty();
   }
 
   @Test

@@ -23,7 +23,12 @@ public final class FirstSequenceGate {
   private static final long LASTING_GAP_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** A producer's lowest refused sequence. */
-  private record Candidate(int epoch, int sequence, long firstAttemptNanos, int attemptCount) {}
+  private record Candidate(
+      int epoch,
+      int sequence,
+      long firstAttemptNanos,
+      int attemptCount,
+      boolean hasRefusedSuccessor) {}
 
   private final LinkedHashMap<Long, Candidate> candidatesByProducer = new LinkedHashMap<>();
 
@@ -50,6 +55,30 @@ public final class FirstSequenceGate {
         && nowNanos - received.firstAttemptNanos() >= LASTING_GAP_NANOS;
   }
 
+  /**
+   * Throws a retriable {@link InvalidBatchException} for the first batch that follows a refused one
+   * with a used sequence. If that was late, so is this one, and nobody sends it again.
+   */
+  public void checkSuccessor(RecordBatch batch) {
+    Candidate refused = candidatesByProducer.get(batch.getProducerId());
+    if (refused != null
+        && !refused.hasRefusedSuccessor()
+        && refused.epoch() == batch.getProducerEpoch()
+        && refused.sequence() < batch.getBaseSequence()) {
+      candidatesByProducer.put(
+          batch.getProducerId(),
+          new Candidate(
+              refused.epoch(),
+              refused.sequence(),
+              refused.firstAttemptNanos(),
+              refused.attemptCount(),
+              true));
+      throw new InvalidBatchException(
+          ProduceError.NOT_ENOUGH_REPLICAS,
+          "baseSequence=" + batch.getBaseSequence() + " follows a refused batch; resend it");
+    }
+  }
+
   public void removeProducer(long producerId) {
     candidatesByProducer.remove(producerId);
   }
@@ -57,7 +86,7 @@ public final class FirstSequenceGate {
   /** Counts the attempts of each producer's lowest sequence. Any other one has a count of 1. */
   private Candidate recordAttempt(RecordBatch batch, long nowNanos) {
     Candidate received =
-        new Candidate(batch.getProducerEpoch(), batch.getBaseSequence(), nowNanos, 1);
+        new Candidate(batch.getProducerEpoch(), batch.getBaseSequence(), nowNanos, 1, false);
     Candidate lowest = candidatesByProducer.get(batch.getProducerId());
     if (lowest != null && received.epoch() <= lowest.epoch()) {
       if (received.epoch() < lowest.epoch() || received.sequence() > lowest.sequence()) {
@@ -69,7 +98,8 @@ public final class FirstSequenceGate {
                 lowest.epoch(),
                 lowest.sequence(),
                 lowest.firstAttemptNanos(),
-                lowest.attemptCount() + 1);
+                lowest.attemptCount() + 1,
+                lowest.hasRefusedSuccessor());
       }
     }
     candidatesByProducer.putLast(batch.getProducerId(), received);

@@ -183,6 +183,8 @@ final class ProducerBatchHandler {
       state.getProducers().checkSequence(batch);
       if (state.getProducers().reusesLastSequences(batch)) {
         checkReusedSequences(produced.isOnlyBatch() || matchesAborted);
+      } else if (state.getTransactions().findOpenTransaction(producerId) != null) {
+        firstSequences.checkSuccessor(batch);
       }
       return;
     }

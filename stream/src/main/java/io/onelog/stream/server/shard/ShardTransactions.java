@@ -13,7 +13,7 @@ public interface ShardTransactions {
    * One producer, as Kafka's DescribeProducers reports it. A value that does not exist is -1.
    *
    * @param lastTimeMillis the time of its last append. Time without a leader does not count as age.
-   *     A follower reports -1.
+   *     A follower gives the start of the open transaction, or -1. A follower reports -1.
    */
   record ProducerDescription(
       long producerId,

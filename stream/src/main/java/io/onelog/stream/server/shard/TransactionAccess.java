@@ -48,12 +48,16 @@ record TransactionAccess(
     List<ProducerDescription> producers = new ArrayList<>();
     for (ProducerTable.Summary producer : state.getProducers().listProducers()) {
       OpenTransaction open = state.getTransactions().findOpenTransaction(producer.producerId());
+      long lastTimeMillis = open == null ? -1 : open.startTimeMillis();
+      if (originMillis != null) {
+        lastTimeMillis = originMillis + producer.loggedTimeMs();
+      }
       producers.add(
           new ProducerDescription(
               producer.producerId(),
               producer.epoch(),
               producer.nextSequence() - 1,
-              originMillis == null ? -1 : originMillis + producer.loggedTimeMs(),
+              lastTimeMillis,
               getCoordinatorEpoch(producer.producerId()),
               open == null ? -1 : open.firstOffset()));
     }

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +23,12 @@ import org.jspecify.annotations.Nullable;
  * end. It exists for one leader epoch.
  */
 final class TransactionGate {
-  private record HeldBatch(ProducedBatch batch, int producerEpoch, ProduceCallback callback) {}
+  /** {@code lastMarker} is that of the producer when the batch arrived. */
+  private record HeldBatch(
+      ProducedBatch batch,
+      int producerEpoch,
+      TransactionTable.@Nullable LastMarker lastMarker,
+      ProduceCallback callback) {}
 
   private record Permit(long producerId, int producerEpoch, long transactionNumber) {}
 
@@ -56,7 +62,7 @@ final class TransactionGate {
     RecordBatch header = new RecordBatch().wrap(produced.sent(), produced.sent().position());
     List<HeldBatch> held = heldByProducer.get(header.getProducerId());
     if (held != null && tryReserveMemory(produced, callback)) {
-      held.add(new HeldBatch(produced, header.getProducerEpoch(), callback));
+      held.add(createHeldBatch(header, produced, callback));
     }
     return held != null;
   }
@@ -118,7 +124,7 @@ final class TransactionGate {
     long producerId = header.getProducerId();
     int epoch = header.getProducerEpoch();
     heldByProducer.put(
-        producerId, new ArrayList<>(List.of(new HeldBatch(produced, epoch, callback))));
+        producerId, new ArrayList<>(List.of(createHeldBatch(header, produced, callback))));
     context
         .coordinators()
         .checkTransaction(
@@ -139,6 +145,15 @@ final class TransactionGate {
           ProduceError.NOT_LEADER_OR_FOLLOWER,
           "leadership ended before the append");
     }
+  }
+
+  private HeldBatch createHeldBatch(
+      RecordBatch header, ProducedBatch produced, ProduceCallback callback) {
+    return new HeldBatch(
+        produced,
+        header.getProducerEpoch(),
+        transactions.findLastMarker(header.getProducerId()),
+        callback);
   }
 
   /** The producer may have ended a restored transaction, and be sending its next one. */
@@ -162,6 +177,7 @@ final class TransactionGate {
       return;
     }
     InvalidBatchException refusal = findRefusal(producerId, reply);
+    TransactionTable.LastMarker lastMarker = transactions.findLastMarker(producerId);
     if (refusal == null) {
       markers.abortEarlierTransaction(producerId, reply.transactionNumber());
       permit = new Permit(producerId, epoch, reply.transactionNumber());
@@ -170,6 +186,13 @@ final class TransactionGate {
       context.budgets().releaseHeldBytes(held.batch());
       if (refusal != null && held.producerEpoch() == epoch) {
         context.refuseBatch(held.callback(), refusal);
+      } else if (!requireNonNull(held.batch().transaction()).addsShard()
+          && !Objects.equals(held.lastMarker(), lastMarker)) {
+        // Before KIP-890 a transaction adds a shard only after the previous one's markers.
+        context.refuseBatch(
+            held.callback(),
+            ProduceError.NOT_ENOUGH_REPLICAS,
+            "a transaction has ended while the batch waited");
       } else {
         context.batchSubmitter().accept(held.batch(), held.callback());
       }
