@@ -4,9 +4,9 @@
 
 **Cause.** The request returned with the controller's commit, and each session shard started at its own later barrier.
 
-**Fix.** The HTTP request sends `ConfirmEventSettings` to every session shard, and returns once all have committed the change. After 15 s it fails with a timeout that says so.
-Kafka's AlterConfigs does not wait: its changes are asynchronous in Kafka too.
+**Fix.** The request, over HTTP or Kafka, sends `ConfirmEventSettings` to every session shard, and returns once all have committed the change. After 12 s it fails with a timeout that says so.
+
 
 **Cost.** The request takes some tenths of a second longer, and needs a leader for every session shard. The query needs cluster version 4.
 
-**Test.** `EventStreamsIT.shouldReportCommandsThatFollowSwitchAtOnce`.
+**Test.** `EventStreamsIT.shouldReportCommandsThatFollowSwitchAtOnce`. `TransactionalCommandTest.shouldReportCommandThatFollowsSwitchAtOnce`.

@@ -154,7 +154,7 @@ public final class KafkaService {
     BrokerSettings settings =
         new BrokerSettings(cluster, config.connections(), config.groups(), config.topics(), node);
     new ConfigHandler(cluster, settings, errors).registerApis(registry);
-    new AlterConfigsHandler(cluster, errors).registerApis(registry);
+    new AlterConfigsHandler(cluster, node, errors).registerApis(registry);
     new DeleteRecordsHandler(loop, cluster, shards, deletionTimes, errors).registerApis(registry);
     coordinator.registerApis(registry, errors, locator, transactions);
     ClusterAdminApis.registerApis(registry, cluster, node, errors);

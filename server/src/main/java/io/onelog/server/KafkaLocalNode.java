@@ -11,6 +11,7 @@ import io.onelog.transaction.server.TransactionConfig;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -89,5 +90,10 @@ final class KafkaLocalNode implements LocalNode {
   @Override
   public void enforceAccess(Consumer<List<Integer>> callback) {
     node.getAccessEnforcer().enforceAccess(null, Duration.ZERO, ENFORCEMENT_TIMEOUT, callback);
+  }
+
+  @Override
+  public void confirmEventSettings(Consumer<Optional<String>> callback) {
+    node.confirmEventSettings(callback);
   }
 }

@@ -23,6 +23,7 @@ import io.onelog.mqtt.ClientHistory;
 import io.onelog.replication.ReplicaManager;
 import io.onelog.replication.SkippedOffsets;
 import io.onelog.security.StoredKeyVerifier;
+import io.onelog.server.admin.EventSettingsBarrier;
 import io.onelog.server.admin.QueryClient;
 import io.onelog.server.admin.QueryServer;
 import io.onelog.server.admin.RetentionMonitor;
@@ -39,6 +40,7 @@ import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -322,6 +324,12 @@ public final class Node {
         .register(messenger);
     queries = new QueryClient(environment, messenger);
     return queries;
+  }
+
+  /** See {@link EventSettingsBarrier#awaitSessionShards}. */
+  public void confirmEventSettings(Consumer<Optional<String>> callback) {
+    EventSettingsBarrier.awaitSessionShards(
+        environment, metadata.getClient(), startQueries(), callback);
   }
 
   /** As {@link RetentionMonitor#getSkippedOffsets}; empty without the storage role. */

@@ -1,5 +1,6 @@
 package io.onelog.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.metadata.NodeRole;
@@ -208,6 +209,27 @@ class TransactionalCommandTest {
     }
   }
 
+  @Test
+  void shouldReportCommandThatFollowsSwitchAtOnce() {
+    ScriptedDevice monitor = subscribeDevice("monitor", "$onelog/deliveries/+");
+    switchOutcomesOn();
+    appendCommand("nobody", "first");
+
+    assertThat(scenario.collectPayloads(monitor))
+        .singleElement()
+        .asString()
+        .contains("no_subscriber");
+  }
+
+  private void switchOutcomesOn() {
+    scenario
+        .cluster
+        .getNodes(NodeRole.STORAGE)
+        .forEach(
+            node -> node.getProcess().execute(() -> requireNonNull(node.getNode()).startQueries()));
+    scenario.kafka.changeSetting(TOPIC, "events", "on");
+  }
+
   private long countInboxReferences() {
     return scenario.cluster.getNodes(NodeRole.STORAGE).stream()
         .mapToLong(
@@ -223,7 +245,7 @@ class TransactionalCommandTest {
   }
 
   private ScriptedDevice subscribeToOutcomes() {
-    scenario.kafka.changeSetting(TOPIC, "events", "on");
+    switchOutcomesOn();
     scenario.simulator.runFor(Duration.ofSeconds(3));
     return subscribeDevice("monitor", "$onelog/deliveries/+");
   }

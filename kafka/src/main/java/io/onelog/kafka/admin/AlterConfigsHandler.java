@@ -19,6 +19,7 @@ import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData.AlterableConfig;
 import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
 
 /**
  * Serves IncrementalAlterConfigs, and AlterConfigs, which also resets the changeable settings that
@@ -32,6 +33,7 @@ public final class AlterConfigsHandler {
   private static final int MAX_ATTEMPTS = 100;
 
   private final ClusterView cluster;
+  private final LocalNode node;
   private final ErrorCounter errors;
 
   /** The changes to one resource, and the receiver of their outcome. */
@@ -41,7 +43,8 @@ public final class AlterConfigsHandler {
       List<AlterableConfig> changes,
       Consumer<AdminResult> callback) {}
 
-  public AlterConfigsHandler(ClusterView cluster, ErrorCounter errors) {
+  public AlterConfigsHandler(ClusterView cluster, LocalNode node, ErrorCounter errors) {
+    this.node = node;
     this.cluster = cluster;
     this.errors = errors;
   }
@@ -182,10 +185,27 @@ public final class AlterConfigsHandler {
             result -> {
               if (result.status() == CommandResult.Status.CONFLICT && attemptCount < MAX_ATTEMPTS) {
                 alterTopic(alteration, false, attemptCount + 1, callback);
+              } else if (result.isOk()
+                  && (config.events() != stream.config().events() || setsEvents(alteration))) {
+                node.confirmEventSettings(
+                    failure ->
+                        callback.accept(
+                            failure
+                                .map(reason -> new AdminResult(Errors.REQUEST_TIMED_OUT, reason))
+                                .orElse(AdminResult.OK)));
               } else {
                 callback.accept(AdminResult.fromCommand(result));
               }
             });
+  }
+
+  /** A request that is repeated after a timeout changes nothing, and must still wait. */
+  private static boolean setsEvents(Alteration alteration) {
+    return alteration.changes().stream()
+        .anyMatch(
+            change ->
+                change.configOperation() == SET_OPERATION
+                    && TopicSetting.fromKey(change.name()) == TopicSetting.EVENTS);
   }
 
   private static StreamConfig applyChanges(StreamInfo stream, List<AlterableConfig> changes) {

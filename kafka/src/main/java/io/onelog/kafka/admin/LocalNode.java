@@ -3,6 +3,7 @@ package io.onelog.kafka.admin;
 import io.onelog.metadata.load.ReplicaSample;
 import io.onelog.transaction.server.TransactionConfig;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -33,4 +34,10 @@ public interface LocalNode {
 
   /** Gets the ids of the nodes that may still grant what this node's rules no longer allow. */
   void enforceAccess(Consumer<List<Integer>> callback);
+
+  /**
+   * Waits until this node's {@code events} settings hold for all further records, or else gets the
+   * reason.
+   */
+  void confirmEventSettings(Consumer<Optional<String>> callback);
 }

@@ -7,6 +7,7 @@ import io.onelog.metadata.load.ReplicaSample;
 import io.onelog.replication.testing.SimulatedReplicationCluster.StorageNode;
 import io.onelog.transaction.server.TransactionConfig;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -37,6 +38,11 @@ record FakeLocalNode(MetadataClient client, List<StorageNode> shardLoops) implem
   @Override
   public void fetchVoterIndex(int nodeId, LongConsumer callback) {
     callback.accept(client.getMetadata().isAlive(nodeId) ? client.getReceivedVersion() : -1);
+  }
+
+  @Override
+  public void confirmEventSettings(Consumer<Optional<String>> callback) {
+    callback.accept(Optional.empty());
   }
 
   @Override

@@ -20,6 +20,7 @@ import io.onelog.server.http.MainLoop;
 import io.onelog.server.http.Permission;
 import io.onelog.server.http.Routes;
 import java.util.List;
+import java.util.Optional;
 
 /** Listing, creating, altering, deleting and restoring streams. */
 final class StreamRoutes {
@@ -99,7 +100,10 @@ final class StreamRoutes {
       growAndUpdate(request, stream, shardCount, config);
     }
     if (settings.events() != null) {
-      EventSettingsBarrier.awaitSessionShards(context);
+      Optional<String> failure = mainLoop.awaitResult(context.node()::confirmEventSettings);
+      if (failure.isPresent()) {
+        throw new ApiException(ApiException.Code.TIMEOUT, failure.get());
+      }
     }
     return createReference(stream.name(), stream.id());
   }
