@@ -15,5 +15,6 @@
 An offset counts while it is stored, and not only while its group waits, because the wait may end between a client's two requests. ListOffsets passes a barrier first, since a copy may just have got a lower one.
 
 **Cost.** One controller round trip for a ListOffsets that asks for a child's earliest offset. End minus earliest exceeds the record count until the groups have committed in that child.
+Before Fetch version 11, a consumer from the earliest offset of such a child stays below its end until the child has a record.
 
 **Test.** `SplitGroupsTest`.

@@ -4,6 +4,7 @@ import static io.onelog.simulation.SplitScenario.CHILD;
 import static io.onelog.simulation.SplitScenario.MOVED_TOPIC;
 import static io.onelog.simulation.SplitScenario.PARENT;
 import static io.onelog.simulation.SplitScenario.STREAM_NAME;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.metadata.Command;
@@ -157,6 +158,17 @@ class SplitGroupsTest {
       scenario.simulator.runFor(Duration.ofSeconds(1));
       assertThat(kafka.sendHeartbeat(joined)).isEqualTo(Errors.NONE);
     }
+  }
+
+  @Test
+  void shouldHoldGroupThatReplaysFromEarliestOffsets() {
+    splitStream();
+    kafka.commitOffset(PARENT, kafka.readStartOffset(PARENT));
+    kafka.commitOffset(CHILD, kafka.readStartOffset(CHILD));
+
+    boolean canFetch = canFetchChild(kafka.readCommittedOffset(CHILD));
+
+    expectFailure("split-reorders-for-replay", () -> assertThat(canFetch).isFalse());
   }
 
   private void awaitRebalance(JoinGroupResponseData joined) {

@@ -1,8 +1,12 @@
 package io.onelog.simulation;
 
 import static io.onelog.simulation.ScriptedScenario.GATEWAY_ID;
+import static io.onelog.simulation.SplitScenario.CHILD;
+import static io.onelog.simulation.SplitScenario.MOVED_KEY;
 import static io.onelog.simulation.SplitScenario.MOVED_TOPIC;
+import static io.onelog.simulation.SplitScenario.PARENT;
 import static io.onelog.simulation.SplitScenario.STREAM_NAME;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
@@ -91,6 +95,23 @@ class SplitStateTest {
 
     assertThat(connected.publish(MOVED_TOPIC, "reading", false)).isZero();
     assertThat(measureStateBytes()).isLessThan(2 * usedBytes);
+  }
+
+  @Test
+  void shouldKeepOrderOfStaleProducerAfterIncreaseThatIsNoSplit() {
+    createStream(Map.of());
+    kafka.addPartitions(STREAM_NAME, 2);
+    scenario.simulation.recover();
+    ScriptedDevice device = scenario.resumeSession(GATEWAY_ID, "valve");
+    device.subscribe(MOVED_TOPIC);
+
+    kafka.appendRecord(CHILD, kafka.createRecord(MOVED_KEY, "newer"));
+    scenario.collectPayloads(device);
+    kafka.tryAppendRecord(
+        kafka.getLeaderId(STREAM_NAME), PARENT, kafka.createRecord(MOVED_KEY, "older"));
+
+    List<String> payloads = scenario.collectPayloads(device);
+    expectFailure("key-order-after-plain-increase", () -> assertThat(payloads).endsWith("newer"));
   }
 
   /** An inbox takes few retained messages, and a filter with two subscribers has a queue. */

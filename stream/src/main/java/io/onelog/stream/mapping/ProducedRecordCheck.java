@@ -130,6 +130,16 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
     findMovedKey(record);
   }
 
+  /** A stream processor with old metadata partitions by an earlier shard count. */
+  private boolean isWindowedKey(Slice key) {
+    for (int index = 0; index < routing.steps().size(); index++) {
+      if (WindowedKeys.isWindowedKey(key, shardIndex, routing.steps().get(index).previousCount())) {
+        return true;
+      }
+    }
+    return WindowedKeys.isWindowedKey(key, shardIndex, shardCount);
+  }
+
   private void findMovedKey(RecordReader record) {
     if (!isParent || movedRecordId != 0 || record.getKey().isNull()) {
       return;
@@ -138,7 +148,7 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
     int ownerIndex = keyHash % shardCount;
     if (ownerIndex != shardIndex
         && routing.isAncestor(shardIndex, ownerIndex)
-        && !WindowedKeys.isWindowedKey(record.getKey(), shardIndex, shardCount)) {
+        && !isWindowedKey(record.getKey())) {
       movedRecordId = (record.getTimestamp() << Integer.SIZE) + keyHash + 1;
     }
   }
@@ -204,7 +214,7 @@ public final class ProducedRecordCheck implements Consumer<RecordReader> {
       checkTopicLevels(record.getHeaderValue());
     }
     if (header == MqttHeader.RETAIN && MqttHeader.parseNumber(record.getHeaderValue()) == 1) {
-      if (WindowedKeys.isWindowedKey(record.getKey(), shardIndex, shardCount)) {
+      if (isWindowedKey(record.getKey())) {
         hasWindowedRetain = true;
       } else {
         checkRetainedRecord(record);

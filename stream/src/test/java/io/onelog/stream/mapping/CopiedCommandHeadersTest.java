@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.onelog.metadata.GrowthStep;
 import io.onelog.metadata.MutableMetadataView;
+import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.metadata.testing.ClusterMetadataBuilder;
 import io.onelog.stream.KafkaBatches;
@@ -13,6 +15,8 @@ import io.onelog.stream.record.Compression;
 import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.record.Slice;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -39,6 +43,28 @@ class CopiedCommandHeadersTest {
       check.accept(createRecord(createWindowedKey(windowIndex, suffixBytes), RETAIN));
     }
 
+    assertThat(check.hasRetainedRecord()).isFalse();
+  }
+
+  @Test
+  void shouldAcceptWindowedKeysInTheirShardFromBeforeSplit() {
+    MutableMetadataView view = new MutableMetadataView();
+    view.publish(
+        new ClusterMetadataBuilder()
+            .addNodes(3)
+            .addInitialStreams(SHARD_COUNT)
+            .addStream(4, "output", "hourly/{key}/#", SHARD_COUNT)
+            .build());
+    StreamInfo split =
+        requireNonNull(view.getMetadata().getStreamByName("output"))
+            .withGrowth(List.of(new GrowthStep(1, SHARD_COUNT, List.of(0L), Map.of())), null);
+    ProducedRecordCheck check = new ProducedRecordCheck(new TopicResolver(view), split, 0);
+
+    for (int windowIndex = 0; windowIndex < 20; windowIndex++) {
+      check.accept(createRecord(createWindowedKey(windowIndex, 8), RETAIN));
+    }
+
+    assertThat(KEY_SHARD_INDEX).isNotZero();
     assertThat(check.hasRetainedRecord()).isFalse();
   }
 

@@ -1,8 +1,11 @@
 package io.onelog.simulation.client.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.StreamInfo;
 import io.onelog.simulation.client.ClientContext;
 import io.onelog.simulation.client.KafkaLocation;
 import io.onelog.simulation.cluster.SimulatedCluster;
@@ -247,9 +250,20 @@ public final class ScriptedKafkaClient {
     return FetchResponse.recordsSize(fetchPartition(partition, offset, isolation)) > 0;
   }
 
-  /** Returns the answer to a Fetch of offset 0 that names {@code leaderEpoch}. */
+  /** Returns the answer to a Fetch of offset 0 that names {@code leaderEpoch} and allows hints. */
   public FetchResponseData.PartitionData fetchInEpoch(TopicPartition partition, int leaderEpoch) {
-    return fetchPartition(partition, 0, IsolationLevel.READ_UNCOMMITTED, leaderEpoch);
+    var query =
+        new FetchRequestData.FetchPartition()
+            .setPartition(partition.partition())
+            .setCurrentLeaderEpoch(leaderEpoch);
+    StreamInfo stream = requireNonNull(cluster.getMetadata().getStreamByName(partition.topic()));
+    var topic =
+        new FetchRequestData.FetchTopic()
+            .setTopicId(ClusterView.getTopicId(stream))
+            .setPartitions(List.of(query));
+    FetchResponseData response =
+        call(getLeaderId(partition), new FetchRequestData().setTopics(List.of(topic)), 16);
+    return response.responses().getFirst().partitions().getFirst();
   }
 
   private FetchResponseData.PartitionData fetchPartition(TopicPartition partition, long offset) {
@@ -258,14 +272,8 @@ public final class ScriptedKafkaClient {
 
   private FetchResponseData.PartitionData fetchPartition(
       TopicPartition partition, long offset, IsolationLevel isolation) {
-    return fetchPartition(partition, offset, isolation, -1);
-  }
-
-  private FetchResponseData.PartitionData fetchPartition(
-      TopicPartition partition, long offset, IsolationLevel isolation, int leaderEpoch) {
     var query =
         new FetchRequestData.FetchPartition()
-            .setCurrentLeaderEpoch(leaderEpoch)
             .setPartition(partition.partition())
             .setFetchOffset(offset)
             .setPartitionMaxBytes(1 << 20);
