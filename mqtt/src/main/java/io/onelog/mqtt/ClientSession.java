@@ -195,6 +195,13 @@ final class ClientSession implements SessionListener {
   }
 
   @Override
+  public void onConnectBlocked() {
+    if (!connection.isClosed() && !connection.isEstablished()) {
+      connection.getConnectAttempt().releaseSlot();
+    }
+  }
+
+  @Override
   public long getArrivalNanos() {
     return connection.getConnectAttempt().getArrivalNanos();
   }

@@ -64,6 +64,7 @@ final class ConnectAdmission {
     boolean hasCapacity = queue.getSize() < capacity.maxQueuedConnects();
     if (hasCapacity) {
       queue.addRequest(attempt, attempt.getArrivalNanos());
+      attempt.onQueued();
     }
     return hasCapacity;
   }

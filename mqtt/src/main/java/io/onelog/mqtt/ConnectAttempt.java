@@ -28,7 +28,9 @@ final class ConnectAttempt {
   private long turnStartNanos;
   private boolean isAdmitted;
   private boolean hasStaleRules;
+  private boolean holdsSlot;
   private @Nullable Cancellable announcement;
+  private @Nullable Cancellable queueReport;
 
   ConnectAttempt(
       GatewayContext context,
@@ -97,9 +99,27 @@ final class ConnectAttempt {
     return !isRefused;
   }
 
+  /** Called by {@link ConnectAdmission} if the CONNECT has to wait for its turn. */
+  void onQueued() {
+    queueReport = context.sessionClient.reportQueuedConnect(request.clientId(), arrivalNanos);
+  }
+
+  /** Lets another CONNECT be admitted, even if this one is unanswered. */
+  void releaseSlot() {
+    if (queueReport != null) {
+      queueReport.cancel();
+      queueReport = null;
+    }
+    if (holdsSlot) {
+      holdsSlot = false;
+      context.admission.releaseSlot();
+    }
+  }
+
   /** Called by {@link ConnectAdmission} when the CONNECT may go to its session shard. */
   void onAdmitted() {
     isAdmitted = true;
+    holdsSlot = true;
     if (context.authenticator == null) {
       connection.startSession(request, Login.ANONYMOUS);
     } else {
@@ -126,9 +146,8 @@ final class ConnectAttempt {
     if (announcement != null && connection.isClosed()) {
       announcement.cancel();
     }
-    if (isAdmitted) {
-      context.admission.releaseSlot();
-    } else {
+    releaseSlot();
+    if (!isAdmitted) {
       context.admission.cancel(this);
     }
     context.sequencer.removeAttempt(request.clientId(), this, connection.isEstablished());

@@ -65,9 +65,11 @@ final class ConnectionReleaser {
       lastDeadlineNanos = nowNanos + config.exchangeTimeout().toNanos();
       closing.add(new Closing(connection, lastDeadlineNanos));
     }
+    boolean areEndsReported = context.sessionClient.flushEndReports();
     if (waiting.isEmpty()
         && closing.isEmpty()
-        && (nowNanos >= lastDeadlineNanos || context.drainingConnections.isEmpty())
+        && (nowNanos >= lastDeadlineNanos
+            || (context.drainingConnections.isEmpty() && areEndsReported))
         && ++idleCheckCount == TRAILING_CHECK_COUNT) {
       timer.cancel();
       if (!isCancelled) {

@@ -21,4 +21,14 @@ record FakeSessionClient(List<FakeSession> sessions, List<String> announcedClien
     announcedClientIds.add(clientId);
     return () -> announcedClientIds.remove(clientId);
   }
+
+  @Override
+  public Cancellable reportQueuedConnect(String clientId, long arrivalNanos) {
+    return () -> {};
+  }
+
+  @Override
+  public boolean flushEndReports() {
+    return true;
+  }
 }

@@ -22,4 +22,16 @@ public interface SessionClient {
    * CONNACK are queued behind it.
    */
   Cancellable announceConnect(String clientId, long turnStartNanos);
+
+  /**
+   * Reports a CONNECT that waits for its turn to {@link #connect}. Until the result is canceled,
+   * its session's shard applies no expiry or will delay that ends after {@code arrivalNanos}.
+   */
+  Cancellable reportQueuedConnect(String clientId, long arrivalNanos);
+
+  /**
+   * Sends the queued reports of lost connections, whose wills a stopping gateway would otherwise
+   * leave to be canceled. Returns whether the shards have committed all of them.
+   */
+  boolean flushEndReports();
 }

@@ -11,6 +11,12 @@ public interface SessionListener {
   /** The connection owns the session, durably: send CONNACK. Precedes every delivery. */
   void onConnected(SessionInfo session);
 
+  /**
+   * The CONNECT waits for an unavailable shard, and must not hold up other connects. Unlike the
+   * other events, it may be repeated, and may come from inside {@link SessionClient#connect}.
+   */
+  default void onConnectBlocked() {}
+
   /** Send a PUBLISH. The device's Receive Maximum has been applied. */
   void onDeliver(Delivery delivery);
 

@@ -3,13 +3,18 @@ package io.onelog.session;
 import static io.onelog.session.testing.SessionCluster.createMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.onelog.core.loop.Cancellable;
 import io.onelog.session.protocol.SessionRequest;
 import io.onelog.session.testing.Device;
 import io.onelog.session.testing.InMemoryShard;
 import io.onelog.session.testing.SessionCluster;
+import io.onelog.stream.mapping.MessageProperties;
+import io.onelog.stream.mapping.MqttMessage;
+import io.onelog.testkit.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -17,6 +22,7 @@ import org.junit.jupiter.api.Test;
 /** A storm of connects or of lost connections waits in the gateway, and wastes no work. */
 class OverloadTest {
   private static final int DEVICE_COUNT = 300;
+  private static final int WAITING_COUNT = SessionCluster.TINY_CONFIG.limits().maxWaitingConnects();
   private static final int WINDOW_SIZE = SessionCluster.TINY_CONFIG.limits().maxConnectsInFlight();
 
   private final SessionCluster cluster = new SessionCluster(1, SessionCluster.TINY_CONFIG);
@@ -116,6 +122,156 @@ class OverloadTest {
 
     cluster.runForSeconds(1);
     assertThat(wills).hasSize(DEVICE_COUNT).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void shouldKeepSessionsWhoseConnectsWaitBeyondTheirExpiry() {
+    List<Device> returning = createLeftDevices(3, null);
+
+    returning.forEach(device -> device.startConnect(1));
+    runWithSlowCommits(() -> returning.stream().allMatch(device -> device.session != null));
+
+    assertThat(returning).allMatch(device -> device.session.sessionPresent());
+  }
+
+  @Test
+  void shouldKeepSessionWhoseConnectWaitsInFrontOfSessionClient() {
+    Device returning = createLeftDevices(3, null).getFirst();
+    Cancellable report = returning.reportQueuedConnect(1);
+    cluster.runForSeconds(10);
+
+    returning.queueTime = Duration.ofSeconds(10);
+    assertThat(returning.connect(1).session.sessionPresent()).isTrue();
+
+    report.cancel();
+    cluster.runForSeconds(3);
+    assertThat(cluster.getCount("onelog.session.expired")).isEqualTo(WAITING_COUNT - 1);
+  }
+
+  @Test
+  void shouldCancelDelayedWillsWhoseConnectsWaitThroughOutage() {
+    List<Device> returning =
+        createLeftDevices(3600, new Will(createMessage("status/d", 1, "late"), 5));
+    int willCount = wills.size();
+    shard.setWritable(false);
+
+    returning.forEach(device -> device.startConnect(1));
+    cluster.runForSeconds(8);
+    shard.setWritable(true);
+    runWithSlowCommits(() -> returning.stream().allMatch(device -> device.session != null));
+
+    cluster.runForSeconds(5);
+    assertThat(wills).hasSize(willCount);
+  }
+
+  @Test
+  void shouldKeepQueuedWillsThroughLongOutageOfLeader() {
+    SimulatedProcess leader = cluster.getNodeProcess(shard.getLeaderId());
+    leader.pause();
+    cluster.runForSeconds(3);
+    devices.forEach(Device::dropConnection);
+    cluster.runForSeconds(17);
+    shard.setCommitsHeld(true);
+    leader.resume();
+    cluster.runForSeconds(3);
+
+    new Device(cluster, clientIds.getLast()).startConnect(1);
+    cluster.runForSeconds(2);
+    shard.setCommitsHeld(false);
+    cluster.runForSeconds(5);
+
+    assertThat(wills).hasSize(DEVICE_COUNT).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void shouldReportConnectsOfUnwritableShardAsBlocked() {
+    List<Device> returning = createLeftDevices(3600, null);
+    shard.setWritable(false);
+
+    returning.subList(1, WAITING_COUNT).forEach(device -> device.startConnect(1));
+    cluster.runForSeconds(3);
+    returning.getFirst().startConnect(1);
+
+    assertThat(returning).allMatch(device -> device.isConnectBlocked);
+  }
+
+  @Test
+  void shouldSendAllQueuedEndReportsBeforeStop() {
+    shard.setCommitsHeld(true);
+    devices.forEach(Device::dropConnection);
+
+    assertThat(cluster.getGateway(0).flushEndReports()).isFalse();
+    cluster.runForSeconds(1);
+    assertThat(cluster.getMessageCount(SessionRequest.Disconnect.class)).isEqualTo(DEVICE_COUNT);
+
+    shard.setCommitsHeld(false);
+    cluster.runForSeconds(1);
+    assertThat(cluster.getGateway(0).flushEndReports()).isTrue();
+  }
+
+  @Test
+  void shouldWidenWindowAgainOnceCommitsStaySlow() {
+    SessionCluster defaultCluster = new SessionCluster(1, SessionConfig.DEFAULT);
+    defaultCluster.activateNewestVersion();
+    List<Device> lost =
+        clientIds.stream().map(id -> new Device(defaultCluster, id).connect(0)).toList();
+    lost.getFirst().dropConnection();
+    defaultCluster.runForSeconds(2);
+    defaultCluster.getSessionShard("d0").commitDelay = Duration.ofMillis(100);
+
+    lost.subList(1, DEVICE_COUNT).forEach(Device::dropConnection);
+    defaultCluster.runForSeconds(6);
+
+    assertThat(defaultCluster.getMessageCount(SessionRequest.Disconnect.class))
+        .isEqualTo(DEVICE_COUNT);
+  }
+
+  @Test
+  void shouldAdmitConnectBehindThoseThatWaitForStreamShard() {
+    cluster.runForSeconds(2);
+    cluster.getStreams().areWillReservationsStalled = true;
+    for (String clientId : clientIds.subList(0, 2 * WINDOW_SIZE)) {
+      Device charger = new Device(cluster, clientId);
+      charger.will =
+          new Will(
+              new MqttMessage("status/" + clientId, 1, true, new byte[1], MessageProperties.NONE),
+              0);
+      charger.startConnect(1);
+    }
+
+    Device meter = new Device(cluster, clientIds.getLast());
+    meter.startConnect(1);
+    cluster.runForSeconds(3);
+
+    assertThat(meter.closeReason).isNull();
+    assertThat(meter.session).isNotNull();
+  }
+
+  /**
+   * Makes as many devices as may wait in a gateway lose a connection, and returns their unconnected
+   * successors.
+   */
+  private List<Device> createLeftDevices(long expirySeconds, Will will) {
+    List<Device> leaving =
+        clientIds.stream().limit(WAITING_COUNT).map(id -> new Device(cluster, id)).toList();
+    for (Device device : leaving) {
+      device.expirySeconds = expirySeconds;
+      device.will = will;
+      device.connect(0);
+    }
+    leaving.forEach(Device::dropConnection);
+    cluster.runForSeconds(1);
+    return clientIds.stream().limit(WAITING_COUNT).map(id -> new Device(cluster, id)).toList();
+  }
+
+  private void runWithSlowCommits(BooleanSupplier isDone) {
+    for (int round = 0; round < DEVICE_COUNT && !isDone.getAsBoolean(); round++) {
+      shard.setCommitsHeld(true);
+      cluster.getSimulator().runFor(Duration.ofMillis(400));
+      shard.setCommitsHeld(false);
+      cluster.getSimulator().runFor(Duration.ofMillis(20));
+    }
+    assertThat(isDone.getAsBoolean()).isTrue();
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.onelog.core.loop;
 
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 
@@ -29,6 +30,20 @@ public final class AdaptiveLifoQueue<T> {
 
   public int getSize() {
     return arrivalNanosByRequest.size();
+  }
+
+  public List<T> listRequests() {
+    return List.copyOf(arrivalNanosByRequest.keySet());
+  }
+
+  /** Scans the queue for the earliest arrival. Returns {@link Long#MAX_VALUE} if it is empty. */
+  public long findOldestArrivalNanos() {
+    return arrivalNanosByRequest.values().stream().reduce(Long.MAX_VALUE, Math::min);
+  }
+
+  /** Returns the arrival of {@code request}, or {@code defaultNanos} if it is not queued. */
+  public long getArrivalNanos(T request, long defaultNanos) {
+    return arrivalNanosByRequest.getOrDefault(request, defaultNanos);
   }
 
   /** Adds {@code request}, whose client has waited since {@code arrivalNanos}. */

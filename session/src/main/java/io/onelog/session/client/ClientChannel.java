@@ -44,6 +44,7 @@ final class ClientChannel {
       new Long2ObjectHashMap<>();
 
   private final AdmissionQueue connects;
+  private final WaitingConnectReporter waitingConnects;
 
   /** The reports of lost connections. Each may publish a will, which costs more than a resume. */
   private final AdmissionQueue endReports;
@@ -73,10 +74,6 @@ final class ClientChannel {
 
   private List<SessionRequest> requests = new ArrayList<>();
   private long requestBytes;
-  private long lastContactNanos;
-
-  /** Until this time, a replay follows a silence that was longer than the grace period. */
-  private long lateReplayEndNanos = Long.MIN_VALUE;
 
   ClientChannel(
       int shardIndex,
@@ -98,7 +95,14 @@ final class ClientChannel {
             loop, config.timeouts().heartbeatInterval(), this::sendRequest, this::confirmOwnership);
     connects = new AdmissionQueue(loop, connectWindow, this::isOpen, this::sendConnect);
     endReports = new AdmissionQueue(loop, endWindow, this::isOpen, this::sendEndReport);
-    lastContactNanos = loop.getCycleNanos();
+    waitingConnects =
+        new WaitingConnectReporter(
+            connects::findOldestDueNanos,
+            report -> {
+              if (versionGate.isActive(ClusterVersion.V4)) {
+                sendRequest(report);
+              }
+            });
     this.sender = sender;
     this.versionGate = versionGate;
     leaderTimeout = new LeaderTimeout(loop.getCycleNanos());
@@ -110,6 +114,10 @@ final class ClientChannel {
 
   VersionGate getVersionGate() {
     return versionGate;
+  }
+
+  WaitingConnectReporter getWaitingConnects() {
+    return waitingConnects;
   }
 
   int getLeaderEpoch() {
@@ -213,7 +221,7 @@ final class ClientChannel {
    * Takes this shard's elements of a heartbeat's reply, and returns false if they end the channel.
    */
   boolean handleHeartbeatReply(long replyChannelId, long nextSequence) {
-    recordContact();
+    restartLeaderTimeout();
     if (leader == null || replyChannelId != channelId) {
       return true;
     }
@@ -225,8 +233,8 @@ final class ClientChannel {
   /** Sends or queues the connect of {@code connection}, unless too many are waiting. */
   boolean addConnection(SessionConnection connection, long arrivalNanos) {
     boolean hasCapacity = connects.getWaitingCount() < config.limits().maxWaitingConnects();
-    if (hasCapacity) {
-      connects.addRequest(connection, arrivalNanos);
+    if (hasCapacity && connects.addRequest(connection, arrivalNanos)) {
+      waitingConnects.onConnectQueued(arrivalNanos);
     }
     return hasCapacity;
   }
@@ -237,6 +245,25 @@ final class ClientChannel {
    */
   void queueEndReport(SessionConnection connection) {
     endReports.addRequest(connection, loop.getMonotonicNanos());
+  }
+
+  /** Sends all queued end reports, and returns whether all are answered. */
+  boolean flushEndReports() {
+    return endReports.flushRequests();
+  }
+
+  /**
+   * Takes the queuing delay of a heartbeat, which waits for the leader's loop but for no commit.
+   */
+  void recordHeartbeatDelay(long queueNanos) {
+    boolean isLeaderPrompt = queueNanos <= AdmissionWindow.MAX_QUEUE_NANOS;
+    connects.endMeasurement(isLeaderPrompt);
+    endReports.endMeasurement(isLeaderPrompt);
+  }
+
+  /** Call it once per heartbeat interval. */
+  void checkConnectProgress() {
+    connects.checkProgress();
   }
 
   /** Forgets {@code connection} and returns true if the shard has never been told of it. */
@@ -299,7 +326,7 @@ final class ClientChannel {
 
   /** Processes {@code batch}, and returns false if it ends the current channel. */
   boolean handleBatch(ShardFrame.EventBatch batch) {
-    recordContact();
+    restartLeaderTimeout();
     if (leader == null || batch.channelId() != channelId) {
       return true;
     }
@@ -309,7 +336,7 @@ final class ClientChannel {
     unansweredHeartbeatCount = 0;
     epochHistory.recordNextEpoch(batch.nextConnectionEpoch(), loop.getMonotonicNanos());
     if (batch.sequence() == 0) {
-      replayConnections();
+      replayConnections(batch.events().contains(new SessionEvent.ConnectionsEnded()));
     }
     batch.events().forEach(this::handleEvent);
     if (batch.sentBytes() != receivedBytes) {
@@ -323,15 +350,6 @@ final class ClientChannel {
     endReports.admitWaitingRequests();
     connects.admitWaitingRequests();
     return true;
-  }
-
-  private void recordContact() {
-    restartLeaderTimeout();
-    long nowNanos = loop.getCycleNanos();
-    if (nowNanos - lastContactNanos > config.timeouts().gatewayGracePeriod().toNanos()) {
-      lateReplayEndNanos = nowNanos + config.timeouts().requestTimeout().toNanos();
-    }
-    lastContactNanos = nowNanos;
   }
 
   private void requestFlush() {
@@ -386,8 +404,8 @@ final class ClientChannel {
       }
       return;
     }
-    if (event instanceof SessionEvent.ConnectHeld) {
-      connects.onRequestHeld(connection);
+    if (event instanceof SessionEvent.ConnectHeld held) {
+      connects.onRequestHeld(connection, held.awaitsStream());
       return;
     }
     if (event instanceof SessionEvent.Closed) {
@@ -403,15 +421,15 @@ final class ClientChannel {
   }
 
   /** Established connections go first, so that a connect finds the connection that it replaces. */
-  private void replayConnections() {
+  private void replayConnections(boolean hasLeaderEndedAll) {
+    waitingConnects.refreshReport();
     // Only a new leader requests the connections that it needs.
     boolean mayDefer =
         replayedLeaderEpoch != leaderEpoch && versionGate.isActive(ClusterVersion.V3);
     replayedLeaderEpoch = leaderEpoch;
     drainingConnections.values().forEach(SessionConnection::reportPendingPublishes);
-    boolean isLate = loop.getCycleNanos() < lateReplayEndNanos;
     for (SessionConnection connection : connections.values()) {
-      if (isLate && connection.isEndReportQueued()) {
+      if (hasLeaderEndedAll && connection.isEndReportQueued()) {
         // The leader has ended this connection already, and needs nothing from it soon.
         unattachedConnectionIds.add(connection.getConnectionId());
       } else if (connection.isEstablished() && mayDefer && connection.isIdle()) {
@@ -424,7 +442,7 @@ final class ClientChannel {
         leaderEpoch / ShardInfo.LOSS_EPOCH_STEP
             != confirmedLeaderEpoch / ShardInfo.LOSS_EPOCH_STEP);
     endReports.admitWaitingRequests();
-    connects.getAdmittedConnections().forEach(SessionConnection::replayRequests);
+    connects.listAdmittedConnections().forEach(SessionConnection::replayRequests);
 
     confirmOwnership();
   }

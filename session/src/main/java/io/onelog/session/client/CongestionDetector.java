@@ -32,11 +32,13 @@ final class CongestionDetector {
   /** The consecutive intervals whose delay contradicts {@link #isCongested}. */
   private int contraryIntervalCount;
 
-  void recordRoundTrip(int nodeId, long roundTripNanos) {
+  /** Returns the part of the round trip that is queuing delay. */
+  long recordRoundTrip(int nodeId, long roundTripNanos) {
     long baseNanos =
         Math.min(roundTripNanos, baseRoundTripsByNodeId.get(nodeId) + BASE_DRIFT_NANOS);
     baseRoundTripsByNodeId.put(nodeId, baseNanos);
     queuingDelaysByNodeId.put(nodeId, roundTripNanos - baseNanos);
+    return roundTripNanos - baseNanos;
   }
 
   /** Ends a heartbeat interval, and returns whether the next one is paced. */

@@ -125,6 +125,22 @@ public final class GatewaySessionClient implements SessionClient {
         channel.sendRequest(new SessionRequest.AnnounceConnect(clientKey, turnStartNanos, true));
   }
 
+  @Override
+  public Cancellable reportQueuedConnect(String clientId, long arrivalNanos) {
+    return getChannel(metadataView.getMetadata().getSessionStream(), clientId)
+        .getWaitingConnects()
+        .addUpstreamConnect(arrivalNanos);
+  }
+
+  @Override
+  public boolean flushEndReports() {
+    boolean isComplete = true;
+    for (ClientChannel channel : channels.values()) {
+      isComplete &= channel.flushEndReports();
+    }
+    return isComplete;
+  }
+
   private void onMetadataChanged(ClusterMetadata metadata) {
     // A CONNECT needs an epoch limit from before its arrival, so no channel waits for its first
     // use.
@@ -227,10 +243,12 @@ public final class GatewaySessionClient implements SessionClient {
     long maxUnanswered = timeouts.requestTimeout().dividedBy(timeouts.heartbeatInterval());
     Map<Endpoint, List<ClientChannel>> channelsByLeader = new LinkedHashMap<>();
     for (ClientChannel channel : channels.values()) {
+      channel.checkConnectProgress();
       Endpoint leader = channel.getLeader();
       if (leader != null && channel.countHeartbeat() >= maxUnanswered) {
         resetChannel(channel);
       } else if (leader != null) {
+        channel.getWaitingConnects().refreshReport();
         // An ownership epoch must follow the replay of the channel's connections.
         channel.flushBatch();
         channelsByLeader.computeIfAbsent(leader, _ -> new ArrayList<>()).add(channel);
@@ -267,11 +285,16 @@ public final class GatewaySessionClient implements SessionClient {
   }
 
   private void handleHeartbeatReply(Endpoint leader, ChannelHeartbeat.Reply reply) {
-    if (reply.sentAtNanos() != 0) {
-      congestion.recordRoundTrip(leader.nodeId(), loop.getMonotonicNanos() - reply.sentAtNanos());
-    }
+    long queueNanos =
+        reply.sentAtNanos() == 0
+            ? 0
+            : congestion.recordRoundTrip(
+                leader.nodeId(), loop.getMonotonicNanos() - reply.sentAtNanos());
     for (int index = 0; index < reply.shardIndexes().length; index++) {
       ClientChannel channel = channels.get(reply.shardIndexes()[index]);
+      if (channel != null) {
+        channel.recordHeartbeatDelay(queueNanos);
+      }
       if (channel != null
           && !channel.handleHeartbeatReply(
               reply.channelIds()[index], reply.nextSequences()[index])) {

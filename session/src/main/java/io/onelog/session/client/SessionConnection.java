@@ -48,7 +48,7 @@ final class SessionConnection implements SessionHandle {
   private ConnectOptions options;
 
   /** Null once the connection has ended. */
-  private @Nullable SessionListener listener;
+  @Nullable SessionListener listener;
 
   /** The first call has been sent and the others wait for its reply. Null if there is none. */
   private @Nullable Queue<Call> calls;

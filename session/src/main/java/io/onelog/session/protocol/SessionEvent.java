@@ -33,10 +33,12 @@ public sealed interface SessionEvent {
   /**
    * The connect waits for an earlier connection of its client id or for a will, so the rest of its
    * round trip indicates no congestion.
+   *
+   * @param awaitsStream whether the wait lasts as long as a will's stream shard is unavailable
    */
   @Since(V4)
   @TypeId(2470)
-  record ConnectHeld(long connectionId) implements SessionEvent {}
+  record ConnectHeld(long connectionId, boolean awaitsStream) implements SessionEvent {}
 
   /** The connection does not own a session, and never will. */
   @TypeId(2)
@@ -159,6 +161,16 @@ public sealed interface SessionEvent {
   @Since(V4)
   @TypeId(2370)
   record StreamsKnown(int nextStreamId) implements SessionEvent {
+    @Override
+    public long connectionId() {
+      return 0;
+    }
+  }
+
+  /** In a channel's first batch: the shard has ended all of the gateway's connections. */
+  @Since(V4)
+  @TypeId(2801)
+  record ConnectionsEnded() implements SessionEvent {
     @Override
     public long connectionId() {
       return 0;

@@ -1,6 +1,7 @@
 package io.onelog.session.protocol;
 
 import static io.onelog.core.codec.ClusterVersion.V3;
+import static io.onelog.core.codec.ClusterVersion.V4;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.Since;
@@ -187,6 +188,23 @@ public sealed interface SessionRequest {
   @TypeId(43)
   record AnnounceConnect(long clientKey, long turnStartNanos, boolean isCanceled)
       implements SessionRequest {
+    @Override
+    public long connectionId() {
+      return 0;
+    }
+  }
+
+  /**
+   * Connects wait in the gateway, so the deadlines that followed their arrival must wait too. It is
+   * repeated with each heartbeat, and has no answer.
+   *
+   * @param oldestArrivalNanos in the gateway's monotonic time, or {@link #NONE}
+   */
+  @Since(V4)
+  @TypeId(2800)
+  record ReportWaitingConnects(long oldestArrivalNanos) implements SessionRequest {
+    public static final long NONE = Long.MAX_VALUE;
+
     @Override
     public long connectionId() {
       return 0;

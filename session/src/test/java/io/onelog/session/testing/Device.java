@@ -56,6 +56,7 @@ public final class Device {
   public Duration authenticationTime = Duration.ZERO;
 
   public boolean isGatewayPaused;
+  public boolean isConnectBlocked;
   public boolean hasPendingPublishes;
   public boolean hasUnhandledSessionPackets;
 
@@ -95,6 +96,11 @@ public final class Device {
             login);
     handle = cluster.getGateway(gatewayIndex).client.connect(options, connection);
     connection.ownHandle = handle;
+  }
+
+  public Cancellable reportQueuedConnect(int gatewayIndex) {
+    Gateway gateway = cluster.getGateway(gatewayIndex);
+    return gateway.client.reportQueuedConnect(clientId, gateway.process.getMonotonicNanos());
   }
 
   public Cancellable announceConnect(int gatewayIndex) {
@@ -174,6 +180,11 @@ public final class Device {
 
     @Override
     public void onPublishesResumed() {}
+
+    @Override
+    public void onConnectBlocked() {
+      isConnectBlocked = true;
+    }
 
     @Override
     public boolean refuseIfPaused() {

@@ -19,4 +19,8 @@ public final class Gateway extends ClusterMember {
             process.getEnvironment(), config, createCountingMessenger(messenger), metadataView);
     credentials = new CredentialClient(process, config, messenger, metadataView);
   }
+
+  public boolean flushEndReports() {
+    return client.flushEndReports();
+  }
 }

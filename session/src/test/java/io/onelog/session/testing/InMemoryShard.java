@@ -26,7 +26,7 @@ import java.util.TreeMap;
  * uncommitted ones survive a change of leader.
  */
 public final class InMemoryShard {
-  private static final Duration COMMIT_DELAY = Duration.ofMillis(2);
+  public Duration commitDelay = Duration.ofMillis(2);
 
   final ShardId shardId;
   final TopicTemplate template;
@@ -216,7 +216,7 @@ public final class InMemoryShard {
     int index = entries.size();
     int epoch = leaderEpoch;
     simulator.schedule(
-        COMMIT_DELAY,
+        commitDelay,
         () -> {
           if (!commitsHeld && epoch == leaderEpoch && index > commitIndex) {
             commitIndex = index;

@@ -31,6 +31,7 @@ import java.util.function.Consumer;
 public final class InMemoryStreams {
   public final Set<Long> willReservationIds = new HashSet<>();
   public int maxWillReservationCount = Integer.MAX_VALUE;
+  public boolean areWillReservationsStalled;
 
   /** The time that a will or a fence request takes. */
   public static final Duration WRITE_DELAY = Duration.ofMillis(20);
@@ -158,6 +159,9 @@ public final class InMemoryStreams {
       @Override
       public void reserveWill(
           ShardId shard, long reservationId, Publication will, Consumer<Boolean> callback) {
+        if (areWillReservationsStalled) {
+          return;
+        }
         submit(
             () -> {
               if (willReservationIds.size() < maxWillReservationCount) {

@@ -53,6 +53,10 @@ public final class SessionStateIndex {
     return new ArrayList<>(bucketsByGatewayId.keySet());
   }
 
+  public boolean hasConnectedSessions(long gatewayId) {
+    return bucketsByGatewayId.containsKey(gatewayId);
+  }
+
   public List<Session> listConnectedSessions(long gatewayId) {
     Bucket bucket = bucketsByGatewayId.get(gatewayId);
     return bucket == null ? List.of() : addSessions(bucket, new ArrayList<>());

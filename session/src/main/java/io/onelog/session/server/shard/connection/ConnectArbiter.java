@@ -122,7 +122,7 @@ public final class ConnectArbiter {
       case ADMIT -> connectTimes.recordConnect(request, arrivalNanos, nowNanos);
       case CONFLICT -> sendConflict(channel, request);
       case SUSPENDED, AWAIT_OWNER, BLOCKED -> {
-        channel.reportHeldConnect(request.connectionId());
+        channel.reportHeldConnect(request.connectionId(), false);
         holdConnect(new HeldConnect(channel, request, arrivalNanos, nowNanos));
       }
     }
@@ -139,7 +139,7 @@ public final class ConnectArbiter {
         new HeldConnect(
             channel, request, channel.getClock().toLeaderNanos(request.arrivalNanos()), nowNanos);
     held.isSuspended = true;
-    channel.reportHeldConnect(request.connectionId());
+    channel.reportHeldConnect(request.connectionId(), true);
     checkHeldConnect(held);
   }
 

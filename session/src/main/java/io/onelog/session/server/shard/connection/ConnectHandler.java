@@ -277,7 +277,7 @@ public final class ConnectHandler {
           if (predecessors.getConnectionCount(session.getClientId()) == 0) {
             sendConnected(attachment, info, false);
           } else if (attachment.isActive()) {
-            channel.reportHeldConnect(request.connectionId());
+            channel.reportHeldConnect(request.connectionId(), true);
             PredecessorWait.Answer answer = isHeld -> sendConnected(attachment, info, isHeld);
             predecessors.addSuccessor(
                 session.getClientId(),

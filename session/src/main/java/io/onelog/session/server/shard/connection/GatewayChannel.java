@@ -265,9 +265,9 @@ public final class GatewayChannel {
   }
 
   /** See {@link SessionEvent.ConnectHeld}. */
-  void reportHeldConnect(long connectionId) {
+  void reportHeldConnect(long connectionId, boolean awaitsStream) {
     if (versionGate.isActive(ClusterVersion.V4)) {
-      sendEvent(new SessionEvent.ConnectHeld(connectionId));
+      sendEvent(new SessionEvent.ConnectHeld(connectionId, awaitsStream));
     }
   }
 

@@ -169,12 +169,12 @@ final class SessionDeadlines {
     return hasPassed(session, session.getExpirySeconds(), ageMs);
   }
 
-  /** Returns a listed session whose will is due or that has expired. */
-  @Nullable Session findDueSession() {
-    if (!willDeadlines.isEmpty() && hasElapsed(willDeadlines.first().atMs())) {
+  /** Returns a listed session whose will was due or that had expired {@code ageMs} ago. */
+  @Nullable Session findDueSession(long ageMs) {
+    if (!willDeadlines.isEmpty() && hasElapsed(willDeadlines.first().atMs() + ageMs)) {
       return willDeadlines.first().session();
     }
-    return !deadlines.isEmpty() && deadlines.first().atMs() <= sessionClock.getMillis()
+    return !deadlines.isEmpty() && deadlines.first().atMs() + ageMs <= sessionClock.getMillis()
         ? deadlines.first().session()
         : null;
   }

@@ -2,9 +2,12 @@ package io.onelog.session.server.shard.connection;
 
 import static io.onelog.core.Invariants.checkInvariant;
 
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.time.ClusterClock;
 import io.onelog.session.EndReason;
 import io.onelog.session.protocol.DeliveryPosition;
+import io.onelog.session.protocol.SessionEvent;
+import io.onelog.session.protocol.SessionRequest;
 import io.onelog.session.server.shard.OperationLog;
 import io.onelog.session.server.shard.SessionShardContext;
 import io.onelog.session.server.state.ConnectionState;
@@ -38,7 +41,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A new leader treats every gateway as out of contact, so its timers start after one grace
  * period, and taking over costs no scan. It then finds them in the {@link SessionStateIndex}. A
- * CONNECT first applies the deadlines that had passed at its arrival.
+ * CONNECT first applies the deadlines that had passed at its arrival, and timers apply only those
+ * that no waiting CONNECT has preceded.
  */
 public final class SessionLifecycle {
   /** Spreads the work that follows the loss of many connections over several ticks. */
@@ -69,6 +73,7 @@ public final class SessionLifecycle {
   private final LostConnections lostConnections;
   private final SessionDeadlines deadlines;
   private final GracePeriods gracePeriods;
+  private final WaitingConnects waitingConnects;
   private final SequencedSet<Session> sessionsAwaitingRules = new LinkedHashSet<>();
 
   /** The released connections whose grace period this leader has started. */
@@ -100,12 +105,26 @@ public final class SessionLifecycle {
     lostConnections = new LostConnections(context.loop().getClock(), gracePeriod);
     deadlines =
         new SessionDeadlines(state.getStateIndex(), log.getClock(), context.loop().getClock());
+    waitingConnects = new WaitingConnects(context.loop(), context.config().timeouts());
     gracePeriods = new GracePeriods(context.config().timeouts());
     gracePeriods.startPeriod(this::inheritSessions, this::checkInheritedSession);
   }
 
   public WillPublisher getWills() {
     return wills;
+  }
+
+  /** Tells the new {@code channel} if none of its gateway's connections needs to attach. */
+  public void onChannelOpened(GatewayChannel channel) {
+    if (context.versionGate().isActive(ClusterVersion.V4)
+        && !state.getStateIndex().hasConnectedSessions(channel.getGatewayId())) {
+      channel.sendEvent(new SessionEvent.ConnectionsEnded());
+    }
+  }
+
+  public void onConnectsWaiting(
+      GatewayChannel channel, SessionRequest.ReportWaitingConnects report) {
+    waitingConnects.addReport(channel, report);
   }
 
   /** Ends the connections of the closed {@code channel} that do not attach again in time. */
@@ -243,6 +262,7 @@ public final class SessionLifecycle {
 
   /** Must be called at every tick, even if the shard is not writable. */
   public void onTick(boolean isWritable) {
+    waitingConnects.countTick(isWritable);
     if (isWritable) {
       gracePeriods.countWritableTick();
     }
@@ -272,7 +292,8 @@ public final class SessionLifecycle {
       remainingCheckCount--;
       return true;
     }
-    Session session = remainingDeadlineCount > 0 ? deadlines.findDueSession() : null;
+    Session session =
+        remainingDeadlineCount > 0 ? deadlines.findDueSession(waitingConnects.getMaxAgeMs()) : null;
     if (session != null) {
       remainingDeadlineCount--;
       checkDeadlines(session, 0);
@@ -463,8 +484,10 @@ public final class SessionLifecycle {
   /** Does what is due for {@code session}, and schedules what is not. */
   private void checkDeadlines(Session session, long willDeferralMs) {
     deadlines.removeSession(session);
-    boolean hasExpired = deadlines.hasExpired(session, 0);
-    if (session.getWill() != null && (hasExpired || deadlines.isWillDue(session, willDeferralMs))) {
+    long connectAgeMs = waitingConnects.getMaxAgeMs();
+    boolean hasExpired = deadlines.hasExpired(session, connectAgeMs);
+    if (session.getWill() != null
+        && (hasExpired || deadlines.isWillDue(session, Math.max(willDeferralMs, connectAgeMs)))) {
       if (context.access().isWillDeniedByStaleRules(session)) {
         sessionsAwaitingRules.add(session);
         return;

@@ -255,6 +255,7 @@ public final class ShardLeader implements ShareTransport.Leader {
       streams.onChannelOpened(opened);
       drains.onChannelOpened(opened);
       attachRequester.onChannelOpened(opened);
+      lifecycle.onChannelOpened(opened);
     }
     GatewayChannel channel = channels.get(gateway);
     if (channel == null || channel.getChannelId() != batch.channelId()) {
@@ -456,10 +457,11 @@ public final class ShardLeader implements ShareTransport.Leader {
       }
       case SessionRequest.AnnounceConnect announcement ->
           arbiter.handleAnnouncement(channel, announcement);
+      case SessionRequest.ReportWaitingConnects report ->
+          lifecycle.onConnectsWaiting(channel, report);
       case SessionRequest.Attach attach -> connects.handleAttach(channel, attach);
       case SessionRequest.Disconnect disconnect -> connects.handleDisconnect(channel, disconnect);
       case SessionRequest.Drain drain -> drains.handleReport(channel, drain);
-
       case SessionRequest.ContinueIdle idle -> attachRequester.handleContinueIdle(channel, idle);
       case SessionRequest.ConfirmOwnership _ -> ownership.addRequest(channel);
       default -> {
