@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.micrometer.core.instrument.Counter;
 import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.ClusterVersion;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.loop.CoalescingTimer;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.kafka.cluster.ClusterView;
@@ -54,7 +56,18 @@ final class BatchForwarder implements PeerListener {
       boolean isIdempotent,
       long receivedNanos,
       BooleanSupplier isClientClosed,
-      ProduceCallback callback) {}
+      ProduceCallback callback) {
+    Write asResent() {
+      return new Write(
+          sequence,
+          batch.withResent(true),
+          principal,
+          isIdempotent,
+          receivedNanos,
+          isClientClosed,
+          callback);
+    }
+  }
 
   /** The batches of one shard that have no outcome. */
   private static final class ShardQueue {
@@ -75,6 +88,7 @@ final class BatchForwarder implements PeerListener {
   }
 
   private final EventLoop loop;
+  private final VersionGate versionGate;
   private final ClusterView cluster;
   private final BatchDispatcher dispatcher;
   private final HeldBytes heldBytes;
@@ -88,6 +102,7 @@ final class BatchForwarder implements PeerListener {
   BatchForwarder(BatchDispatcher dispatcher, HeldBytes heldBytes) {
     Environment environment = dispatcher.getShards().getEnvironment();
     this.loop = environment.loop();
+    this.versionGate = environment.getVersionGate();
     this.cluster = dispatcher.getShards().getCluster();
     this.dispatcher = dispatcher;
     this.heldBytes = heldBytes;
@@ -253,7 +268,8 @@ final class BatchForwarder implements PeerListener {
             batch.image().getAccessControl().version(),
             batch.isOnlyBatch(),
             batch.transaction(),
-            batch.sent().duplicate()));
+            batch.sent().duplicate(),
+            batch.isResent() && versionGate.isActive(ClusterVersion.V4)));
   }
 
   private void handleResult(long attemptId, ProduceResult result) {
@@ -287,7 +303,7 @@ final class BatchForwarder implements PeerListener {
         (attemptId, write) -> {
           queuesByAttemptId.remove(attemptId);
           if (write.isIdempotent()) {
-            queue.waitingBySequence.put(write.sequence(), write);
+            queue.waitingBySequence.put(write.sequence(), write.asResent());
           } else {
             completeWrite(
                 write,

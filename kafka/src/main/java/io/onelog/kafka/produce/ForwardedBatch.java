@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * loop of the shard's leader.
  *
  * @param accessVersion the version of the users and rules that allowed {@code principal} to write
+ * @param isResent whether the sender has sent these bytes before, and got no result
  */
 @Since(ClusterVersion.V3)
 @TypeId(1503)
@@ -30,7 +31,8 @@ record ForwardedBatch(
     long accessVersion,
     boolean isOnlyBatch,
     @Nullable TransactionalWrite transaction,
-    ByteBuffer bytes)
+    ByteBuffer bytes,
+    @Since(ClusterVersion.V4) boolean isResent)
     implements Message {
   /** The leader's {@link ProduceResult}, whose {@code error} is given by its Kafka code. */
   @Since(ClusterVersion.V3)

@@ -131,7 +131,8 @@ final class ForwardedBatchReceiver {
       long accessVersion = openBatches.addGroup();
       dispatcher.dispatchBatch(
           (message.isOnlyBatch() ? batch.asOnlyBatch() : batch)
-              .withTransaction(message.transaction()),
+              .withTransaction(message.transaction())
+              .withResent(message.isResent()),
           result -> {
             openBatches.removeGroup(accessVersion);
             sendResult(sender, message, result);

@@ -13,7 +13,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.onelog.kafka.testing.KafkaCluster;
 import io.onelog.kafka.testing.Requests;
 import io.onelog.kafka.testing.WireClient;
+import io.onelog.metadata.Command;
 import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.testing.SimulatedMetadataCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,6 +61,45 @@ class ForwardedProduceTest {
 
     assertStoredInOrder(calls);
     assertThat(countForwardedBatches()).isGreaterThan(5);
+  }
+
+  @Test
+  void shouldNotTakeItsOwnResendForRetryOfUnknownProducer() {
+    InitProducerIdResponseData producer =
+        client.call(new InitProducerIdRequestData().setTransactionalId(null), 4);
+    StreamInfo stream = cluster.getStream();
+    SimulatedMetadataCluster controller = cluster.getNodes().getMetadataCluster();
+    controller.executeCommand(0, new Command.DeleteStream(stream.id()));
+    controller.executeCommand(
+        0, new Command.CreateStream(stream.name(), 1, stream.config(), false));
+    cluster.runFor(Duration.ofSeconds(2));
+    int newLeaderId = cluster.getShard(0).leaderId();
+    int newEntryId = (newLeaderId + 1) % KafkaCluster.NODE_COUNT;
+    WireClient entry = cluster.connectInSite(newEntryId);
+
+    // Each batch has a lower sequence than the last, so none is a retry. Some reset loses only the
+    // result.
+    for (int sequence = 40; sequence > 0; sequence--) {
+      double forwardedCount = countForwardedBatches(newEntryId);
+      MemoryRecords batch =
+          MemoryRecords.withIdempotentRecords(
+              Compression.NONE,
+              producer.producerId(),
+              (short) 0,
+              sequence,
+              Requests.createRecords("v"));
+      WireClient.Call<ProduceResponseData> call =
+          entry.send(createProduce(0, batch), PRODUCE_VERSION);
+      cluster
+          .getSimulator()
+          .runUntil(() -> countForwardedBatches(newEntryId) > forwardedCount, KafkaCluster.TIMEOUT);
+      cluster.runFor(Duration.ofNanos(sequence * 20_000L));
+      cluster.getProcess(newLeaderId).resetConnections();
+      cluster.runFor(Duration.ofSeconds(1));
+
+      assertThat(Errors.forCode(getResult(call.awaitResponse()).errorCode()))
+          .isNotEqualTo(Errors.NONE);
+    }
   }
 
   @Test
@@ -132,6 +174,10 @@ class ForwardedProduceTest {
   }
 
   private double countForwardedBatches() {
-    return cluster.getCount(entryId, "onelog.kafka.forwarded", "api", "Produce");
+    return countForwardedBatches(entryId);
+  }
+
+  private double countForwardedBatches(int nodeId) {
+    return cluster.getCount(nodeId, "onelog.kafka.forwarded", "api", "Produce");
   }
 }

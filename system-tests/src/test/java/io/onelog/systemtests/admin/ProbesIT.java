@@ -85,7 +85,12 @@ class ProbesIT {
     Process hook = builder.start();
     try {
       assertThat(hook.waitFor(LocalCluster.TIMEOUT)).isTrue();
-      assertThat(hook.getErrorStream()).isEmpty();
+      assertThat(
+              new Api(gateway.getHttpAddress())
+                  .sendRequest("GET /v1/membership", "")
+                  .parseJson()
+                  .get("stop_leases"))
+          .hasToString("[" + gateway.getId() + "]");
     } finally {
       hook.destroy();
       new Api(gateway.getHttpAddress())

@@ -35,10 +35,13 @@ public final class FirstSequenceGate {
   /**
    * Throws a retriable {@link InvalidBatchException} unless {@code batch} may be its producer's
    * first.
+   *
+   * @param isResent whether it is a forwarding node's repetition, which does not show what the
+   *     producer has open
    */
-  public void checkFirstBatch(RecordBatch batch, long nowNanos) {
+  public void checkFirstBatch(RecordBatch batch, boolean isResent, long nowNanos) {
     Candidate received = recordAttempt(batch, nowNanos);
-    if (received.sequence() != 0 && received.attemptCount() == 1) {
+    if (received.sequence() != 0 && (received.attemptCount() == 1 || isResent)) {
       throw new InvalidBatchException(
           ProduceError.NOT_ENOUGH_REPLICAS,
           "producerId=" + batch.getProducerId() + " is unknown; resend from its oldest open batch");

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param movedRecordId see {@link io.onelog.stream.mapping.ProducedRecordCheck#getMovedRecordId}
  * @param isOnlyBatch whether its request has no other batch
  * @param isPublish whether it comes from the HTTP API, which has chosen the shard by its key
+ * @param isResent whether a forwarding node has sent this attempt of the producer before
  * @param error why the batch may not be appended
  * @param duplicateError why the batch is refused even as a duplicate, which is not judged by
  *     settings that may have changed since the original was accepted
@@ -44,6 +45,7 @@ public record ProducedBatch(
     long movedRecordId,
     boolean isOnlyBatch,
     boolean isPublish,
+    boolean isResent,
     @Nullable InvalidBatchException error,
     @Nullable InvalidBatchException duplicateError,
     long workUnits,
@@ -55,25 +57,32 @@ public record ProducedBatch(
 
   /** Returns this batch as the only one of its request. */
   public ProducedBatch asOnlyBatch() {
-    return copyBatch(expiryStart, true, false, transaction);
+    return copyBatch(expiryStart, true, false, isResent, transaction);
   }
 
   /** Returns this batch as a publish, whose timestamp shows when a node received it. */
   public ProducedBatch asPublish() {
-    return copyBatch(ExpiryStart.TIMESTAMP, true, true, transaction);
+    return copyBatch(ExpiryStart.TIMESTAMP, true, true, isResent, transaction);
   }
 
   /** Returns this batch as part of a request that names {@code newTransaction}. */
   public ProducedBatch withTransaction(@Nullable TransactionalWrite newTransaction) {
     return newTransaction == null
         ? this
-        : copyBatch(expiryStart, isOnlyBatch, isPublish, newTransaction);
+        : copyBatch(expiryStart, isOnlyBatch, isPublish, isResent, newTransaction);
+  }
+
+  public ProducedBatch withResent(boolean newIsResent) {
+    return newIsResent == isResent
+        ? this
+        : copyBatch(expiryStart, isOnlyBatch, isPublish, newIsResent, transaction);
   }
 
   private ProducedBatch copyBatch(
       ExpiryStart newExpiryStart,
       boolean newIsOnlyBatch,
       boolean newIsPublish,
+      boolean newIsResent,
       @Nullable TransactionalWrite newTransaction) {
 
     return new ProducedBatch(
@@ -89,6 +98,7 @@ public record ProducedBatch(
         movedRecordId,
         newIsOnlyBatch,
         newIsPublish,
+        newIsResent,
         error,
         duplicateError,
         workUnits,

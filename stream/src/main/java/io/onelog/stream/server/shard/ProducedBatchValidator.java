@@ -89,6 +89,7 @@ public final class ProducedBatchValidator {
 
         /* isOnlyBatch= */ false,
         /* isPublish= */ false,
+        /* isResent= */ false,
         error,
         duplicateError,
         validator.takeWorkUnits(sent.remaining()),

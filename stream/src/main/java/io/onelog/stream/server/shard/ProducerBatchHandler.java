@@ -189,7 +189,7 @@ final class ProducerBatchHandler {
       return;
     }
 
-    firstSequences.checkFirstBatch(batch, context.loop().getCycleNanos());
+    firstSequences.checkFirstBatch(batch, produced.isResent(), context.loop().getCycleNanos());
   }
 
   /**

@@ -201,7 +201,9 @@ public final class ShardServer {
       leadership
           .batches()
           .produce(
-              validateBatch(batch.shardId(), batch.sent()).withTransaction(batch.transaction()),
+              validateBatch(batch.shardId(), batch.sent())
+                  .withTransaction(batch.transaction())
+                  .withResent(batch.isResent()),
               callback);
     }
   }

@@ -175,11 +175,11 @@ class StreamShardStateTest {
     FirstSequenceGate gate = new FirstSequenceGate();
 
     for (int sequence : List.of(10, 9, 10)) {
-      assertThatThrownBy(() -> gate.checkFirstBatch(wrapBatch(5, 0, sequence), 0))
+      assertThatThrownBy(() -> gate.checkFirstBatch(wrapBatch(5, 0, sequence), false, 0))
           .hasMessageContaining("resend");
     }
-    gate.checkFirstBatch(wrapBatch(5, 0, 9), 0);
-    gate.checkFirstBatch(wrapBatch(6, 0, 0), 0);
+    gate.checkFirstBatch(wrapBatch(5, 0, 9), false, 0);
+    gate.checkFirstBatch(wrapBatch(6, 0, 0), false, 0);
   }
 
   @Test
