@@ -4,14 +4,20 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
+import io.onelog.metadata.Command;
 import io.onelog.replication.Replica;
 import io.onelog.simulation.cluster.SimulatedNode;
 import io.onelog.testkit.SimulatedDisk;
+import io.onelog.testkit.SimulatedHost;
+import io.onelog.tiering.backup.BackupObject;
 import io.onelog.tiering.layout.BackupKeys;
+import io.onelog.tiering.restore.RestorePlanner;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -146,6 +152,59 @@ class RestoreAfterChangeTest extends RestoreFixture {
     assertThat(
             restoreCluster(new RestoredCluster(source.cluster)).kafka.readAllValues(PARTITION, 0))
         .containsValue("early");
+  }
+
+  @Test
+  void shouldIgnoreCutThatLaterHistoryHasAbandoned() {
+    createTopic(Map.of());
+    NavigableMap<String, byte[]> earlierObjects = backUpAndCopyObjects();
+    RestoredCluster source = new RestoredCluster(cluster);
+    source.selection = RestorePlanner.Selection.LATEST;
+    appendValue(restoreCluster(source).kafka, PARTITION, "later");
+    waitForBackups(source.cluster);
+    RestoredCluster restored = new RestoredCluster(source.cluster);
+    restored.store.getObjects().keySet().removeIf(key -> key.startsWith(BackupKeys.CUTS_PREFIX));
+    earlierObjects.forEach(restored.store.getObjects()::putIfAbsent);
+
+    assertThat(restoreCluster(restored).kafka.readAllValues(PARTITION, 0)).containsValue("later");
+  }
+
+  @Test
+  void shouldCutLocalStreamOnlyWithBackupsOfItsCurrentRouting() throws IOException {
+    createTopic(Map.of(REMOTE_STORAGE, "false"));
+    waitForBackups();
+    // A backup is due just before each cut.
+    for (int shardCount = 2; shardCount <= 16; shardCount *= 2) {
+      String headKey = findLastKey(getBackupPrefix(), BackupKeys::isHeadKey);
+      runUntil(() -> !findLastKey(getBackupPrefix(), BackupKeys::isHeadKey).equals(headKey));
+      long splitMillis = SimulatedHost.toTrueTimeMillis(scenario.simulator.getNowNanos());
+      cluster
+          .getNodes()
+          .getFirst()
+          .submitCommand(new Command.AddShards(TOPIC, shardCount, false, List.of()), _ -> {});
+
+      BackupObject.ShardHead base;
+      do {
+        base = waitForCutHead().base();
+      } while (base.shardCount() < shardCount);
+
+      assertThat(base.timeMillis()).isGreaterThan(splitMillis - BackupObject.CLOCK_ERROR_MILLIS);
+    }
+  }
+
+  private BackupObject.CutHead waitForCutHead() throws IOException {
+    String previousKey = findLastKey(BackupKeys.CUTS_PREFIX, _ -> true);
+    runUntil(() -> !findLastKey(BackupKeys.CUTS_PREFIX, _ -> true).equals(previousKey));
+    String cutName = BackupKeys.getCutName(findLastKey(BackupKeys.CUTS_PREFIX, _ -> true));
+    String key = findLastKey(getBackupPrefix(), each -> BackupKeys.isCutHeadKey(each, cutName));
+    return BackupObject.decode(BackupObject.CutHead.class, key, store.getObjects().get(key));
+  }
+
+  private String findLastKey(String keyPrefix, Predicate<String> filter) {
+    return store.getObjects().subMap(keyPrefix, keyPrefix + "~").keySet().stream()
+        .filter(filter)
+        .toList()
+        .getLast();
   }
 
   private Replica getArchiveLeader() {

@@ -13,6 +13,11 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -75,11 +80,8 @@ public final class RestoreClusterCommand implements Callable<Integer> {
     if (!result.isCut()) {
       output.println(
           "These backups are from different instants. Reset each group that writes to other streams to that time.");
-    } else if (result.latestTime().isAfter(result.time().plus(NOTABLE_DELAY))) {
-      output.printf(
-          "With --latest it would restore backups from different instants, as of %s.%n",
-          result.latestTime());
     }
+    describeNewerBackups(result).ifPresent(output::println);
     if (!result.shardsWithoutBackup().isEmpty()) {
       output.printf(
           "These shards have no backup, and start empty: %s%n",
@@ -95,5 +97,31 @@ public final class RestoreClusterCommand implements Callable<Integer> {
         "The cluster forms when all of its voters and %d storage nodes run.%n",
         result.storageNodeCount());
     return ExitCodes.OK;
+  }
+
+  /** The shard that has blocked the cuts has no newer backup, so each shard counts by itself. */
+  static Optional<String> describeNewerBackups(BackupDownload.Result result) {
+    long notableMillis = result.time().plus(NOTABLE_DELAY).toEpochMilli();
+    Map<String, Long> times = result.latestShardTimesMillis();
+    LongSummaryStatistics newer =
+        times.values().stream()
+            .mapToLong(Long::longValue)
+            .filter(time -> time > notableMillis)
+            .summaryStatistics();
+    if (newer.getCount() == 0) {
+      return Optional.empty();
+    }
+    List<String> olderShards =
+        times.keySet().stream().filter(shard -> times.get(shard) <= notableMillis).toList();
+    return Optional.of(
+        "%d of %d shards have backups as of %s or later%s. %s"
+            .formatted(
+                newer.getCount(),
+                times.size(),
+                Instant.ofEpochMilli(newer.getMin()),
+                olderShards.isEmpty() ? "" : "; the others are " + String.join(", ", olderShards),
+                result.isCut()
+                    ? "They are from different instants, and the new cluster deletes them. To restore them instead, repeat this command with --latest before you start any node."
+                    : "Those are restored."));
   }
 }

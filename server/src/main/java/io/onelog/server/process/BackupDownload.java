@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -26,14 +27,14 @@ public final class BackupDownload {
    *
    * @param time everything that the source had committed by then is restored
    * @param isCut whether all parts are from one instant
-   * @param latestTime the {@code time} of the latest backups, which are no cut
+   * @param latestShardTimesMillis the time of each shard's latest backup, by {@code STREAM/INDEX}
    * @param shardsWithoutBackup the shards that start empty, as {@code STREAM/INDEX}
    */
   public record Result(
       String sourceClusterId,
       Instant time,
       boolean isCut,
-      Instant latestTime,
+      Map<String, Long> latestShardTimesMillis,
       long firstOffset,
       int storageNodeCount,
       int shardCount,
@@ -65,7 +66,7 @@ public final class BackupDownload {
         point.sourceClusterId(),
         Instant.ofEpochMilli(point.timeMillis()),
         point.isCut(),
-        Instant.ofEpochMilli(report.latestTimeMillis()),
+        report.latestShardTimes(),
         point.firstOffset(),
         Math.max(
             report.plan().toBackup().getMinNodeCount(),

@@ -1,5 +1,6 @@
 package io.onelog.tiering.backup;
 
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.MetadataClient;
@@ -128,12 +129,23 @@ public final class ControllerBackupWriter {
             + BackupKeys.formatSnapshotName(
                 generation, skipCount, state.getVersion(), timeMillis, metadata.getNodeId());
     Supplier<byte[]> encoder = state.captureSnapshot();
+    // A cluster version without cuts has abandoned the history of any that the store has.
+    List<String> abandonedCutKeys =
+        storedKeys.stream()
+            .filter(stored -> stored.startsWith(BackupKeys.CUTS_PREFIX))
+            .filter(
+                _ ->
+                    state.getMetadata().getMembership().upgrade().activeVersion()
+                        < ClusterVersion.V4.getNumber())
+            .toList();
     Runnable deleteEarlierBackups =
         () ->
             client.deleteSelectedObjects(
                 BackupKeys.CONTROLLER_PREFIX,
                 other -> other.compareTo(key) < 0,
-                () -> onWritten(startNanos),
+                () ->
+                    client.deleteObjects(
+                        abandonedCutKeys, () -> onWritten(startNanos), this::onFailure),
                 this::onFailure);
     client.compute(
         () -> new BackupObject.ControllerSnapshot(generation, timeMillis, encoder.get()).encode(),

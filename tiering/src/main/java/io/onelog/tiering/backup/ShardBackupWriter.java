@@ -2,7 +2,9 @@ package io.onelog.tiering.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.loop.EventLoop;
+import io.onelog.metadata.ShardRouting;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.remote.ReplicaImage;
 import io.onelog.replication.remote.UploadableLog;
@@ -32,12 +34,14 @@ public final class ShardBackupWriter {
    *
    * @param remoteStartOffset it needs no range that ends at or below this offset
    * @param hasContent false if the stream's settings kept its latest records out of it
+   * @param routing the backup has the hand-offs that are complete in it
    */
   public record Backup(
       String prefix,
       BackupObject.LogExtent extent,
       long remoteStartOffset,
       boolean hasContent,
+      ShardRouting routing,
       long timeMillis,
       long writtenAtNanos) {
     public long getNextIndex() {
@@ -249,6 +253,7 @@ public final class ShardBackupWriter {
                     extent,
                     newRemoteStartOffset,
                     hasContent,
+                    stream.getRouting(),
                     timeMillis,
                     loop.getMonotonicNanos());
             latestBackup = written;
@@ -276,8 +281,10 @@ public final class ShardBackupWriter {
         return;
       }
       NavigableSet<String> keptPrefixes = new TreeSet<>(List.of(reservedPrefix));
+      // A cluster version without cuts has abandoned the history of any that the store has.
+      boolean hasCuts = client.getActiveVersion().isAtLeast(ClusterVersion.V4);
       keys.stream()
-          .filter(BackupKeys::isCutKey)
+          .filter(key -> hasCuts && BackupKeys.isCutKey(key))
           .map(BackupKeys::getParentPrefix)
           .forEach(keptPrefixes::add);
       if (keptPrefixes.lower(written.prefix()) == null) {

@@ -102,7 +102,12 @@ public final class ShardCut {
 
   boolean isPrepared() {
     ShardBackupWriter.Backup latest = writer.getLatestBackup();
-    return latest != null && latest.getNextIndex() >= preparedIndex && streams.get() != null;
+    StreamInfo current = streams.get();
+    // The cut adds no entry of a local stream, so its backup must have the hand-offs.
+    return latest != null
+        && latest.getNextIndex() >= preparedIndex
+        && current != null
+        && (log.isContentBackedUp() || latest.routing().equals(current.getRouting()));
   }
 
   void pauseCommits() {

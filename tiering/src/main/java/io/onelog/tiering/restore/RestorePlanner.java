@@ -38,12 +38,14 @@ public final class RestorePlanner {
    *
    * @param shardsWithoutBackup the shards that start empty, as {@code STREAM/INDEX}
    * @param latestTimeMillis the time that {@link Selection#LATEST} would restore
+   * @param latestShardTimes the time of each shard's latest backup, by {@code STREAM/INDEX}
    */
   public record Report(
       BackupObject.RestorePlan plan,
       int shardCount,
       List<String> shardsWithoutBackup,
-      long latestTimeMillis) {}
+      long latestTimeMillis,
+      Map<String, Long> latestShardTimes) {}
 
   /** Which backups are restored. */
   public enum Selection {
@@ -77,7 +79,7 @@ public final class RestorePlanner {
 
   /**
    * Unless {@code isRehearsal}, it first fences the owner of the store, provided there is a backup.
-   * A store without a cut gives the latest backups.
+   * A store without a cut of the latest history gives the latest backups.
    */
   public Report planRestore(boolean isRehearsal, Selection selection, long nowMillis)
       throws IOException {
@@ -91,11 +93,10 @@ public final class RestorePlanner {
       ControllerPart part, int generation, boolean isRehearsal, long nowMillis) throws IOException {
     BackupObject.ControllerSnapshot controller = part.snapshot();
     boolean isCut = !part.cutName().isEmpty();
-    ControllerStateMachine state = new ControllerStateMachine();
-    state.restoreSnapshot(controller.snapshot());
-    ClusterMetadata metadata = state.getMetadata();
+    ClusterMetadata metadata = decodeMetadata(controller);
     Map<ShardId, Long> logStartOffsets = new TreeMap<>();
     List<String> shardsWithoutBackup = new ArrayList<>();
+    Map<String, Long> latestShardTimes = new TreeMap<>();
     long timeMillis = controller.timeMillis();
     long latestTimeMillis = part.latestTimeMillis();
     long greatestOffset = ControllerBackup.findGreatestOffset(controller.snapshot());
@@ -106,6 +107,7 @@ public final class RestorePlanner {
             .filter(isCut ? StreamInfo::isInCuts : StreamInfo::isBackedUp)
             .toList()) {
       Map<Integer, BackupObject.ShardHead> heads = new TreeMap<>();
+      boolean hasWholeCut = isCut;
       for (int index = 0; index < stream.getShardCount(); index++) {
         ShardId shardId = new ShardId(stream.id(), index);
         ShardDirectory directory = requireNonNull(ShardDirectory.find(metadata, shardId));
@@ -126,14 +128,17 @@ public final class RestorePlanner {
           greatestOffset = Math.max(greatestOffset, head.getEndOffset());
           lastEpoch = Math.max(lastEpoch, head.head().log().getLastEpoch());
         }
-        latestTimeMillis =
-            Math.min(latestTimeMillis, (latest == null ? restored : latest).head().timeMillis());
+        long shardTimeMillis = (latest == null ? restored : latest).head().timeMillis();
+        latestShardTimes.put(stream.name() + "/" + index, shardTimeMillis);
+        latestTimeMillis = Math.min(latestTimeMillis, shardTimeMillis);
+        hasWholeCut &= restored.cut() != null && !restored.cut().isLocal();
         // An offset below the base stands for it, or for a group that waits for a parent shard.
         long startOffset = restored.head().log().firstReadableOffset();
         logStartOffsets.put(
             shardId, startOffset > metadata.getBaseOffset(shardId) ? startOffset : 0);
       }
-      streams.add(UnsavedHandoffs.markAsPending(stream, heads::get));
+      // A child may learn of its hand-off after the cut, which has its entries all the same.
+      streams.add(hasWholeCut ? stream : UnsavedHandoffs.markAsPending(stream, heads::get));
     }
 
     RestorePoint point =
@@ -153,7 +158,8 @@ public final class RestorePlanner {
             point),
         logStartOffsets.size() + shardsWithoutBackup.size(),
         shardsWithoutBackup,
-        latestTimeMillis);
+        latestTimeMillis,
+        latestShardTimes);
   }
 
   private ControllerPart readControllerPart(Selection selection) throws IOException {
@@ -172,7 +178,8 @@ public final class RestorePlanner {
         selection == Selection.CUT
             ? retry(() -> readLatestObject(listKeys(BackupKeys.CUTS_PREFIX), decoder))
             : Optional.empty();
-    return cut.map(
+    return cut.filter(part -> latest.isEmpty() || !isAbandoned(part, latest.get()))
+        .map(
             part ->
                 new ControllerPart(
                     part.snapshot(), part.cutName(), latest.orElse(part).latestTimeMillis()))
@@ -181,6 +188,26 @@ public final class RestorePlanner {
             () ->
                 new IOException(
                     "the object store has no backup under " + BackupKeys.CONTROLLER_PREFIX));
+  }
+
+  /** Returns whether a restore or an accepted loss may have given up the history of {@code cut}. */
+  private static boolean isAbandoned(ControllerPart cut, ControllerPart latest) {
+    ClusterMetadata metadata = decodeMetadata(latest.snapshot());
+    RestorePoint point = metadata.getRestorePoint();
+    int order =
+        Integer.compare(latest.snapshot().ownerGeneration(), cut.snapshot().ownerGeneration());
+    boolean isLaterHistory =
+        order == 0
+            ? metadata.getIdentifierSkips().size()
+                > decodeMetadata(cut.snapshot()).getIdentifierSkips().size()
+            : order > 0;
+    return isLaterHistory && (point == null || !point.cutName().equals(cut.cutName()));
+  }
+
+  private static ClusterMetadata decodeMetadata(BackupObject.ControllerSnapshot controller) {
+    ControllerStateMachine state = new ControllerStateMachine();
+    state.restoreSnapshot(controller.snapshot());
+    return state.getMetadata();
   }
 
   private HeadSearch.Result readCutHead(ShardDirectory directory, String cutName)
