@@ -47,6 +47,7 @@ final class FetchOperation {
 
   private static final Duration MIN_BYTES_POLL_INTERVAL = Duration.ofMillis(20);
 
+  private static final Duration MEMORY_POLL_INTERVAL = Duration.ofMillis(20);
   private static final Duration LEADER_POLL_INTERVAL = Duration.ofSeconds(2);
 
   private static final int MIN_QUEUED_RESPONSE_BYTES = 64 << 10;
@@ -84,6 +85,7 @@ final class FetchOperation {
   private final Set<LoopFetch> changedParts = new LinkedHashSet<>();
 
   private final FetchHistory history;
+  private final LargeBatchAdmission largeBatches;
   private final long receivedNanos;
   private final long deadlineNanos;
   private final int maxBytes;
@@ -116,6 +118,7 @@ final class FetchOperation {
             0,
             Math.min(context.config().maxResponseBytes(), request.getResponseAllowanceBytes()));
     this.history = request.getClientState().getAttachment(FetchHistory.class, FetchHistory::new);
+    this.largeBatches = new LargeBatchAdmission(request);
   }
 
   void start() {
@@ -169,7 +172,13 @@ final class FetchOperation {
       boolean exists = stream != null && stream.getShard(index) != null;
       PartitionRead read =
           new PartitionRead(
-              query, shardId, preference, isReadCommitted, acceptedNanos, receivedNanos);
+              query,
+              shardId,
+              preference,
+              largeBatches,
+              isReadCommitted,
+              acceptedNanos,
+              receivedNanos);
       reads.add(read);
       if (!exists) {
         read.fail(
@@ -269,7 +278,10 @@ final class FetchOperation {
       state = State.SLEEPING;
       setTimer(getNowNanos() + MIN_BYTES_POLL_INTERVAL.toNanos());
     } else {
-      setTimer(deadlineNanos);
+      setTimer(
+          largeBatches.hasRefused()
+              ? getNowNanos() + MEMORY_POLL_INTERVAL.toNanos()
+              : deadlineNanos);
       watchShards();
     }
   }

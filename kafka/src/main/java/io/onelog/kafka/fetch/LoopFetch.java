@@ -74,7 +74,7 @@ final class LoopFetch {
     } else if (hasRead(PartitionRead::needsDiskRead)) {
       settleReads(
           PartitionRead::needsDiskRead,
-          (read, onDone) -> read.readFromDisk(operation.getColdBuffers(), onDone));
+          (read, onDone) -> read.readFromDisk(reader, operation.getColdBuffers(), onDone));
     } else if (sizeBytes > 0 && reader.queuedBytes().get() > MAX_QUEUED_BYTES) {
       reader.loop().schedule(QUEUE_POLL_INTERVAL, this::continueRead);
     } else {

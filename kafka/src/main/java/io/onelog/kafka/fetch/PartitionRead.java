@@ -59,6 +59,7 @@ final class PartitionRead implements StreamedRecords {
   private final FetchPartition query;
   private final ShardId shardId;
   private final ReplicaPreference preference;
+  private final LargeBatchAdmission largeBatches;
 
   /** Null unless the consumer reads only committed transactions. */
   private final @Nullable AbortedTransactions aborted;
@@ -103,6 +104,7 @@ final class PartitionRead implements StreamedRecords {
       FetchPartition query,
       ShardId shardId,
       ReplicaPreference preference,
+      LargeBatchAdmission largeBatches,
       boolean isReadCommitted,
       long acceptedNanos,
       long receivedNanos) {
@@ -111,6 +113,7 @@ final class PartitionRead implements StreamedRecords {
     this.startOffset = query.fetchOffset();
     this.shardId = shardId;
     this.preference = preference;
+    this.largeBatches = largeBatches;
     this.aborted = isReadCommitted ? new AbortedTransactions() : null;
     this.acceptedNanos = acceptedNanos;
     this.receivedNanos = receivedNanos;
@@ -249,7 +252,7 @@ final class PartitionRead implements StreamedRecords {
           } else if (granted.isFollower() && startOffset < getRecords().getStartOffset()) {
             fail(Errors.OFFSET_NOT_AVAILABLE);
           } else {
-            inspectReplica(granted, reader.sharedReads(), remainingBytes, isResponseEmpty);
+            inspectReplica(granted, reader, remainingBytes, isResponseEmpty);
           }
         } while (startOffset > inspectedOffset);
         if (status == Status.COLD) {
@@ -333,7 +336,7 @@ final class PartitionRead implements StreamedRecords {
   }
 
   /** Settles {@link Status#COLD} by copying the permitted bytes from disk. */
-  void readFromDisk(OutputBufferPool pool, Runnable onDone) {
+  void readFromDisk(ShardReader reader, OutputBufferPool pool, Runnable onDone) {
     maxReadBytes = diskBytes;
     diskBytes = NO_DISK_READ;
     ReadListener listener =
@@ -342,6 +345,9 @@ final class PartitionRead implements StreamedRecords {
           public boolean visitEntry(Entry entry) {
             if (trySkipEmptyBatch(entry)) {
               diskBytes = sizeBytes == 0 ? maxReadBytes : NO_DISK_READ;
+              return false;
+            }
+            if (sizeBytes == 0 && !admitsBytes(reader, selectBatches(entry).remaining())) {
               return false;
             }
             coldRecords = coldRecords == null ? new ColdRecords(pool) : coldRecords;
@@ -479,7 +485,7 @@ final class PartitionRead implements StreamedRecords {
 
   private void inspectReplica(
       ShardAccess.Granted granted,
-      SharedReads sharedReads,
+      ShardReader reader,
       int remainingBytes,
       boolean isResponseEmpty) {
     Replica replica = granted.replica();
@@ -501,13 +507,25 @@ final class PartitionRead implements StreamedRecords {
               : Status.WAITING;
     } else if (remainingBytes <= 0 && !isResponseEmpty && diskBytes == NO_DISK_READ) {
       status = Status.AVAILABLE;
+    } else if (largeBatches.isRefused(shardId, offset, reader.loop().getCycleNanos())) {
+      status = Status.WAITING;
     } else {
       maxReadBytes = Math.clamp(remainingBytes, 0, getMaxBytes());
-      selectCachedRecords(sharedReads.findRecords(replica, offset, aborted != null));
+      selectCachedRecords(reader.sharedReads().findRecords(replica, offset, aborted != null));
       if (sizeBytes > maxReadBytes && !isResponseEmpty) {
         discardRecords();
+      } else if (!admitsBytes(reader, sizeBytes)) {
+        discardRecords();
+        status = Status.WAITING;
       }
     }
+  }
+
+  /** Only a first batch can exceed the limit. */
+  private boolean admitsBytes(ShardReader reader, int selectedBytes) {
+    return selectedBytes <= maxReadBytes
+        || largeBatches.tryAdmit(
+            shardId, startOffset, selectedBytes, reader.loop().getCycleNanos());
   }
 
   private void selectCachedRecords(@Nullable ByteBuffer sharedRecords) {

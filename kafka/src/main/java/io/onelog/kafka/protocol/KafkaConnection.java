@@ -50,6 +50,7 @@ final class KafkaConnection implements ConnectionHandler, RequestOrigin {
   private final RateLimiter rateLimiter;
   private final QuotaWait quotaWait;
   private final RequestScheduler scheduler;
+  private final ResponseReservation reservation;
   private final ClientAuthentication authentication;
   private final KafkaConnectionState clientState;
   private final Deque<KafkaRequest> startedRequests = new ArrayDeque<>();
@@ -90,6 +91,7 @@ final class KafkaConnection implements ConnectionHandler, RequestOrigin {
     this.remoteHost = socket.getRemoteAddress().host();
     this.limits = limits;
     this.scheduler = acceptor.getScheduler();
+    this.reservation = new ResponseReservation(this, socket, acceptor.getMemory());
     this.quotaWait = new QuotaWait(this, acceptor, limits.maxRequestFields());
     this.authentication = acceptor.createAuthentication(this, socket);
     this.lastActivityNanos = acceptor.getMonotonicNanos();
@@ -265,6 +267,11 @@ final class KafkaConnection implements ConnectionHandler, RequestOrigin {
     return acceptor.getMemory().getResponseAllowanceBytes();
   }
 
+  @Override
+  public boolean tryReserveResponse(int batchBytes, long nowNanos) {
+    return reservation.tryReserve(batchBytes, nowNanos);
+  }
+
   /** Charges the memory that this connection holds now to the node's budget. */
   void measureMemory() {
     if (transientBytes == 0) {
@@ -273,6 +280,7 @@ final class KafkaConnection implements ConnectionHandler, RequestOrigin {
     transientBytes =
         (closed ? 0 : receiveBufferBytes + requestBytes)
             + (isSocketClosed ? 0 : socket.getOutputMemoryBytes());
+    transientBytes = Math.max(0, transientBytes - reservation.getBytes());
     long bytes = transientBytes + (closed ? 0 : clientState.getMemoryBytes());
     acceptor.getMemory().addUsage(bytes - chargedBytes);
     chargedBytes = bytes;
@@ -316,6 +324,7 @@ final class KafkaConnection implements ConnectionHandler, RequestOrigin {
         close(KafkaCloseReason.UNENCODABLE_RESPONSE, e.toString());
       }
       lastActivityNanos = acceptor.getMonotonicNanos();
+      reservation.onResponseWritten();
     }
     resumeIfPossible();
     updateMemory();
@@ -363,13 +372,14 @@ final class KafkaConnection implements ConnectionHandler, RequestOrigin {
   }
 
   /** The limit is enforced in later tasks, because a close cancels other requests. */
-  private void updateMemory() {
+  void updateMemory() {
     measureMemory();
     acceptor.getMemory().checkLimit(getLoop());
   }
 
   private void abandonRequests() {
     closed = true;
+    reservation.release();
     if (queuedTurn != null) {
       scheduler.cancelTurn(queuedTurn);
     }
@@ -402,6 +412,7 @@ final class KafkaConnection implements ConnectionHandler, RequestOrigin {
   }
 
   private void startRequest(ByteBuffer frame) {
+    reservation.release();
     short apiId = frame.getShort(0);
     short version = frame.getShort(API_VERSION_OFFSET);
     rateLimiter.countPacket(

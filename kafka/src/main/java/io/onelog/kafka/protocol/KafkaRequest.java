@@ -141,6 +141,13 @@ public final class KafkaRequest {
     return origin.getResponseAllowanceBytes();
   }
 
+  /**
+   * Returns whether it is this request's turn to send one batch above its allowance, on any loop.
+   */
+  public boolean tryReserveResponse(int batchBytes, long nowNanos) {
+    return origin.tryReserveResponse(batchBytes, nowNanos);
+  }
+
   /** Runs {@code listener} if the connection closes before this request is completed. */
   public void setCloseListener(Runnable listener) {
     EventLoop handlerLoop = otherLoop;

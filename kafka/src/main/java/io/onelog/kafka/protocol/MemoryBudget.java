@@ -14,10 +14,11 @@ import java.util.concurrent.atomic.AtomicLong;
  * Bounds the memory of the connections of all I/O loops: received bytes, requests in progress and
  * unsent responses.
  *
- * <p>Nothing waits for memory, because a stalled client could then block the others. Fetch
- * responses shrink as the budget fills. Above the limit, the connections with the greatest product
- * of bytes and time without progress are closed. Unsent responses of closed connections go first,
- * and the oldest requests that are still arriving go after the other large buffers.
+ * <p>Only a large batch waits for memory, in the {@link ReservationQueue}, because a stalled client
+ * could otherwise block the others. Fetch responses shrink as the budget fills. Above the limit,
+ * the connections with the greatest product of bytes and time without progress are closed. Unsent
+ * responses of closed connections go first, and the oldest requests that are still arriving go
+ * after the other large buffers.
  */
 final class MemoryBudget {
   /** One response may take this fraction of the free memory. */
@@ -27,12 +28,22 @@ final class MemoryBudget {
       KafkaConnection connection, long bytes, double stalledByteNanos, long growingSinceNanos) {}
 
   private final long maxBytes;
+  private final ReservationQueue reservations;
   private final List<ConnectionAcceptor> acceptors = new CopyOnWriteArrayList<>();
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicBoolean isEnforcing = new AtomicBoolean();
 
   MemoryBudget(long maxBytes) {
     this.maxBytes = maxBytes;
+    reservations = new ReservationQueue(maxBytes / 2);
+  }
+
+  ReservationQueue getReservations() {
+    return reservations;
+  }
+
+  long getFreeBytes() {
+    return maxBytes - getUsedBytes();
   }
 
   void addAcceptor(ConnectionAcceptor acceptor) {
@@ -40,11 +51,11 @@ final class MemoryBudget {
   }
 
   long getUsedBytes() {
-    return usedBytes.get();
+    return usedBytes.get() + reservations.getChargedBytes();
   }
 
   int getResponseAllowanceBytes() {
-    return Math.clamp((maxBytes - usedBytes.get()) / RESPONSE_SHARE_DIVISOR, 0, Integer.MAX_VALUE);
+    return Math.clamp(getFreeBytes() / RESPONSE_SHARE_DIVISOR, 0, Integer.MAX_VALUE);
   }
 
   void addUsage(long deltaBytes) {
@@ -55,7 +66,7 @@ final class MemoryBudget {
 
   /** If the usage exceeds the limit, closes connections in later tasks until it no longer does. */
   void checkLimit(EventLoop callerLoop) {
-    if (usedBytes.get() > maxBytes && isEnforcing.compareAndSet(false, true)) {
+    if (getFreeBytes() < 0 && isEnforcing.compareAndSet(false, true)) {
       LoopCalls.<ConnectionAcceptor, List<Usage>>collectResults(
           callerLoop,
           acceptors,
@@ -82,7 +93,8 @@ final class MemoryBudget {
     usages.sort(Comparator.comparingDouble(Usage::stalledByteNanos));
     IncompleteFrame.prioritizeOldest(
         usages, Usage::growingSinceNanos, Usage::bytes, maxBytes, maxBytes);
-    long excessBytes = usages.stream().mapToLong(Usage::bytes).sum() - maxBytes;
+    long excessBytes =
+        usages.stream().mapToLong(Usage::bytes).sum() + reservations.getChargedBytes() - maxBytes;
     List<KafkaConnection> selected = new ArrayList<>();
     while (excessBytes > 0) {
       Usage usage = usages.removeLast();
@@ -93,7 +105,7 @@ final class MemoryBudget {
   }
 
   private void closeConnections(EventLoop callerLoop, List<KafkaConnection> connections) {
-    String detail = "usedBytes=" + usedBytes + ", maxMemoryBytes=" + maxBytes;
+    String detail = "usedBytes=" + getUsedBytes() + ", maxMemoryBytes=" + maxBytes;
     LoopCalls.awaitAll(
         callerLoop,
         connections,

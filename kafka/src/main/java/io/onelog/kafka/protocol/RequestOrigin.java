@@ -31,6 +31,11 @@ public interface RequestOrigin {
   /** May be called on any loop. */
   int getResponseAllowanceBytes();
 
+  /** See {@link KafkaRequest#tryReserveResponse}. */
+  default boolean tryReserveResponse(int batchBytes, long nowNanos) {
+    return true;
+  }
+
   /** Called after a request has been completed. */
   void writeCompletedResponses();
 
