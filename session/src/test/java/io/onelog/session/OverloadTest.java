@@ -94,6 +94,21 @@ class OverloadTest {
   }
 
   @Test
+  void shouldPublishWillOfConnectionWhoseGatewayReachesNewLeaderLate() {
+    cluster.runForSeconds(2);
+    cluster.getGateway(0).getProcess().pause();
+    cluster.failOver(shard, 0);
+    cluster.runForSeconds(2);
+    cluster.getGateway(0).getProcess().resume();
+    cluster.getSimulator().runFor(Duration.ofMillis(50));
+
+    new Device(cluster, clientIds.getLast()).connect(1);
+    cluster.runForSeconds(1);
+
+    assertThat(wills).singleElement().asString().contains(clientIds.getLast());
+  }
+
+  @Test
   void shouldPaceReplayOfGatewayThatWasFrozenBeyondGracePeriod() {
     cluster.getGateway(0).getProcess().pause();
     cluster.runForSeconds(20);

@@ -113,6 +113,12 @@ public final class AttachRequester {
     return gateway == null ? null : gateway.continuingChannel;
   }
 
+  /** Returns the open channel of the gateway from which {@code session} is inherited. */
+  @Nullable GatewayChannel findOpenChannel(Session session) {
+    InheritedGateway gateway = gateways.get(session.getGatewayId());
+    return gateway == null ? null : gateway.channel;
+  }
+
   boolean isContinued(long gatewayId) {
     InheritedGateway gateway = gateways.get(gatewayId);
     return gateway != null && gateway.continuingChannel != null;

@@ -35,6 +35,7 @@ public final class GatewayChannel {
   private final long gatewayId;
   private final int shardIndex;
   private final long channelId;
+  private final long openedAtNanos;
   private final int windowBytes;
   private final EventSender sender;
   private final NodeWindow nodeWindow;
@@ -79,6 +80,7 @@ public final class GatewayChannel {
     this.gatewayId = gatewayId;
     this.shardIndex = first.shardIndex();
     this.channelId = first.channelId();
+    this.openedAtNanos = loop.getMonotonicNanos();
     this.windowBytes = context.config().limits().channelWindowBytes();
     this.sender = sender;
     this.nodeWindow = nodeWindow;
@@ -154,6 +156,10 @@ public final class GatewayChannel {
   /** Returns the gateway's monotonic time at the send of its latest batch or heartbeat. */
   public long getContactNanos() {
     return contactNanos;
+  }
+
+  long getOpenedAtNanos() {
+    return openedAtNanos;
   }
 
   /** Requires a closed channel. */

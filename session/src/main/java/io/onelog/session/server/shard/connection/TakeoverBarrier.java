@@ -33,7 +33,7 @@ final class TakeoverBarrier {
     if (owner == null || !owner.isActive()) {
       GatewayChannel channel = attachments.findLastChannel(session);
       return channel == null
-          ? !isAttachExpected(session, leaderStartNanos)
+          ? !isReplayInProgress(session) && !isAttachExpected(session, leaderStartNanos)
           : !channel.isOpen() && !isAttachExpected(session, channel.getClosedAtNanos());
     }
     if (owner.getPhase() == AttachmentPhase.ESTABLISHED
@@ -68,6 +68,14 @@ final class TakeoverBarrier {
         && session.getSessionId() == session.getConnectionEpoch()
         && context.loop().getMonotonicNanos() - owner.takeoverRequestedAtNanos
             >= ANSWER_TIMEOUT_NANOS;
+  }
+
+  /** A gateway may reach a new leader at any time, and then answers for its connections. */
+  private boolean isReplayInProgress(Session session) {
+    GatewayChannel channel = attachments.getRequester().findOpenChannel(session);
+    return channel != null
+        && context.loop().getMonotonicNanos() - channel.getOpenedAtNanos()
+            < context.config().timeouts().requestTimeout().toNanos();
   }
 
   /** A live gateway replays its connections soon after a failover or the reset of a channel. */
