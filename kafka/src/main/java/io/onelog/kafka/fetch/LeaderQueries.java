@@ -33,10 +33,19 @@ final class LeaderQueries {
   @TypeId(1502)
   record LogRangeReport(long queryId, @Nullable LogRange range) implements Message {}
 
-  /** The committed offsets that are neither deleted nor being deleted. */
+  /**
+   * The committed offsets that are neither deleted nor being deleted.
+   *
+   * @param deletedEndOffset the end of the deletions that are final. One in progress may be
+   *     refused.
+   */
   @Since(ClusterVersion.V3)
-  record LogRange(long startOffset, long stableOffset, long endOffset) {
-    static final LogRange EMPTY = new LogRange(0, 0, 0);
+  record LogRange(
+      long startOffset,
+      long stableOffset,
+      long endOffset,
+      @Since(ClusterVersion.V4) long deletedEndOffset) {
+    static final LogRange EMPTY = new LogRange(0, 0, 0, 0);
 
     /** Returns whether a consumer may fetch from {@code offset}, which includes the end. */
     boolean contains(long offset) {
@@ -116,7 +125,15 @@ final class LeaderQueries {
               .send(
                   follower,
                   new LogRangeReport(
-                      query.queryId(), leader == null ? null : describeRange(leader)));
+                      query.queryId(),
+                      leader == null
+                          ? null
+                          : describeRange(
+                              leader,
+                              shards
+                                  .getEnvironment()
+                                  .getVersionGate()
+                                  .isActive(ClusterVersion.V4))));
         };
     ShardAccess.Granted leader = findLeader(query);
     if (leader == null) {
@@ -134,12 +151,13 @@ final class LeaderQueries {
         : null;
   }
 
-  static LogRange describeRange(ShardAccess.Granted leader) {
+  static LogRange describeRange(ShardAccess.Granted leader, boolean reportsDeletions) {
     VisibleRecords records = leader.getRecords();
     return new LogRange(
         Math.max(records.getStartOffset(), leader.replica().getPendingLogStartOffset()),
         VisibleRecords.ofCommitted(leader.replica()).getEndOffset(),
-        records.getEndOffset());
+        records.getEndOffset(),
+        reportsDeletions ? records.getStartOffset() : 0);
   }
 
   /**
@@ -157,6 +175,7 @@ final class LeaderQueries {
     return new LogRange(
         records.getStartOffset(),
         Math.max(stableOffset, leader.stableOffset()),
-        Math.max(replica.getCommitOffset(), leader.endOffset()));
+        Math.max(replica.getCommitOffset(), leader.endOffset()),
+        0);
   }
 }

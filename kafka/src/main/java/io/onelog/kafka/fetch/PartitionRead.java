@@ -247,9 +247,11 @@ final class PartitionRead implements StreamedRecords {
         do {
           inspectedOffset = startOffset;
           confirmation = checkConfirmation(reader.confirmations(), granted);
-          if (granted.isFollower() && isOutsideLeaderRange(findLeaderRange(reader))) {
+          LeaderQueries.LogRange leaderRange = findLeaderRange(reader);
+          if (isOutsideLeaderRange(leaderRange)) {
             fail(preference.getOutOfRangeError());
-          } else if (granted.isFollower() && startOffset < getRecords().getStartOffset()) {
+          } else if ((granted.isFollower() && startOffset < getRecords().getStartOffset())
+              || (leaderRange != null && startOffset < leaderRange.startOffset())) {
             fail(Errors.OFFSET_NOT_AVAILABLE);
           } else {
             inspectReplica(granted, reader, remainingBytes, isResponseEmpty);
@@ -266,7 +268,7 @@ final class PartitionRead implements StreamedRecords {
   private boolean tryRedirect(ShardResolver shards, ShardAccess.Granted granted) {
     if (preference.rack().isEmpty()
         || granted.role() != ShardAccess.ReadRole.LEADER
-        || !LeaderQueries.describeRange(granted).contains(startOffset)) {
+        || !LeaderQueries.describeRange(granted, false).contains(startOffset)) {
       return false;
     }
     preferredReplicaId = shards.findPreferredReplicaId(shardId, preference.rack());
@@ -281,7 +283,7 @@ final class PartitionRead implements StreamedRecords {
   /** Only the leader's range may make an offset out of range, which resets the consumer. */
   private boolean isOutsideLeaderRange(LeaderQueries.@Nullable LogRange leaderRange) {
     return leaderRange != null
-        && (startOffset < leaderRange.startOffset()
+        && (startOffset < leaderRange.deletedEndOffset()
             || startOffset > Math.max(leaderRange.endOffset(), getReplica().getCommitOffset()));
   }
 

@@ -9,12 +9,15 @@ import static io.onelog.kafka.testing.Requests.createFetch;
 import static io.onelog.kafka.testing.Requests.fetch;
 import static io.onelog.kafka.testing.Requests.getResult;
 import static io.onelog.kafka.testing.Requests.getValues;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.onelog.core.ShardId;
 import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.testing.KafkaCluster;
 import io.onelog.kafka.testing.Requests;
 import io.onelog.kafka.testing.WireClient;
+import io.onelog.replication.Replica;
 import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
@@ -50,6 +53,22 @@ class FollowerFetchTest {
     assertThat(getValues(result)).containsExactly("a", "b");
     assertThat(result.highWatermark()).isEqualTo(2);
     assertThat(cluster.getCount(followerId, "onelog.kafka.forwarded", "api", "Fetch")).isZero();
+  }
+
+  @Test
+  void shouldNotRefuseOffsetWhoseDeletionMayBeCanceled() {
+    Replica replica =
+        requireNonNull(cluster.getNodes().findLeader(new ShardId(cluster.getStream().id(), 0)));
+    cluster.setTopicSetting(TOPIC, "retention.ms", "1000");
+    cluster.getNodes().delayMetadata(leaderId);
+    cluster
+        .getSimulator()
+        .runUntil(() -> replica.getPendingLogStartOffset() > 0, KafkaCluster.TIMEOUT);
+
+    PartitionData result =
+        fetch(cluster.connect(followerId), createFetch(0, 0).setRackId(getSite(followerId)));
+
+    assertError(result.errorCode(), Errors.OFFSET_NOT_AVAILABLE);
   }
 
   @Test
