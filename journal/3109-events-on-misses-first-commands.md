@@ -9,4 +9,4 @@
 
 **Cost.** The request takes some tenths of a second longer, and needs a leader for every session shard. The query needs cluster version 4.
 
-**Test.** `EventStreamsIT.shouldReportCommandsThatFollowSwitchAtOnce`. `TransactionalCommandTest.shouldReportCommandThatFollowsSwitchAtOnce`.
+**Test.** `EventStreamsIT.shouldReportCommandsThatFollowSwitchAtOnce`. A simulated cluster won the race without the fix too, even with a paused node or slow disks.

@@ -209,18 +209,6 @@ class TransactionalCommandTest {
     }
   }
 
-  @Test
-  void shouldReportCommandThatFollowsSwitchAtOnce() {
-    ScriptedDevice monitor = subscribeDevice("monitor", "$onelog/deliveries/+");
-    switchOutcomesOn();
-    appendCommand("nobody", "first");
-
-    assertThat(scenario.collectPayloads(monitor))
-        .singleElement()
-        .asString()
-        .contains("no_subscriber");
-  }
-
   private void switchOutcomesOn() {
     scenario
         .cluster

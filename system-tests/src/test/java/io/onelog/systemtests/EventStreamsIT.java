@@ -22,14 +22,20 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.InvalidTopicException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What stock clients see of {@code onelog.deliveries} and {@code onelog.presence}. */
 class EventStreamsIT {
@@ -134,19 +140,30 @@ class EventStreamsIT {
     }
   }
 
-  @Test
-  void shouldReportCommandsThatFollowSwitchAtOnce() throws Exception {
-
-    try (Device dispatcher = MqttLibrary.PAHO_5.createDevice("updater")) {
+  @ParameterizedTest
+  @ValueSource(strings = {"http", "kafka"})
+  void shouldReportCommandsThatFollowSwitchAtOnce(String protocol) throws Exception {
+    try (Device dispatcher = MqttLibrary.PAHO_5.createDevice("updater");
+        Admin admin = kafka.createAdmin()) {
       dispatcher.connect(CLUSTER.getNode(0));
-      for (String name : List.of("firmware1", "firmware2", "firmware3")) {
+      for (String name : List.of(protocol + "1", protocol + "2", protocol + "3")) {
         changeStream("POST", name, "{'shard_count': 1, 'template': '" + name + "/{key}'}");
         dispatcher.publish(name + "/earlier", 1, "update");
-        changeStream("PUT", name + "/settings", "{'events': 'on'}");
-        dispatcher.publish(name + "/unknown", 1, "update");
+        if (protocol.equals("http")) {
+          changeStream("PUT", name + "/settings", "{'events': 'on'}");
+        } else {
+          AlterConfigOp change =
+              new AlterConfigOp(new ConfigEntry("events", "on"), AlterConfigOp.OpType.SET);
+          admin
+              .incrementalAlterConfigs(
+                  Map.of(new ConfigResource(ConfigResource.Type.TOPIC, name), List.of(change)))
+              .all()
+              .get();
+        }
+        dispatcher.publish(name + "/" + protocol, 1, "update");
       }
     }
-    awaitEvents(DELIVERIES, "unknown", Collections.nCopies(3, "no_subscriber"), "outcome");
+    awaitEvents(DELIVERIES, protocol, Collections.nCopies(3, "no_subscriber"), "outcome");
   }
 
   @Test
