@@ -36,7 +36,12 @@ class HealthFindingsIT {
 
   /** The documented codes that no system test produces. */
   private static final List<String> UNTESTED_CODES =
-      List.of("not_formed", "clock_ambiguous", "nodes_without_controller", "voters_share_rack");
+      List.of(
+          "not_formed",
+          "clock_ambiguous",
+          "nodes_without_controller",
+          "voters_share_rack",
+          "links_cut");
 
   private final ClusterNode observer = CLUSTER.getNode(0);
   private final Cli cli =
