@@ -36,7 +36,7 @@ public interface Replica extends RecordSource {
   /**
    * Returns whether the state machine has applied the whole log and the entry that set {@link
    * #getLogStartOffset}, as a ready leader's has. A follower may learn that offset before the
-   * entry.
+   * entry. An elected leader needs no such entry, because it has all that precede the offset.
    */
   boolean isStateCurrent();
 

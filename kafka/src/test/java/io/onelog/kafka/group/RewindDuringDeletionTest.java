@@ -77,6 +77,20 @@ class RewindDuringDeletionTest {
   }
 
   @Test
+  void shouldServeReadsAfterDeletionThatOnlyControllerHasCommitted() {
+    appendValues(reader, "c");
+    cluster.getShard(0).replicas().stream()
+        .filter(id -> id != leaderId)
+        .forEach(cluster::crashNode);
+
+    cluster.getSimulator().runUntil(() -> leader.getLogStartOffset() == 2, KafkaCluster.TIMEOUT);
+
+    assertThat(listOffset(reader, EARLIEST).offset()).isEqualTo(2);
+    assertError(fetch(reader, 0).errorCode(), Errors.OFFSET_OUT_OF_RANGE);
+    assertThat(getValues(fetch(reader, 2))).containsExactly("c");
+  }
+
+  @Test
   void shouldServeReadsWhileDeletionHasNoQuorum() {
     rewindBeforeDeletionIsCommitted();
     cluster.crashAllExcept(leaderId);

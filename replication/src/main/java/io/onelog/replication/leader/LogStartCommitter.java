@@ -134,7 +134,7 @@ final class LogStartCommitter {
 
   /**
    * Reports the log's deletions, and logs what only the controller has committed: a count, or a
-   * start, until which no replica's state is current.
+   * start, until which no follower's state is current.
    */
   void onTick() {
     boolean hasDeletions = !log.getDriver().getUnreportedDeletions().isEmpty();

@@ -140,7 +140,8 @@ final class ShardReplica implements Replica {
   @Override
   public boolean isStateCurrent() {
     return log.getDriver().isCurrent()
-        && log.getDriver().getAppliedLogStartOffset() >= log.getLogStartOffset();
+        && (role.getLeadership() != null
+            || log.getDriver().getAppliedLogStartOffset() >= log.getLogStartOffset());
   }
 
   @Override
