@@ -18,7 +18,6 @@ import io.onelog.testkit.SimulatedHost;
 import io.onelog.tiering.layout.BackupKeys;
 import io.onelog.tiering.restore.RestorePlanner;
 import java.time.Duration;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -91,11 +90,15 @@ final class RestorePhase {
     if (!source.getShape().hasRetention()) {
       NavigableMap<Long, String> values =
           new TreeMap<>(restored.kafka.readAllValues(partition, startOffset));
-      Map<Long, String> expected = new TreeMap<>();
+      NavigableMap<Long, String> expected = new TreeMap<>();
       log.subMap(startOffset, Math.max(startOffset, endOffset))
           .forEach(
               (offset, message) ->
                   expected.put(offset, new String(message.createPayload(), UTF_8)));
+      if (simulation.getFaults().getStoreFaults().hasDisabledTiering()) {
+        // A backup without uploads has placeholders for the records after the last range.
+        expected.tailMap(findPlaceholderOffset(restored, partition, values)).clear();
+      }
       require(
           values.headMap(endOffset).equals(expected),
           partition + " has the offsets " + values.keySet() + ", expected " + expected.keySet());
@@ -124,6 +127,26 @@ final class RestorePhase {
         findLeader(restored, partition).getCommitOffset()
             >= simulation.getHistory().getEndOffset(partition),
         partition + " would reuse an offset");
+  }
+
+  /**
+   * Returns {@code endOffset}, unless the restored records end where the ranges do. A stream that
+   * uploads again may have added the placeholders to those.
+   */
+  private static long findPlaceholderOffset(
+      RestoredCluster restored, TopicPartition partition, NavigableMap<Long, String> values) {
+    long endOffset = findRestoredEndOffset(restored, partition);
+    Long lastOffset = values.lowerKey(endOffset);
+    long uploadedOffset = findLeader(restored, partition).getRemoteIndex().getEndOffset();
+    boolean isUploading =
+        requireNonNull(restored.cluster.getMetadata().getStreamByName(partition.topic()))
+            .config()
+            .getTiering()
+            .isEnabled();
+    return lastOffset != null
+            && (uploadedOffset == lastOffset + 1 || (isUploading && uploadedOffset >= endOffset))
+        ? lastOffset + 1
+        : endOffset;
   }
 
   /** A read throws if its offset is out of range. */
