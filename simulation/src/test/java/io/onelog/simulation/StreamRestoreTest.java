@@ -200,6 +200,7 @@ class StreamRestoreTest extends RestoreFixture {
     ScriptedDevice publisher = connectDevice("publisher");
     publisher.publish("plant/meter/kept", "inherited", true);
     publisher.publish("plant/meter/replaced", "superseded", true);
+    publisher.publish("plant/meter/cleared", "inherited and cleared", true);
     StreamConfig config =
         StreamConfig.createDefault(TOPIC).withTemplate(TopicTemplate.parse("plant/{key}/#"));
     cluster
@@ -212,6 +213,7 @@ class StreamRestoreTest extends RestoreFixture {
     for (int round = 0; round < 2; round++) {
       backUpAndDeleteTopic();
       assertThat(readRetainedMessages()).isEmpty();
+      connectDevice("cleaner").publish("plant/meter/cleared", "", true);
       // The archive is rebuilt from a snapshot.
       waitForBackups();
       cluster.getNodes().forEach(node -> node.getHost().losePower());

@@ -10,7 +10,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The retained messages that deleted streams had inherited from this catch-all shard. No backup of
@@ -22,7 +24,7 @@ public final class InheritanceArchive {
   /** The time of a stream that is restored, and has an archive only for its original id. */
   private static final long NOT_DELETED = Long.MAX_VALUE;
 
-  private record Archive(int streamId, long elapsedMillis, List<Update> messages) {}
+  private record Archive(int streamId, long elapsedMillis, Map<String, Update> messagesByTopic) {}
 
   private final RetainedTable table;
   private final Map<Integer, Archive> archivesByOriginalId = new TreeMap<>();
@@ -56,7 +58,6 @@ public final class InheritanceArchive {
                   table.listTransferredMessages(archival.streamId())));
       case ArchivePart part -> addMessages(part);
       case ArchiveRestoration restoration -> {
-        // A message that was published after the deletion is newer.
         removeArchive(restoration.originalId()).stream()
             .filter(update -> !table.hasMessage(update.stored().topic()))
             .forEach(update -> table.putMessage(update.stored(), update.clientKey()));
@@ -73,6 +74,23 @@ public final class InheritanceArchive {
     }
   }
 
+  /** A later message of {@code topic} supersedes the archived one, even if it is empty. */
+  void removeTopic(String topic) {
+    if (sizeBytes > 0) {
+      archivesByOriginalId
+          .values()
+          .forEach(archive -> subtractMessage(archive.messagesByTopic().remove(topic)));
+    }
+  }
+
+  void removeMessages(Predicate<Update> filter) {
+    archivesByOriginalId.values().stream()
+        .flatMap(archive -> archive.messagesByTopic().values().stream())
+        .filter(filter)
+        .toList()
+        .forEach(update -> removeTopic(update.stored().topic()));
+  }
+
   /** Returns changes that rebuild the archive. */
   List<ArchivePart> listChanges() {
     List<ArchivePart> parts = new ArrayList<>();
@@ -80,7 +98,7 @@ public final class InheritanceArchive {
         (originalId, archive) -> {
           parts.add(
               new ArchivePart(originalId, archive.streamId(), archive.elapsedMillis(), List.of()));
-          archive.messages().stream()
+          archive.messagesByTopic().values().stream()
               .gather(Gatherers.windowFixed(MESSAGES_PER_PART))
               .map(
                   messages ->
@@ -101,21 +119,24 @@ public final class InheritanceArchive {
 
   private void addMessages(ArchivePart part) {
     Archive previous = archivesByOriginalId.get(part.originalId());
-    List<Update> messages = previous == null ? new ArrayList<>() : previous.messages();
-    messages.addAll(part.messages());
-    sizeBytes += sumBytes(part.messages());
+    Map<String, Update> messages = previous == null ? new TreeMap<>() : previous.messagesByTopic();
+    for (Update update : part.messages()) {
+      sizeBytes += update.stored().sizeBytes();
+      subtractMessage(messages.put(update.stored().topic(), update));
+    }
     archivesByOriginalId.put(
         part.originalId(), new Archive(part.streamId(), part.elapsedMillis(), messages));
   }
 
   private List<Update> removeArchive(int originalId) {
     Archive archive = archivesByOriginalId.remove(originalId);
-    List<Update> messages = archive == null ? List.of() : archive.messages();
-    sizeBytes -= sumBytes(messages);
+    List<Update> messages =
+        archive == null ? List.of() : List.copyOf(archive.messagesByTopic().values());
+    messages.forEach(this::subtractMessage);
     return messages;
   }
 
-  private static long sumBytes(List<Update> messages) {
-    return messages.stream().mapToLong(update -> update.stored().sizeBytes()).sum();
+  private void subtractMessage(@Nullable Update removed) {
+    sizeBytes -= removed == null ? 0 : removed.stored().sizeBytes();
   }
 }

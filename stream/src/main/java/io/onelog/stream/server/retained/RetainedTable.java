@@ -416,6 +416,7 @@ public final class RetainedTable {
     return switch (change) {
       case Update update -> applyUpdate(update);
       case Removal removal -> {
+        archive.removeMessages(each -> removesMessage(removal, each.stored(), each.clientKey()));
         listTopics(removal).stream()
             .filter(messagesByTopic::containsKey)
             .forEach(topic -> deleteTopic(topic, removal));
@@ -524,6 +525,7 @@ public final class RetainedTable {
       tombstones.addFirstChange(stored.topic(), stored.offset());
     }
     removeMessage(stored.topic());
+    archive.removeTopic(stored.topic());
     reclaimExpiredBytes(change);
     if (stored.encoded().length == 0) {
       deleteTopic(stored.topic(), change);
