@@ -196,7 +196,13 @@ class RestoreTest extends RestoreFixture {
       assertThatThrownBy(() -> restored.kafka.readAllValues(PARTITION, 0))
           .hasMessageContaining("OFFSET_OUT_OF_RANGE");
     }
+    assertThat(restored.kafka.readStartOffset(TOPIC)).isEqualTo(newOffset);
+    restored.kafka.commitOffset(TOPIC, restoredEndOffset);
+    restored.simulator.runFor(Duration.ofSeconds(1));
+    assertThat(restored.kafka.readStartOffset(TOPIC)).isEqualTo(restoredEndOffset);
+
     restored.kafka.deleteRecords(TOPIC, newOffset + 1);
+    assertThat(restored.kafka.readStartOffset(TOPIC)).isEqualTo(newOffset + 1);
     assertThatThrownBy(() -> restored.kafka.readAllValues(PARTITION, restoredEndOffset + 5))
         .hasMessageContaining("OFFSET_OUT_OF_RANGE");
   }

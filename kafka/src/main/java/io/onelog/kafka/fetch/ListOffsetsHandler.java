@@ -11,15 +11,16 @@ import io.onelog.kafka.compression.KafkaDecompressor;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.kafka.protocol.KafkaRequest;
+import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.Replica;
 import io.onelog.replication.VisibleRecords;
 import io.onelog.stream.record.RecordReader;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.LongUnaryOperator;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
@@ -49,6 +50,26 @@ public final class ListOffsetsHandler {
       EventLoop loop, ShardResolver shards, RecordReader reader, SearchQueue searches) {
     LoopState(EventLoop loop, ShardResolver shards) {
       this(loop, shards, new RecordReader(new KafkaDecompressor()), new SearchQueue(loop));
+    }
+  }
+
+  /**
+   * The committed offsets that a partition's earliest offset must cover. Some clients reset a lower
+   * one before they fetch, and so would skip records that are in the log.
+   *
+   * @param lowestOffset the earliest offset while no record is deleted
+   * @param positions ascending, and empty unless a restore has skipped offsets
+   */
+  private record GroupOffsets(long baseOffset, long lowestOffset, List<Long> positions) {
+    /** A position in the gap of a restore has missed no record, even if retention has passed it. */
+    long findEarliestOffset(Replica replica, long startOffset) {
+      long offset =
+          positions.stream()
+              .filter(position -> position < startOffset)
+              .filter(position -> replica.skipRestoreGap(position) >= startOffset)
+              .findFirst()
+              .orElse(startOffset);
+      return offset <= baseOffset ? Math.min(offset, lowestOffset) : offset;
     }
   }
 
@@ -97,15 +118,28 @@ public final class ListOffsetsHandler {
         : stream;
   }
 
-  /** Returns the mapping from the partition's log start to the earliest offset for clients. */
-  private LongUnaryOperator createStartMapper(ListOffsetsTopic topic, ListOffsetsPartition query) {
-    StreamInfo stream = findSplitStream(topic, query);
-    if (stream == null) {
-      return LongUnaryOperator.identity();
+  /** Returns null unless {@code query} asks for an earliest offset that depends on the groups. */
+  private @Nullable GroupOffsets captureGroupOffsets(ShardId shardId, ListOffsetsPartition query) {
+    StreamInfo stream = cluster.getMetadata().getStream(shardId.streamId());
+    if (query.timestamp() != EARLIEST_TIMESTAMP || stream == null) {
+      return null;
     }
-    long baseOffset = stream.getBaseOffset(query.partitionIndex()).offset();
-    long earliestOffset = cluster.findEarliestOffset(stream, query.partitionIndex());
-    return startOffset -> startOffset <= baseOffset ? earliestOffset : startOffset;
+    boolean isChild = stream.getRouting().findParent(shardId.index()) != null;
+    if (!isChild && stream.gaps().isEmpty()) {
+      return null;
+    }
+    long baseOffset = stream.getBaseOffset(shardId.index()).offset();
+    List<GroupInfo> readers =
+        stream.gaps().isEmpty() ? List.of() : cluster.getClient().getGroups().listReaders(stream);
+    return new GroupOffsets(
+        baseOffset,
+        isChild ? cluster.findEarliestOffset(stream, shardId.index()) : baseOffset,
+        readers.stream()
+            .map(group -> group.offsets().get(shardId))
+            .filter(committed -> committed != null && committed.offset() >= 0)
+            .map(committed -> Math.max(baseOffset, committed.offset()))
+            .sorted()
+            .toList());
   }
 
   private void listOffsets(KafkaRequest request, ListOffsetsRequestData body) {
@@ -126,12 +160,12 @@ public final class ListOffsetsHandler {
         } else if (!seenShards.add(shardId)) {
           result.setErrorCode(errors.recordError(Errors.INVALID_REQUEST));
         } else {
-          LongUnaryOperator startMapper = createStartMapper(topic, query);
+          GroupOffsets groupOffsets = captureGroupOffsets(shardId, query);
           tasks.addTask(
               shardId,
               (state, onDone) -> {
                 Lookup lookup =
-                    new Lookup(state, request, isReadCommitted, startMapper, result, onDone);
+                    new Lookup(state, request, isReadCommitted, groupOffsets, result, onDone);
                 switch (state.shards().resolveShard(shardId, query.currentLeaderEpoch())) {
                   case ShardAccess.Denied denied -> lookup.fail(denied.error());
                   case ShardAccess.Granted granted -> lookup.start(granted, query.timestamp());
@@ -150,7 +184,7 @@ public final class ListOffsetsHandler {
     private final KafkaRequest request;
     private final LoopState state;
     private final boolean isReadCommitted;
-    private final LongUnaryOperator startMapper;
+    private final @Nullable GroupOffsets groupOffsets;
     private final Runnable onDone;
     private final ListOffsetsPartitionResponse result;
     private int deletionPollCount;
@@ -159,12 +193,12 @@ public final class ListOffsetsHandler {
         LoopState state,
         KafkaRequest request,
         boolean isReadCommitted,
-        LongUnaryOperator startMapper,
+        @Nullable GroupOffsets groupOffsets,
         ListOffsetsPartitionResponse result,
         Runnable onDone) {
       this.state = state;
       this.isReadCommitted = isReadCommitted;
-      this.startMapper = startMapper;
+      this.groupOffsets = groupOffsets;
       this.request = request;
       this.result = result;
       this.onDone = onDone;
@@ -178,8 +212,11 @@ public final class ListOffsetsHandler {
         // The replay may still raise the log start, or find compacted records below it.
         fail(Errors.LEADER_NOT_AVAILABLE);
       } else if (timestamp == EARLIEST_TIMESTAMP) {
+        long startOffset = access.getRecords().getStartOffset();
         succeed(
-            startMapper.applyAsLong(access.getRecords().getStartOffset()),
+            groupOffsets == null
+                ? startOffset
+                : groupOffsets.findEarliestOffset(replica, startOffset),
             -1,
             ShardResolver.NO_EPOCH);
       } else if (timestamp == LATEST_TIMESTAMP) {
