@@ -5,6 +5,7 @@ import io.onelog.replication.remote.UploadableLog;
 import io.onelog.storage.Entry;
 import io.onelog.tiering.access.StoreClient;
 import io.onelog.tiering.layout.BackupKeys;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -14,6 +15,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the objects under one prefix of a backup, one at a time. */
 public final class EntryCopier {
+  /** A part costs several requests in sequence, so short reads of the log share one. */
+  private static final int MIN_PART_BYTES = 16 << 10;
+
+  private final ByteArrayOutputStream openPart = new ByteArrayOutputStream();
   private final StoreClient client;
   private final UploadableLog log;
   private final String prefix;
@@ -62,7 +67,7 @@ public final class EntryCopier {
       return;
     }
     Entry entry = new Entry().wrap(entries, entries.position());
-    if (partCount == 0) {
+    if (partCount == 0 && openPart.size() == 0) {
       startOffset = entry.getBaseOffset();
     }
     int length = entry.getLength();
@@ -72,6 +77,15 @@ public final class EntryCopier {
     byte[] bytes = new byte[length];
     entries.get(entries.position(), bytes);
     long nextIndex = entry.getIndex() + 1;
+    if (openPart.size() > 0 || length < MIN_PART_BYTES) {
+      openPart.writeBytes(bytes);
+      if (openPart.size() < MIN_PART_BYTES && nextIndex <= lastIndex) {
+        copyEntries(nextIndex, lastIndex, onCopied);
+        return;
+      }
+      bytes = openPart.toByteArray();
+      openPart.reset();
+    }
     writePart(
         prefix + BackupKeys.formatEntriesName(partCount++),
         bytes,
