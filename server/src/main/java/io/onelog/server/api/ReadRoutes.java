@@ -18,6 +18,7 @@ import io.onelog.server.http.Permission;
 import io.onelog.server.http.Routes;
 import io.onelog.stream.mapping.TopicFilter;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,6 +28,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReadRoutes {
   private static final int MAX_RECORDS_PER_NODE = 2000;
+
+  /** A page takes no further node's records beyond this size. The next page reads them. */
+  private static final int MAX_PAGE_BYTES = 4 << 20;
+
+  /** Bounds the answers in memory, however many nodes the cluster has. */
+  private static final int MAX_QUERIES_IN_FLIGHT = 8;
 
   /** The leader, which may be absent, and three in-sync replicas. */
   private static final int MAX_ATTEMPT_COUNT = 4;
@@ -121,22 +129,36 @@ public final class ReadRoutes {
     Map<Integer, ReadPosition> startOffsets = Map.copyOf(offsets);
     Set<Integer> unavailableShards = new TreeSet<>(offsets.keySet());
     List<QueryResult.StoredRecord> records = new ArrayList<>();
+    long pageBytes = 0;
     boolean isAtEnd = true;
     Set<Integer> failedNodeIds = new HashSet<>(Set.of(ShardInfo.NO_NODE));
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && !unavailableShards.isEmpty(); attempt++) {
       Map<Integer, ReadPosition> unreadOffsets = new TreeMap<>(offsets);
       unreadOffsets.keySet().retainAll(unavailableShards);
-      Map<Integer, Query> queries = createQueries(stream, unreadOffsets, read, attempt);
+      Map<Integer, Query.ReadRecords> queries = createQueries(stream, unreadOffsets, read, attempt);
       queries.keySet().removeAll(failedNodeIds);
-      for (Map.Entry<Integer, QueryResult> answer :
-          context.queries().queryNodes(queries).entrySet()) {
-        if (answer.getValue() instanceof QueryResult.Records part) {
-          records.addAll(part.records());
-          offsets.putAll(part.nextOffsets());
-          unavailableShards.removeAll(part.nextOffsets().keySet());
-          isAtEnd &= part.isAtEnd();
-        } else {
-          failedNodeIds.add(answer.getKey());
+      // A random order starves no node's shards.
+      List<Integer> nodeIds = new ArrayList<>(queries.keySet());
+      Collections.shuffle(nodeIds);
+      for (List<Integer> batch :
+          nodeIds.stream().gather(Gatherers.windowFixed(MAX_QUERIES_IN_FLIGHT)).toList()) {
+        Map<Integer, Query> batchQueries = new TreeMap<>(queries);
+        batchQueries.keySet().retainAll(batch);
+        Map<Integer, QueryResult> answers =
+            pageBytes < MAX_PAGE_BYTES ? context.queries().queryNodes(batchQueries) : Map.of();
+        for (int nodeId : batch) {
+          if (pageBytes >= MAX_PAGE_BYTES) {
+            unavailableShards.removeAll(requireNonNull(queries.get(nodeId)).offsets().keySet());
+            isAtEnd = false;
+          } else if (answers.get(nodeId) instanceof QueryResult.Records part) {
+            records.addAll(part.records());
+            pageBytes += part.records().stream().mapToLong(ReadRoutes::measureRecord).sum();
+            offsets.putAll(part.nextOffsets());
+            unavailableShards.removeAll(part.nextOffsets().keySet());
+            isAtEnd &= part.isAtEnd();
+          } else {
+            failedNodeIds.add(nodeId);
+          }
         }
       }
     }
@@ -154,6 +176,14 @@ public final class ReadRoutes {
         offsets,
         isAtEnd && unavailableShards.isEmpty(),
         List.copyOf(unavailableShards));
+  }
+
+  private static long measureRecord(QueryResult.StoredRecord stored) {
+    return Stream.concat(
+            Stream.of(stored.key(), stored.value()),
+            stored.headers().stream().map(QueryResult.StoredHeader::value))
+        .mapToLong(field -> field == null ? 0 : field.length)
+        .sum();
   }
 
   /** Returns the shards whose keys may have older records that the read has yet to reach. */
@@ -192,7 +222,7 @@ public final class ReadRoutes {
     return offsets;
   }
 
-  private static Map<Integer, Query> createQueries(
+  private static Map<Integer, Query.ReadRecords> createQueries(
       StreamInfo stream, Map<Integer, ReadPosition> offsets, ReadRequest read, int attempt) {
     Map<Integer, Map<Integer, ReadPosition>> offsetsByNode = new TreeMap<>();
     offsets.forEach(
@@ -202,7 +232,7 @@ public final class ReadRoutes {
                     selectReplica(stream.shards().get(index), attempt), _ -> new TreeMap<>())
                 .put(index, offset));
     byte[] key = read.key() == null ? null : read.key().decodeBytes();
-    Map<Integer, Query> queries = new TreeMap<>();
+    Map<Integer, Query.ReadRecords> queries = new TreeMap<>();
     offsetsByNode.forEach(
         (nodeId, part) ->
             queries.put(

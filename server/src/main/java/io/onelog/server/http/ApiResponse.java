@@ -2,8 +2,10 @@ package io.onelog.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.io.OutputStreamWriter;
 import java.net.HttpURLConnection;
 import org.jspecify.annotations.Nullable;
 
@@ -31,9 +33,11 @@ public record ApiResponse(int status, String contentType, byte[] body, @Nullable
 
   public static ApiResponse createJson(int status, Object document) {
     try {
-      return new ApiResponse(
-          status, JSON_TYPE, (Json.MAPPER.writeValueAsString(document) + "\n").getBytes(UTF_8));
-    } catch (JsonProcessingException e) {
+      ByteArrayBuilder body = new ByteArrayBuilder();
+      Json.MAPPER.writeValue(new OutputStreamWriter(body, UTF_8), document);
+      body.write('\n');
+      return new ApiResponse(status, JSON_TYPE, body.toByteArray());
+    } catch (IOException e) {
       throw new IllegalStateException("cannot encode " + document.getClass() + " as JSON", e);
     }
   }
