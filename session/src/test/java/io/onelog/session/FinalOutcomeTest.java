@@ -8,6 +8,7 @@ import io.onelog.metadata.EventSetting;
 import io.onelog.metadata.capacity.HeapShare;
 import io.onelog.session.testing.Device;
 import io.onelog.session.testing.InMemoryEvents;
+import io.onelog.session.testing.InMemoryShard;
 import io.onelog.session.testing.SessionCluster;
 import io.onelog.stream.mapping.MessageProperties;
 import io.onelog.stream.mapping.MqttMessage;
@@ -155,6 +156,21 @@ class FinalOutcomeTest {
         .containsExactlyElementsOf(
             List.of("x no_subscriber", "d1 before delivered", "d1 after delivered")
                 .subList(0, isSwitchedOnAgain ? 3 : 2));
+  }
+
+  @Test
+  void shouldReportFirstCommandOfStreamThatIsCreatedDuringFailover() {
+    cluster.runForSeconds(3);
+    InMemoryShard sessionShard = cluster.getSessionShard("x");
+    sessionShard.setCommitsHeld(true);
+    cluster.deleteStream(SessionCluster.COMMANDS);
+    cluster.createStream(10, "commands", "sites/{key}");
+    cluster.publish("sites/x", 1, "");
+    cluster.settle();
+    cluster.failOver(sessionShard, 0);
+    cluster.runForSeconds(10);
+
+    assertThat(events.formatOutcomes()).containsExactly("x no_subscriber");
   }
 
   @Test

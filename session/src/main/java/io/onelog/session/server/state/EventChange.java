@@ -83,4 +83,9 @@ public sealed interface EventChange {
   @Since(V4)
   @TypeId(13)
   record ResumeOutcomes(int streamId, long[] offsets) implements EventChange {}
+
+  /** Each stream below {@code nextStreamId} that was created with outcomes has been started. */
+  @Since(V4)
+  @TypeId(14)
+  record MarkStreamsKnown(int nextStreamId) implements EventChange {}
 }

@@ -18,7 +18,8 @@ public final class EventState {
       long nextSequence,
       List<EventQueue.Image> queues,
       List<ReportedStream.Image> streams,
-      @Since(V4) List<HeldEvents.Image> heldEvents) {}
+      @Since(V4) List<HeldEvents.Image> heldEvents,
+      @Since(V4) int nextUnknownStreamId) {}
 
   private final List<EventQueue> queues =
       Stream.generate(EventQueue::new).limit(EventQueue.Id.values().length).toList();
@@ -26,6 +27,7 @@ public final class EventState {
   private final HeldEvents held = new HeldEvents();
   private final WireWriter scratch = new WireWriter();
   private long nextSequence;
+  private int nextUnknownStreamId;
 
   @SuppressWarnings("EnumOrdinal") // The snapshot has the same order.
   public EventQueue getQueue(EventQueue.Id id) {
@@ -34,6 +36,11 @@ public final class EventState {
 
   public HeldEvents getHeldEvents() {
     return held;
+  }
+
+  /** Returns the id of the last {@link EventChange.MarkStreamsKnown}, or 0. */
+  public int getNextUnknownStreamId() {
+    return nextUnknownStreamId;
   }
 
   public long getNextSequence() {
@@ -97,6 +104,7 @@ public final class EventState {
           requireNonNull(findStream(pause.streamId())).pauseOutcomes(pause.offsets());
       case EventChange.ResumeOutcomes resume ->
           requireNonNull(findStream(resume.streamId())).resumeOutcomes(resume.offsets());
+      case EventChange.MarkStreamsKnown mark -> nextUnknownStreamId = mark.nextStreamId();
       case EventChange.ForgetMatches forget ->
           requireNonNull(findStream(forget.streamId())).forgetMatches(forget.endOffsets());
       case EventChange.Hold hold -> held.addElement(nextSequence++, hold.element());
@@ -113,6 +121,7 @@ public final class EventState {
   /** Returns null in the initial state, which is the only one before cluster version 3. */
   @Nullable Image takeImage() {
     if (nextSequence == 0
+        && nextUnknownStreamId == 0
         && streamsById.isEmpty()
         && queues.stream().allMatch(queue -> queue.getOpenGap() == null)) {
       return null;
@@ -121,12 +130,14 @@ public final class EventState {
         nextSequence,
         queues.stream().map(EventQueue::takeImage).toList(),
         listStreamIds().stream().map(id -> requireNonNull(findStream(id)).takeImage()).toList(),
-        held.takeImage());
+        held.takeImage(),
+        nextUnknownStreamId);
   }
 
   void restoreImage(@Nullable Image image) {
     if (image != null) {
       nextSequence = image.nextSequence();
+      nextUnknownStreamId = image.nextUnknownStreamId();
       image.heldEvents().forEach(event -> held.addElement(event.sequence(), event.element()));
       for (int index = 0; index < queues.size(); index++) {
         queues.get(index).restoreImage(image.queues().get(index));

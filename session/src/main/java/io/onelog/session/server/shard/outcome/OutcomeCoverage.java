@@ -4,6 +4,7 @@ import io.onelog.core.codec.ClusterVersion;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.StreamKind;
+import io.onelog.metadata.TopicTemplate;
 import io.onelog.session.server.routing.StreamInterest;
 import io.onelog.session.server.routing.StreamInterests;
 import io.onelog.session.server.shard.OperationLog;
@@ -15,6 +16,7 @@ import io.onelog.session.server.state.SessionShardState;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Makes the logged set of reported streams follow their settings. A shard reads each of them, and
@@ -32,8 +34,11 @@ final class OutcomeCoverage {
 
   private ClusterMetadata appliedImage = ClusterMetadata.EMPTY;
 
-  /** A stream from this id on has no record that is older than this leader. */
+  /** A stream from this id on is new to this shard, and is reported from its first record. */
   private int firstNewStreamId;
+
+  /** The streams below it need no {@link EventChange.MarkStreamsKnown}. */
+  private int checkedStreamId;
 
   OutcomeCoverage(
       SessionShardContext context,
@@ -47,7 +52,10 @@ final class OutcomeCoverage {
     this.log = log;
     this.outbox = outbox;
     this.cursors = cursors;
-    firstNewStreamId = isFirstLeader ? 0 : context.router().getInterests().getNextStreamId();
+    int loggedId = state.getEvents().getNextUnknownStreamId();
+    int nextStreamId = context.router().getInterests().getNextStreamId();
+    firstNewStreamId =
+        loggedId == 0 && !isFirstLeader ? nextStreamId : Math.min(loggedId, nextStreamId);
   }
 
   /** Registers the home keys of the reported streams. */
@@ -84,6 +92,27 @@ final class OutcomeCoverage {
     appliedImage = metadata;
     streamIds.forEach(streamId -> applySetting(streamId, false));
     firstNewStreamId = metadata.getNextStreamId();
+    markStreamsKnown();
+  }
+
+  /** Tells the next leader which streams were created too late for this one. */
+  private void markStreamsKnown() {
+    if (log.isClosed()
+        || !changingStreamIds.isEmpty()
+        || !context.versionGate().isActive(ClusterVersion.V4)) {
+      return;
+    }
+    int loggedId = state.getEvents().getNextUnknownStreamId();
+    // A stream without MQTT topics never has outcomes, so its creation needs no entry.
+    boolean hasNewTopics =
+        IntStream.range(Math.max(loggedId, checkedStreamId), firstNewStreamId)
+            .mapToObj(appliedImage::getStream)
+            .anyMatch(
+                stream -> stream != null && !stream.config().template().equals(TopicTemplate.NONE));
+    checkedStreamId = firstNewStreamId;
+    if (hasNewTopics || loggedId > firstNewStreamId) {
+      outbox.bufferChange(new EventChange.MarkStreamsKnown(firstNewStreamId));
+    }
   }
 
   /**
@@ -117,6 +146,7 @@ final class OutcomeCoverage {
           () -> {
             changingStreamIds.remove(streamId);
             applySetting(streamId, true);
+            markStreamsKnown();
           });
     }
   }
