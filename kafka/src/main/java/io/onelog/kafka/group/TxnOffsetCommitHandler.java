@@ -14,6 +14,7 @@ import io.onelog.transaction.protocol.CoordinatorOperation;
 import io.onelog.transaction.protocol.CoordinatorResult;
 import io.onelog.transaction.protocol.ProducerEpoch;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
@@ -85,7 +86,8 @@ final class TxnOffsetCommitHandler {
             request.getVersion() >= FIRST_VERSION_THAT_ADDS_GROUP,
             namesMember(commit) ? group.getCommitGeneration(commit) : -1,
             parsed.offsets(),
-            createFence(group, commit)),
+            createFence(group, commit),
+            findEarliestSendMs(request)),
         result -> {
           logRewinds(request, body, rewinds, result);
           if (result.status() == CoordinatorResult.Status.STALE_GENERATION) {
@@ -94,6 +96,20 @@ final class TxnOffsetCommitHandler {
             handleResult(request, result, responder);
           }
         });
+  }
+
+  /**
+   * KafkaJS leaves the connection of a request open that it has given up. Only a request that it
+   * still awaits is repeated after a retriable error, which then bounds its age.
+   */
+  private long findEarliestSendMs(KafkaRequest request) {
+    if (request.getVersion() >= FIRST_VERSION_THAT_ADDS_GROUP
+        || !environment.getVersionGate().isActive(ClusterVersion.V4)) {
+      return 0;
+    }
+    long maxAgeNanos = environment.loop().getMonotonicNanos() - request.getEarliestSendNanos();
+    return environment.loop().getClock().getElapsedMillis()
+        - TimeUnit.NANOSECONDS.toMillis(maxAgeNanos);
   }
 
   /** The offsets may reach the controller seconds after {@link #checkMember}. */

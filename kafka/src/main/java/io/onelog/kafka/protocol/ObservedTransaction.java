@@ -8,7 +8,7 @@ package io.onelog.kafka.protocol;
  * @param respondedAtNanos 0 if the client must await that response before it may send an EndTxn
  */
 public record ObservedTransaction(long producerId, long number, long respondedAtNanos) {
-  static final ObservedTransaction NONE = new ObservedTransaction(-1, 0, 0);
+  public static final ObservedTransaction NONE = new ObservedTransaction(-1, 0, 0);
 
   /** Returns the number for an EndTxn, or 0 if that may have been sent before the response. */
   public long findNumber(long senderProducerId, long earliestSendNanos) {

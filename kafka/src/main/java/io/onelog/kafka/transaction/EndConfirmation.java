@@ -52,8 +52,8 @@ final class EndConfirmation {
   }
 
   /**
-   * Returns whether the coordinator has moved during the transaction, to a connection that has
-   * served no earlier transaction of the producer.
+   * Returns whether the coordinator has moved during the transaction, either to this node, or while
+   * this connection has seen no earlier transaction of the producer begin and not end.
    */
   private boolean hasFollowedCoordinator(KafkaRequest request, TransactionalId id) {
     ClusterMetadata metadata = cluster.getMetadata();
@@ -61,7 +61,8 @@ final class EndConfirmation {
     ShardInfo shard = shardId == null ? null : metadata.getShard(shardId);
     return shard != null
         && shard.leaderEpoch() > id.transaction().getLeaderEpoch()
-        && request.getClientState().getObservedTransaction().producerId()
-            != id.producer().producerId();
+        && (shard.leaderId() == cluster.getNodeId()
+            || request.getClientState().getObservedTransaction().producerId()
+                != id.producer().producerId());
   }
 }

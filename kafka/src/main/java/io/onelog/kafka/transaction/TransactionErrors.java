@@ -14,7 +14,12 @@ public final class TransactionErrors {
     return switch (result.status()) {
       case OK -> Errors.NONE;
       case UNAVAILABLE -> Errors.COORDINATOR_NOT_AVAILABLE;
-      case COMPLETING, UNCONFIRMED ->
+      // KafkaJS repeats a TxnOffsetCommit after no other error.
+      case UNCONFIRMED ->
+          api == ApiKeys.TXN_OFFSET_COMMIT
+              ? Errors.UNKNOWN_TOPIC_OR_PARTITION
+              : Errors.CONCURRENT_TRANSACTIONS;
+      case COMPLETING ->
           api == ApiKeys.TXN_OFFSET_COMMIT
               ? Errors.COORDINATOR_LOAD_IN_PROGRESS
               : Errors.CONCURRENT_TRANSACTIONS;

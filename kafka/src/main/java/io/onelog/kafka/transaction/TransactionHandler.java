@@ -275,6 +275,7 @@ public final class TransactionHandler {
       response
           .setProducerId(result.producer().producerId())
           .setProducerEpoch((short) result.producer().epoch());
+      request.getClientState().setObservedTransaction(ObservedTransaction.NONE);
     } else if (result.status() == CoordinatorResult.Status.UNCONFIRMED) {
       request
           .getClientState()

@@ -136,6 +136,50 @@ class SameEpochTransactionTest {
   }
 
   @Test
+  void shouldStageOffsetsOfOpenConnectionAfterAbortOnlyIfClientRepeatsThem() {
+    WireClient client = connectAndIdle(GroupClient.findCoordinator(cluster, 0));
+    assertThat(producer.addGroup()).isEqualTo(Errors.NONE);
+    assertThat(producer.endTransaction(false)).isEqualTo(Errors.NONE);
+    assertThat(producer.addGroup()).isEqualTo(Errors.NONE);
+    cluster.runFor(Duration.ofMillis(50));
+
+    assertThat(producer.commitOffsets(client, producer.createOffsetCommit(20)))
+        .isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+    assertThat(producer.commitOffsets(client, producer.createOffsetCommit(5)))
+        .isEqualTo(Errors.NONE);
+
+    assertThat(commitAndRead()).isEmpty();
+    assertThat(producer.fetchOffset(true).committedOffset()).isEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldEndTransactionAtNextCoordinatorThatHasServedProducer(boolean hasEndedThere) {
+    int coordinatorId = producer.findCoordinatorId();
+    List<WireClient> clients = List.of(cluster.connect(0), cluster.connect(1), cluster.connect(2));
+    for (WireClient client : clients) {
+      producer.setConnection(client);
+      assertThat(producer.addGroup()).isEqualTo(Errors.NONE);
+      if (hasEndedThere) {
+        assertThat(producer.endTransaction(true)).isEqualTo(Errors.NONE);
+      }
+    }
+    producer.setConnection(clients.get(coordinatorId));
+    assertThat(producer.addGroup()).isEqualTo(Errors.NONE);
+    assertThat(producer.endTransaction(true)).isEqualTo(Errors.NONE);
+    cluster.runFor(SILENCE);
+    assertThat(producer.addGroup()).isEqualTo(Errors.NONE);
+    cluster.crashNode(coordinatorId);
+    cluster.runFor(Duration.ofSeconds(5));
+
+    int successorId = producer.findCoordinatorId();
+    producer.setConnection(
+        clients.get(hasEndedThere ? 3 - coordinatorId - successorId : successorId));
+
+    assertThat(producer.endTransaction(true)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
   void shouldEndTransactionAtFirstRequestOfNewConnection() {
     producer.sendValue(0, "first");
     beginNextTransaction(true, 1);

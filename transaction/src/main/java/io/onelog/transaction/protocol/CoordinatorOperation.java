@@ -40,6 +40,8 @@ public sealed interface CoordinatorOperation {
    *
    * @param addsGroup whether this implies {@link AddParticipants}, as in KIP-890
    * @param generation as in {@link Command.StageOffsets}, like {@code member}
+   * @param earliestSendMs an elapsed time that precedes the client's request, or 0 if the epoch
+   *     identifies its transaction
    */
   @Since(V3)
   @TypeId(3)
@@ -50,7 +52,8 @@ public sealed interface CoordinatorOperation {
       boolean addsGroup,
       int generation,
       Map<ShardId, CommittedOffset> offsets,
-      @Since(V4) Command.@Nullable MemberFence member)
+      @Since(V4) Command.@Nullable MemberFence member,
+      @Since(V4) long earliestSendMs)
       implements CoordinatorOperation {}
 
   /**

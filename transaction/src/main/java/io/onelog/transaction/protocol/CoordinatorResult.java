@@ -9,7 +9,7 @@ import java.util.List;
  * The outcome of a {@link CoordinatorOperation}. It rests on committed state.
  *
  * @param producer the current incarnation, unless the operation has failed
- * @param ids the result of a query, or the id whose end is {@link Status#UNCONFIRMED}
+ * @param ids the result of a query, or the id whose operation is {@link Status#UNCONFIRMED}
  */
 @Since(V3)
 public record CoordinatorResult(
@@ -21,7 +21,7 @@ public record CoordinatorResult(
     UNAVAILABLE,
     /** The previous transaction still awaits the confirmation of its markers. */
     COMPLETING,
-    /** The request may be a late copy. It succeeds if it names {@link #transactionNumber}. */
+    /** The request may be a late copy. An end succeeds if it names {@link #transactionNumber}. */
     UNCONFIRMED,
     FENCED,
     /** The transactional id is unknown, or has another producer id. */

@@ -43,12 +43,14 @@ final class Coordinator {
   private final CoordinatorLog log;
   private final TransactionCompleter completer;
   private final Cancellable timeoutCheck;
+  private final AbortTimes abortTimes;
 
   Coordinator(CoordinatorContext context, Replica replica, IdTable table) {
     this.context = context;
     this.replica = replica;
     this.leaderEpoch = replica.getLeaderEpoch();
     this.table = table;
+    abortTimes = new AbortTimes(context.getLoop().getClock().getElapsedMillis());
     log = new CoordinatorLog(replica, table);
     completer = new TransactionCompleter(context, replica, table, log);
     timeoutCheck = context.getLoop().schedulePeriodic(TIMEOUT_CHECK_INTERVAL, this::checkTimeouts);
@@ -153,9 +155,14 @@ final class Coordinator {
       CoordinatorOperation.StageOffsets stage, Consumer<CoordinatorResult> callback) {
     changeId(
         stage.transactionalId(),
-        (rules, id) ->
-            rules.includeParticipants(
-                id, stage.producer(), List.of(), List.of(stage.groupId()), stage.addsGroup()),
+        (rules, id) -> {
+          Outcome outcome =
+              rules.includeParticipants(
+                  id, stage.producer(), List.of(), List.of(stage.groupId()), stage.addsGroup());
+          return outcome.status() == Status.OK && mayPrecedeAbort(stage, id)
+              ? new Outcome(Status.UNCONFIRMED, id)
+              : outcome;
+        },
         result -> {
           if (!result.isOk()) {
             sendConfirmed(result, callback);
@@ -174,6 +181,13 @@ final class Coordinator {
                               callback.accept(
                                   isCommitted ? toResult(staged, result) : createUnavailable())));
         });
+  }
+
+  /** Returns whether {@code stage} may belong to an aborted transaction of the same epoch. */
+  private boolean mayPrecedeAbort(CoordinatorOperation.StageOffsets stage, TransactionalId id) {
+    return stage.earliestSendMs() != 0
+        && id.marker().equals(id.producer())
+        && stage.earliestSendMs() < abortTimes.getTimeMs(id.name());
   }
 
   private static CoordinatorResult toResult(CommandResult staged, CoordinatorResult success) {
@@ -241,6 +255,9 @@ final class Coordinator {
     log.putId(changed);
     if (changed.getState().isCompleting() && !previous.getState().isCompleting()) {
       countEvent(changed.getState().isCommit() ? "committed" : "aborted");
+      if (!changed.getState().isCommit()) {
+        abortTimes.recordAbort(changed.name(), changed.updatedAtMs());
+      }
       completer.startCompletion(changed);
     }
   }
