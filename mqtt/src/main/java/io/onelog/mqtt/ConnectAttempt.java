@@ -29,6 +29,7 @@ final class ConnectAttempt {
   private boolean isAdmitted;
   private boolean hasStaleRules;
   private boolean holdsSlot;
+  private boolean isAuthenticated;
   private @Nullable Cancellable announcement;
   private @Nullable Cancellable queueReport;
 
@@ -76,6 +77,7 @@ final class ConnectAttempt {
             ? context.admission.reserveReconnectTurn(this)
             : 0;
     if (delayNanos > 0) {
+      onQueued();
       context.loop.schedule(
           Duration.ofNanos(delayNanos),
           () -> {
@@ -99,9 +101,11 @@ final class ConnectAttempt {
     return !isRefused;
   }
 
-  /** Called by {@link ConnectAdmission} if the CONNECT has to wait for its turn. */
+  /** Called wherever the CONNECT has to wait, so that its session does not expire meanwhile. */
   void onQueued() {
-    queueReport = context.sessionClient.reportQueuedConnect(request.clientId(), arrivalNanos);
+    if (queueReport == null && !connection.isClosed()) {
+      queueReport = context.sessionClient.reportQueuedConnect(request.clientId(), arrivalNanos);
+    }
   }
 
   /** Lets another CONNECT be admitted, even if this one is unanswered. */
@@ -125,6 +129,9 @@ final class ConnectAttempt {
     } else {
       hasStaleRules = !context.authenticator.isUpToDate();
       context.authenticator.authenticate(request, socket, this::finishAuthentication);
+      if (!isAuthenticated) {
+        onQueued();
+      }
     }
   }
 
@@ -154,6 +161,7 @@ final class ConnectAttempt {
   }
 
   private void finishAuthentication(ClientAuthenticator.Outcome outcome) {
+    isAuthenticated = true;
     // The gateway may have been paused while a worker thread checked the credential.
     if (connection.isClosed() || context.pauseDetector.check()) {
       return;

@@ -127,7 +127,7 @@ class AllocationTest {
             PublishConfig.DEFAULT,
             meter.wrapMessenger(node.messenger()),
             node.getClient()),
-        new FakeSessionClient(sessions, new ArrayList<>()),
+        new FakeSessionClient(sessions, new ArrayList<>(), new ArrayList<>()),
         authenticates
             ? GatewayFixture.createAuthenticator(environment, node.getClient(), null)
             : null,

@@ -160,6 +160,17 @@ class AuthenticationTest {
   }
 
   @Test
+  void shouldReportConnectThatAwaitsItsTokenCheckUntilItIsAnswered() throws JOSEException {
+    TestClient client = sendLogin(MQTT_5, "d42", "jwt", signToken().serialize());
+    assertThat(fixture.queuedClientIds).containsExactly("d42");
+
+    client.closeSocket();
+    fixture.advanceSeconds(1);
+
+    assertThat(fixture.queuedClientIds).isEmpty();
+  }
+
+  @Test
   void shouldAcceptTokenOfClientIdUntilItExpires() throws JOSEException {
     SignedJWT token = signToken();
     TestClient refused = sendLogin(MQTT_5, "d43", "d42", token.serialize());

@@ -8,7 +8,8 @@ import io.onelog.session.SessionListener;
 import java.util.List;
 
 /** Records connects and announcements. */
-record FakeSessionClient(List<FakeSession> sessions, List<String> announcedClientIds)
+record FakeSessionClient(
+    List<FakeSession> sessions, List<String> announcedClientIds, List<String> queuedClientIds)
     implements SessionClient {
   @Override
   public SessionHandle connect(ConnectOptions options, SessionListener listener) {
@@ -24,7 +25,8 @@ record FakeSessionClient(List<FakeSession> sessions, List<String> announcedClien
 
   @Override
   public Cancellable reportQueuedConnect(String clientId, long arrivalNanos) {
-    return () -> {};
+    queuedClientIds.add(clientId);
+    return () -> queuedClientIds.remove(clientId);
   }
 
   @Override

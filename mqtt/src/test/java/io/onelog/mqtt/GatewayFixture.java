@@ -61,6 +61,7 @@ final class GatewayFixture {
   final FakePublishClient publisher = new FakePublishClient();
   final List<FakeSession> sessions = new ArrayList<>();
   final List<String> announcedClientIds = new ArrayList<>();
+  final List<String> queuedClientIds = new ArrayList<>();
   final MqttGateway gateway;
 
   final SimulatedProcess clientProcess = simulator.getHost("client").startProcess();
@@ -86,7 +87,7 @@ final class GatewayFixture {
             0,
             metadata,
             publisher,
-            new FakeSessionClient(sessions, announcedClientIds),
+            new FakeSessionClient(sessions, announcedClientIds, queuedClientIds),
             authenticates ? createAuthenticator(process.getEnvironment(), metadata, jwt) : null,
             new ClientHistory());
     startListening();
