@@ -239,6 +239,23 @@ class StreamRestoreTest extends RestoreFixture {
                             == 0));
   }
 
+  @Test
+  void shouldAcceptPublishesOfGatewayThatHadConfirmedRejection() {
+    createTopic(Map.of());
+    String topic = "$streams/" + TOPIC + "/meter";
+    ScriptedDevice meter = connectDevice("meter");
+    assertThat(meter.publish(topic, "x".repeat(SimulatedLimits.RETAINED_BYTES), true))
+        .isEqualTo(0x97);
+    assertThat(meter.publish(topic, "confirms the rejection", false)).isZero();
+    backUpAndDeleteTopic();
+    assertThat(restoreStream(-1).status()).isEqualTo(CommandResult.Status.OK);
+    scenario.simulator.runFor(BACKUP_DELAY);
+
+    assertThat(meter.publish(topic, "new", false)).isZero();
+
+    assertThat(kafka.readAllValues(PARTITION, 0)).containsValue("new");
+  }
+
   private List<String> readRetainedMessages() {
     ScriptedDevice reader = connectDevice("reader");
     reader.subscribe("plant/#");

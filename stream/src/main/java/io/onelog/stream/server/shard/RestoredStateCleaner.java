@@ -47,6 +47,10 @@ final class RestoredStateCleaner {
             0,
             RejectionList.EMPTY,
             openChanges(appender));
+        // It is above 0 only from cluster version 4 on, and would refuse every batch as overtaken.
+        if (writers.getConfirmedSequence(writers.findRow(writerId)) != 0) {
+          clearConfirmation(replica, state, writerId, appender);
+        }
       }
     }
   }
@@ -68,6 +72,15 @@ final class RestoredStateCleaner {
         markers.abortOrphan(open);
       }
     }
+  }
+
+  @Since(ClusterVersion.V4)
+  private static void clearConfirmation(
+      Replica replica, StreamShardState state, long writerId, EntryAppender appender) {
+    replica.getVersionGate().requireActive(ClusterVersion.V4, "a writer's confirmation");
+    state
+        .getConfirmations()
+        .confirmRejections(replica.getVersionGate(), writerId, 0, openChanges(appender));
   }
 
   private static WireWriter openChanges(EntryAppender appender) {
