@@ -1,6 +1,7 @@
 package io.onelog.session;
 
 import static io.onelog.session.testing.SessionCluster.createMessage;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.metadata.capacity.HeapShare;
@@ -34,6 +35,20 @@ class WillTest {
     cluster.settle();
 
     assertThat(watcher.payloads).containsExactly("offline");
+  }
+
+  @Test
+  void shouldPublishDelayedWillOnTimeAcrossChangeOfLeader() {
+    connectWithWill(3);
+    device.dropConnection();
+    cluster.runForSeconds(1);
+
+    cluster.failOver(cluster.getSessionShard("d1"), 0);
+    cluster.runForSeconds(6);
+
+    expectFailure("leader-change-postpones-wills", () -> assertThat(wills).hasSize(1));
+    cluster.runForSeconds(15);
+    assertThat(wills).hasSize(1);
   }
 
   @Test
