@@ -10,6 +10,7 @@ import io.onelog.stream.record.RecordBatch;
 import io.onelog.stream.record.RecordReader;
 import io.onelog.stream.server.producer.ProducerTable;
 import java.nio.ByteBuffer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,7 @@ final class OriginalBatchSearch implements CommitWaiter, ReadListener {
   private final StreamShardContext context;
   private final Replica replica;
   private final TransactionGate transactionGate;
+  private final IntSupplier currentEpoch;
   private final ProduceCallback callback;
   private final boolean isTransactional;
   private final long producerId;
@@ -44,12 +46,14 @@ final class OriginalBatchSearch implements CommitWaiter, ReadListener {
       StreamShardContext context,
       Replica replica,
       TransactionGate transactionGate,
+      IntSupplier currentEpoch,
       ProducedBatch retry,
       long endOffset,
       ProduceCallback callback) {
     this.context = context;
     this.replica = replica;
     this.transactionGate = transactionGate;
+    this.currentEpoch = currentEpoch;
     this.callback = callback;
     this.endOffset = endOffset;
     RecordBatch header = new RecordBatch().wrap(retry.sent(), retry.sent().position());
@@ -154,11 +158,18 @@ final class OriginalBatchSearch implements CommitWaiter, ReadListener {
     return hash;
   }
 
-  /** Clients take a duplicate for stored, although an unread original may have been aborted. */
+  /**
+   * Clients take a duplicate for stored, although an unread original may have been aborted. A
+   * marker may also have fenced the producer during the search.
+   */
   private void failSearch(ProduceError error, String reason) {
+    ProduceError transactionalError =
+        producerEpoch < currentEpoch.getAsInt()
+            ? ProduceError.INVALID_PRODUCER_EPOCH
+            : ProduceError.UNKNOWN_PRODUCER_ID;
     completeSearch(
         ProduceResult.createFailure(
-            isTransactional ? ProduceError.UNKNOWN_PRODUCER_ID : error,
+            isTransactional ? transactionalError : error,
             "baseSequence=" + baseSequence + " " + reason));
   }
 

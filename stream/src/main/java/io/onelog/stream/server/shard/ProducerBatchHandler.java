@@ -129,11 +129,18 @@ final class ProducerBatchHandler {
     if (original != null) {
       answerDuplicate(original, callback);
     } else if (isDuplicate) {
-      long endOffset = state.getProducers().getUnlistedEndOffset(batch.getProducerId());
+      long producerId = batch.getProducerId();
+      long endOffset = state.getProducers().getUnlistedEndOffset(producerId);
       answerDuplicate(
           endOffset - 1,
           new OriginalBatchSearch(
-              context, replica, transactionGate, produced, endOffset, callback));
+              context,
+              replica,
+              transactionGate,
+              () -> state.getProducers().getEpoch(producerId),
+              produced,
+              endOffset,
+              callback));
     } else if (context.loop().getClock().isAmbiguous()) {
       context.refuseBatch(
           callback,
