@@ -163,6 +163,11 @@ After adding an entry, run `scripts/index-journal`. To change an entry's section
 - 2871 [Review of the last changes, and seed 1114](2871-review-of-the-last-changes.md)
 - 2880 [An independent check of the remaining designs](2880-independent-check-of-the-remaining-designs.md)
 - 2885 [An independent check of features in combination](2885-independent-check-of-combined-features.md)
+- 2918 [A restore took the cut of an abandoned history](2918-cut-of-an-abandoned-history.md)
+- 2961 [Three cases that growth leaves open](2961-orders-that-growth-leaves-open.md)
+- 3004 [Four shapes of Fetch responses crashed or stalled clients](3004-fetch-shapes-crash-clients.md)
+- 3202 [Causes of intermittent failures in the system tests' harness](3202-intermittent-system-tests.md)
+- 3217 [Open leads after the fixes of restores, splits, transactions, sites, outcomes and memory](3217-open-leads.md)
 
 ## Measurements and reviews
 
@@ -737,3 +742,93 @@ After adding an entry, run `scripts/index-journal`. To change an entry's section
 - 2841 [A handover rebuilt the former leader's sessions](2841-handover-without-truncation.md)
 - 2863 [A lagging reader stayed behind the tail cache for good](2863-readers-stuck-behind-the-cache.md)
 - 2890 [The offsets that a restore skips counted as records](2890-skipped-offsets-count-as-records.md)
+- 2900 [The collector deleted live objects of a bucket with unordered listings](2900-unordered-listings.md)
+- 2901 [No deletion on servers that require Content-MD5](2901-deletions-without-md5.md)
+- 2902 [Backups of an abandoned history shadowed all later ones](2902-backups-of-an-abandoned-history.md)
+- 2903 [A restored cluster forgot its source's clock steps](2903-timeline-of-a-restore.md)
+- 2904 [A new QoS 2 command got a packet id that its device still held](2904-packet-ids-after-a-loss.md)
+- 2905 [Disabling uploads dropped the uploaded history from the backup](2905-disabled-uploads-in-a-backup.md)
+- 2906 [An idle shard renewed its empty backup after uploads were enabled](2906-enabled-uploads-in-a-backup.md)
+- 2907 [A stream restore revived a split that an earlier restore had lost](2907-stream-restore-of-a-lost-split.md)
+- 2908 [A stream restore lacked the inherited retained messages](2908-inherited-retained-in-a-stream-restore.md)
+- 2909 [A restored stream waited for a dead node](2909-stream-restore-with-a-dead-node.md)
+- 2910 [A restore to just before a deletion replayed the whole stream](2910-replay-of-a-deleted-stream.md)
+- 2911 [A session with QoS 2 state in a lost shard could not publish](2911-qos2-state-in-a-lost-shard.md)
+- 2912 [Readers of the store evicted each other's blocks](2912-readers-evict-each-other.md)
+- 2913 [A stream that was once compacted never uploaded](2913-uploads-after-compaction.md)
+- 2914 [The uploaded records of an idle stream stayed on the disks](2914-idle-stream-stays-local.md)
+- 2915 [An idle shard renewed a backup that had lost an object](2915-incomplete-backup-renewed.md)
+- 2916 [A parent freed its moved retained messages before the backups had the split](2916-moved-messages-await-backups.md)
+- 2917 [A cut lacked the hand-off of a stream without remote storage](2917-cut-of-a-local-split.md)
+- 2919 [A restore did not mention the newer backups](2919-newer-backups-unmentioned.md)
+- 2920 [A backup wrote one object for each read of the log](2920-one-object-per-read.md)
+- 2921 [A restored stream refused a gateway's writes without end](2921-confirmation-outlives-stream-restore.md)
+- 2950 [A waiting offset was outside the log](2950-waiting-offset-out-of-range.md)
+- 2951 [A copy of a group waited for its original](2951-copied-waiting-offset.md)
+- 2952 [A group waited for records that its parent had deleted](2952-group-waits-for-deleted-records.md)
+- 2953 [A Java group read no child for five minutes](2953-java-group-misses-children.md)
+- 2954 [A stream could be both split and compacted](2954-split-and-compaction.md)
+- 2955 [A split multiplied the client fences](2955-split-multiplies-fences.md)
+- 2956 [Deleting a stream reordered a device's publishes](2956-deletion-reorders-publishes.md)
+- 2957 [An old retained message followed a child's newer one](2957-old-retained-follows-newer.md)
+- 2958 [A split hid retained messages of `mqtt`](2958-split-hides-inherited-retained.md)
+- 2959 [A parent kept moved retained messages for the retention time](2959-split-keeps-retained-copies.md)
+- 2960 [Windowed results were refused after a growth](2960-windowed-keys-after-growth.md)
+- 2962 [A position before a restore's gap was outside the log](2962-offset-before-restore-gap-out-of-range.md)
+- 3000 [A committed batch was dropped as the retry of an aborted one](3000-batch-matches-aborted-batch.md)
+- 3001 [A late batch of an aborted transaction was committed with the next one](3001-late-batch-joins-next-transaction.md)
+- 3002 [A replaced static member committed its transaction](3002-replaced-member-commits-offsets.md)
+- 3003 [Aborted transactions blocked new producers, and long transactional ids stopped a node](3003-aborted-ranges-fill-producer-share.md)
+- 3005 [On full disks an abandoned transaction never ended](3005-full-disk-never-aborts.md)
+- 3006 [A KafkaJS commit failed after its coordinator's restart](3006-kafkajs-commit-refused.md)
+- 3007 [A seal forgot transactions, and a staged rewind held no records](3007-transaction-state-gaps.md)
+- 3008 [`find-hanging` listed healthy transactions at a follower](3008-follower-describes-hanging-transactions.md)
+- 3009 [Consumers of large batches evicted each other](3009-large-batch-fetches-evict-each-other.md)
+- 3010 [The offsets of an aborted KafkaJS transaction were committed with the next one](3010-late-offsets-on-open-connection.md)
+- 3050 [Losing a site stopped shards while replicas moved within it](3050-elections-know-sites.md)
+- 3051 [A brief outage during a drain moved replicas out of their site](3051-drain-keeps-sites.md)
+- 3052 [Stop checks approved stops that ended writes](3052-stop-checks-use-sites-and-links.md)
+- 3053 [The systemd unit took no stop lease](3053-systemd-hook-finds-listener.md)
+- 3054 [A revoked device published through a removed gateway](3054-revocation-fences-removed-gateway.md)
+- 3055 [An abort was answered with 503, took effect and was not logged](3055-abort-with-unknown-outcome.md)
+- 3056 [A node that missed `set-address` refused the moved voter for good](3056-missed-address-declaration.md)
+- 3057 [A rewind in a transaction had no audit line](3057-transactional-rewind-is-logged.md)
+- 3058 [No alert fired when commands were deleted unread](3058-alert-counts-deleted-commands.md)
+- 3059 [Health was briefly unavailable after a restart](3059-health-during-returning-leaderships.md)
+- 3060 [An empty `data_dir` was accepted](3060-empty-path-setting.md)
+- 3061 [Deleting the ACL All left its access in force](3061-acl-all-is-a-rule.md)
+- 3062 [A site port stranded a lagging consumer](3062-site-ports-do-not-redirect.md)
+- 3063 [A stream could be named `__transactions`](3063-reserved-transaction-stream-name.md)
+- 3064 [A forwarder's resend passed as a producer's retry](3064-forwarded-resend-is-no-retry.md)
+- 3100 [Outcomes made a share group lose QoS 0 commands](3100-shared-qos0-dropped-while-connected.md)
+- 3101 [Old outcomes answered the commands of a recreated stream](3101-recreated-stream-outcomes-collide.md)
+- 3102 [A returned lease forgot that it was sent](3102-shared-sent-command-reported-unsent.md)
+- 3103 [A delivered retained command expired at each reconnect](3103-retained-command-expires-after-delivery.md)
+- 3104 [A range said `dropped` before a command was delivered](3104-range-reports-delivered-command-dropped.md)
+- 3105 [Small commands kept a hung device online](3105-hung-device-stays-online.md)
+- 3106 [A resuming subscriber turned other outcomes into gaps](3106-backlog-drain-turns-outcomes-into-gaps.md)
+- 3107 [A No Local match left a command without an outcome](3107-no-local-command-has-no-outcome.md)
+- 3108 [Switching outcomes off and on lost those of waiting commands](3108-events-switch-drops-pending-outcomes.md)
+- 3109 [The first commands after switching outcomes on had none](3109-events-on-misses-first-commands.md)
+- 3110 [A deleted stream's compacted broadcast had no outcomes](3110-deleted-broadcast-lacks-outcomes.md)
+- 3111 [After a split, a retained command's outcome named no record](3111-split-changes-retained-outcome-position.md)
+- 3112 [An aborted command stayed pending](3112-aborted-command-stays-pending.md)
+- 3113 [A discarded QoS 0 command was reported as sent](3113-oversized-qos0-reported-sent.md)
+- 3114 [A retained command's outcome had no publish time](3114-retained-outcome-lacks-publish-time.md)
+- 3115 [MQTT 3.1 refused unused bits in a SUBSCRIBE](3115-mqtt31-subscribe-unused-bits.md)
+- 3116 [A stream that was created during a failover lacked its first outcomes](3116-created-stream-failover-lacks-outcomes.md)
+- 3150 [Concurrent HTTP reads of large compressed batches stopped all nodes](3150-http-reads-exhaust-heap.md)
+- 3151 [Concurrent listings stopped the node that served them](3151-listings-exhaust-heap.md)
+- 3152 [Waiting commands with large correlation data stopped nodes at every start](3152-correlation-data-exhausts-heap.md)
+- 3153 [Batches at the decompressed limit stopped a node with a small heap](3153-large-batches-exhaust-small-heap.md)
+- 3154 [HTTP reads of records with zero bytes still stopped the serving node](3154-json-expansion-exhausts-heap.md)
+- 3200 [A cluster that was being restored refused valid passwords](3200-logins-during-a-restore.md)
+- 3201 [Nodes wrote to a store that another cluster owned](3201-writes-after-a-fence.md)
+- 3210 [Sessions expired, and wills were published, while their CONNECT waited in a gateway](3210-deadlines-overtake-waiting-connects.md)
+- 3211 [After a storage outage of over 15 s, a healthy gateway's wills were canceled](3211-long-outage-cancels-wills.md)
+- 3212 [CONNECTs that waited for one unavailable shard kept other devices from connecting](3212-blocked-connects-hold-slots.md)
+- 3213 [After commits slowed down, wills waited for tens of seconds, and a planned stop lost them](3213-end-reports-trickle.md)
+- 3214 [A gateway that reached a new leader late had its wills canceled by CONNECTs](3214-late-gateway-cancels-wills.md)
+- 3215 [A follower answered OFFSET_OUT_OF_RANGE for records that were not deleted](3215-follower-refuses-pending-deletion.md)
+- 3216 [A sole survivor stopped serving reads once retention had deleted records](3216-survivor-stops-reads-after-deletion.md)
+- 3218 [A producer that was fenced during the search for its retry's original got UNKNOWN_PRODUCER_ID](3218-fence-during-search-for-original.md)

@@ -112,7 +112,10 @@ public final class RestoreClusterCommand implements Callable<Integer> {
       return Optional.empty();
     }
     List<String> olderShards =
-        times.keySet().stream().filter(shard -> times.get(shard) <= notableMillis).toList();
+        times.entrySet().stream()
+            .filter(entry -> entry.getValue() <= notableMillis)
+            .map(Map.Entry::getKey)
+            .toList();
     return Optional.of(
         "%d of %d shards have backups as of %s or later%s. %s"
             .formatted(
