@@ -95,7 +95,7 @@ final class RestorePhase {
           .forEach(
               (offset, message) ->
                   expected.put(offset, new String(message.createPayload(), UTF_8)));
-      if (simulation.getFaults().getStoreFaults().hasDisabledTiering()) {
+      if (simulation.getFaults().getStoreFaults().hasDisabledTiering(partition.topic())) {
         // A backup without uploads has placeholders for the records after the last range.
         expected.tailMap(findPlaceholderOffset(restored, partition, values)).clear();
       }
@@ -111,7 +111,7 @@ final class RestorePhase {
       require(
           startOffset == 0
               || endOffset == 0
-              || simulation.getFaults().getStoreFaults().hasDisabledTiering(),
+              || simulation.getFaults().getStoreFaults().hasDisabledTiering(partition.topic()),
           partition + " starts at offset=" + startOffset);
       simulation.getCoverage().add("restore.records_checked", expected.size());
     }

@@ -8,7 +8,9 @@ import io.onelog.simulation.cluster.SimulatedCluster;
 import io.onelog.simulation.cluster.SimulatedNode;
 import io.onelog.testkit.SimulatedObjectStore;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +21,7 @@ public final class StoreFaults {
 
   private final RandomGenerator random;
   private final SimulatedCluster cluster;
-  private boolean hasDisabledTiering;
+  private final Set<String> disabledStreamNames = new HashSet<>();
 
   StoreFaults(RandomGenerator random, SimulatedCluster cluster) {
     this.random = random;
@@ -61,9 +63,9 @@ public final class StoreFaults {
     return "the object store";
   }
 
-  /** Returns whether some stream has had records that no backup holds. */
-  public boolean hasDisabledTiering() {
-    return hasDisabledTiering;
+  /** Returns whether the stream {@code name} has had records that no backup holds. */
+  public boolean hasDisabledTiering(String name) {
+    return disabledStreamNames.contains(name);
   }
 
   public void repairStore() {
@@ -75,7 +77,9 @@ public final class StoreFaults {
   }
 
   private void configureStream(StreamInfo stream, boolean isEnabled) {
-    hasDisabledTiering |= !isEnabled;
+    if (!isEnabled) {
+      disabledStreamNames.add(stream.name());
+    }
     TieringConfig tiering =
         new TieringConfig(
             isEnabled,
