@@ -12,3 +12,5 @@ A model's review named six. The last full run had failed only for [two](3200-log
 | Demotions outlast a wait; fixed durations in `ScaleScenariosIT` | Not seen. Unchanged. |
 
 `scripts/test` now ends with each failed test's whole assertion and its nodes' last warnings, and keeps their logs.
+
+With both fixes, `RehearsalIT` and `SharedDirectoryIT` each passed 20 of 20 runs on 32 cores, at load averages of 34 to 176.
