@@ -9,6 +9,8 @@
 **Fix.** Each write first confirms the owner, as each deletion does. The monitor remembers the verified incarnation. A node checks the store as soon as it has registered,
 so that the others find its marker at their next check.
 
+The first version of this fix made a returning follower copy the uploaded log, because it catches up before it is verified; `ObjectStoreIT` showed that. It now skips those entries unless the store has a lasting problem.
+
 A write that is in flight during the fence can still arrive, because neither store has a condition on another key. The confirmation after it fails, so no index or head refers to it.
 
 **Cost.** One more listing per object. After a node's restart, uploads and deletions pause for up to one check interval, 5 s.

@@ -122,6 +122,7 @@ public final class TieringService {
             reader,
             new LogLoader(environment.loop(), client, view, logStore::sync),
             monitor::mayUpload,
+            monitor::isReadable,
             config.getBackupInterval(),
             config.deletedStreamRetention().plus(config.collectionInterval().multipliedBy(2))));
     loops.add(

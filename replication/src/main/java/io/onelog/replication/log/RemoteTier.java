@@ -184,7 +184,11 @@ public final class RemoteTier {
   }
 
   private boolean canSkipUploadedEntries() {
-    return storedIndex.getLastIndex() >= log.getFirstIndex() && isTiered() && isStoreAvailable();
+    RemoteStore store = context.getRemoteStore();
+    return storedIndex.getLastIndex() >= log.getFirstIndex()
+        && isTiered()
+        && store != null
+        && store.isReadable().getAsBoolean();
   }
 
   private boolean isStoreAvailable() {

@@ -8,11 +8,13 @@ import java.util.function.BooleanSupplier;
  *
  * @param isAvailable whether the store answers and belongs to this cluster. Otherwise replicas keep
  *     their local copies for as long as their disks allow.
+ * @param isReadable whether a follower that catches up may skip the uploaded entries
  * @param streamRestorePeriod from a stream's deletion to the collection of its objects
  */
 public record RemoteStore(
     RemoteLogReader reader,
     BackupLoader backups,
     BooleanSupplier isAvailable,
+    BooleanSupplier isReadable,
     Duration backupInterval,
     Duration streamRestorePeriod) {}

@@ -59,6 +59,7 @@ public final class StoreMonitor {
   private int failedCheckCount;
   private int skippedCheckCount;
   private volatile @Nullable String ownerKey;
+  private volatile boolean isReadable;
   private volatile boolean mayUpload;
   private volatile boolean mayDelete;
   private volatile @Nullable String problem;
@@ -83,6 +84,14 @@ public final class StoreMonitor {
             startCheck();
           }
         });
+  }
+
+  /**
+   * Returns whether a replica may rely on the uploaded objects. Unlike {@link #mayUpload}, that
+   * holds while a restarted node awaits its verification, which is when it catches up.
+   */
+  public boolean isReadable() {
+    return isReadable;
   }
 
   public boolean mayUpload() {
@@ -320,6 +329,7 @@ public final class StoreMonitor {
 
   private void updatePermissions() {
     mayUpload = isOwned && wasExclusive && listUnverifiedNodeIds().isEmpty();
+    isReadable = mayUpload || (isOwned && wasExclusive && problem == null);
     mayDelete = mayUpload && unchangedCheckCount == STABLE_CHECK_COUNT;
   }
 }

@@ -47,12 +47,14 @@ class StoreMonitorTest {
     assertThat(monitor.mayUpload()).isFalse();
     simulator.runFor(CHECK_INTERVAL.multipliedBy(5));
     assertThat(monitor.mayUpload()).isFalse();
+    assertThat(monitor.isReadable()).isFalse();
     assertThat(monitor.getProblem()).contains("nodes [1] have not written");
   }
 
   @Test
   void shouldResumeAtNextCheckOnceNodeRestartsWithSameStore() {
     restartPeer(store);
+    assertThat(monitor.isReadable()).as("while the peer catches up").isTrue();
 
     simulator.runFor(CHECK_INTERVAL.plusSeconds(1));
 
