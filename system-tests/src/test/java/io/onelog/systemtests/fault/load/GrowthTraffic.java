@@ -21,7 +21,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
@@ -48,6 +47,7 @@ public final class GrowthTraffic implements AutoCloseable {
   private final Map<String, Map<String, Long>> receivedCountsByReader = new ConcurrentHashMap<>();
   private final Map<MessageId, String> positionsByMessage = new ConcurrentHashMap<>();
   private final Set<MessageId> sentMessages = ConcurrentHashMap.newKeySet();
+  private final Set<MessageId> skippedMessages = ConcurrentHashMap.newKeySet();
   private volatile boolean isWriting;
   private volatile boolean isRunning = true;
 
@@ -168,11 +168,18 @@ public final class GrowthTraffic implements AutoCloseable {
     switch (event) {
       case Event.Acknowledged(MessageId message) ->
           acknowledgedCounts.merge(message.series().key(), message.sequence() + 1, Math::max);
-      case Event.Sent(MessageId message, boolean _) ->
-          sentMessages.add(
-              new MessageId(new Series(stream, message.series().key()), message.sequence()));
+      case Event.Sent(MessageId message, boolean _) -> recordSend(message);
       case Event.Delivered delivered -> recordReceipt(delivered.device(), delivered.message());
       default -> {}
+    }
+  }
+
+  private void recordSend(MessageId message) {
+    sentMessages.add(message);
+    if (message.sequence() == MessageId.CORRUPT) {
+      violations.add("the proxy cannot identify a publish of " + message.series());
+    } else if (skippedMessages.contains(message)) {
+      violations.add(message + " was sent after a reader had skipped it");
     }
   }
 
@@ -180,9 +187,12 @@ public final class GrowthTraffic implements AutoCloseable {
   private void recordReceipt(String reader, MessageId message) {
     Map<String, Long> counts = getReceivedCounts(reader);
     long count = counts.getOrDefault(message.series().key(), 0L);
-    if (LongStream.range(count, message.sequence())
-        .anyMatch(sequence -> wasSent(message.series().key(), sequence))) {
-      violations.add("%s got %s after %d messages".formatted(reader, message, count));
+    for (long sequence = count; sequence < message.sequence(); sequence++) {
+      MessageId skipped = new MessageId(message.series(), sequence);
+      skippedMessages.add(skipped);
+      if (sentMessages.contains(skipped)) {
+        violations.add("%s got %s without %s".formatted(reader, message, skipped));
+      }
     }
     counts.merge(message.series().key(), message.sequence() + 1, Math::max);
   }

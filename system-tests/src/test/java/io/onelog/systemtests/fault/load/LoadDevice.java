@@ -52,7 +52,7 @@ final class LoadDevice implements AutoCloseable {
                 stream.equals(Load.READINGS) ? "" : "-" + stream);
     this.history = history;
     boolean isMqtt5 = library == MqttLibrary.PAHO_5 || library == MqttLibrary.HIVEMQ_5;
-    recorder = new SessionRecorder(id, isMqtt5, history);
+    recorder = new SessionRecorder(stream, id, isMqtt5, history);
     proxy = new RecordingProxy(gateways, security, recorder, seed);
     client = ResumingClient.create(library, id, proxy.getAddress());
   }

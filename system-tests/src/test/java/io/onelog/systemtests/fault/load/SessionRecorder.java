@@ -27,6 +27,7 @@ final class SessionRecorder {
   /** Server unavailable (3.1.1 and 5), busy, shutting down, keep-alive timeout. */
   private static final Set<Integer> RETRIABLE_CODES = Set.of(0x03, 0x88, 0x89, 0x8B, 0x8D);
 
+  private final String stream;
   private final String device;
   private final boolean isMqtt5;
   private final History history;
@@ -40,7 +41,9 @@ final class SessionRecorder {
   private volatile int outboundCount;
   private volatile boolean isEstablished;
 
-  SessionRecorder(String device, boolean isMqtt5, History history) {
+  /** The device publishes to {@code stream}, whose name is part of each payload. */
+  SessionRecorder(String stream, String device, boolean isMqtt5, History history) {
+    this.stream = stream;
     this.device = device;
     this.isMqtt5 = isMqtt5;
     this.history = history;
@@ -54,7 +57,7 @@ final class SessionRecorder {
   void recordDevicePacket(MqttPacket packet) throws IOException {
     history.record(new Packet(device, true, packet.getType().name(), packet.getPacketId()));
     if (packet.getType() == MqttPacket.Type.PUBLISH) {
-      MessageId message = packet.decodeMessage(new Series(Load.READINGS, device), isMqtt5);
+      MessageId message = packet.decodeMessage(new Series(stream, device), isMqtt5);
       boolean isOpen = message.equals(outbound.put(packet.getPacketId(), message));
       history.record(new Sent(message, isOpen && packet.getQos() == 2));
     } else if (packet.getType() == MqttPacket.Type.PUBREL) {
