@@ -4,7 +4,7 @@ A model's review named six. The last full run had failed only for [two](3200-log
 
 | Cause | State |
 |---|---|
-| One HTTP response of over 5 s ended a wait of 60 s | Confirmed in the code. A timed-out poll now counts as "not yet", within the same 60 s. |
+| One HTTP response of over 5 s ended a wait of 60 s | Confirmed in the code, but seen in no failure. Unchanged: ignoring the timeout would hide an unanswered request. |
 | `awaitRecovery` took an error body for full replication | Confirmed. It now requires a shard. |
 | With sites, a reservation probed 12 ports above every base, some of them another cluster's | Confirmed. It probes only its own. |
 | A signal went to a pid without a check of its process | Confirmed. The test now fails instead. |

@@ -14,7 +14,6 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.net.http.HttpTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -24,18 +23,12 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.stream.Stream;
-import org.awaitility.Awaitility;
 
 /** One node of {@code cluster.json} and its current process. */
 public final class ClusterNode {
   private static final HttpClient HTTP_CLIENT = HttpClient.newHttpClient();
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
   private static final int CLUSTER_PORT_MINUS_MQTT_PORT = 7070 - 1883;
-
-  static {
-    // A slow response says nothing about a wait's condition, so only the wait's timeout ends it.
-    Awaitility.ignoreExceptionsByDefaultMatching(HttpTimeoutException.class::isInstance);
-  }
 
   private final JsonNode description;
   private final LocalCluster cluster;
