@@ -114,7 +114,7 @@ class ConsoleIT {
     }
     // The deletion of a user stays pending while a storage node is stopped.
     CLUSTER.getNode(2).restart();
-    CLUSTER.awaitRecovery();
+    adminCli.readOutput("health", "--wait=50s");
   }
 
   @ParameterizedTest
