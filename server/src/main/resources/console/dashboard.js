@@ -49,7 +49,11 @@ function isIsolated({ health, nodes }) {
 /** @param {Overview} overview */
 function renderHealth(overview) {
   const { status, answered_by: nodeId, problems, warnings } = overview.health;
-  const notices = [...problems, ...warnings].map((p) => createElement("p", `notice ${p.severity}`, p.message));
+  const notices = [
+    ...problems.map((problem) => createElement("p", `notice ${problem.severity}`, problem.message)),
+    // The severity of a warning is "healthy", because it does not lower the status.
+    ...warnings.map((warning) => createElement("p", "notice warning", `Warning: ${warning.message}`)),
+  ];
   if (!isIsolated(overview)) {
     showHealth(status);
     updateElement("problems", ...notices);

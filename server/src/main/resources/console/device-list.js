@@ -2,7 +2,7 @@
 
 import { fetchSessions } from "./api.js";
 import { showDevice } from "./device.js";
-import { createButton, createCode, createElement, createPill, createTable, getInput } from "./dom.js";
+import { createButton, createCode, createElement, createPill, createTable, createWhitespaceNotice, getInput } from "./dom.js";
 import { formatCount, formatTime } from "./format.js";
 import { Panel } from "./panel.js";
 
@@ -55,6 +55,17 @@ function loadPage(filter, cursors) {
   });
 }
 
+/** @param {SessionPage["sessions"][number]} session */
+function getState({ is_connected: isConnected, is_gateway_in_contact: isGatewayInContact }) {
+  if (!isConnected) {
+    return "disconnected";
+  }
+  if (isGatewayInContact === null) {
+    return "unconfirmed";
+  }
+  return isGatewayInContact ? "connected" : "gateway_out_of_contact";
+}
+
 /**
  * @param {DevicePage} devicePage
  * @returns {import("./dom.js").Content[]}
@@ -63,7 +74,7 @@ function describePage({ filter, cursors, page: { sessions, next_after: nextAfter
   const emptyText = cursors.length === 1 && nextAfter === null ? "No device matches." : "None on this page.";
   const table = createTable(sessions, emptyText, [
     { title: "Device", render: (s) => createButton("link", createCode(s.client_id), () => showDevice(s.client_id)) },
-    { title: "State", render: (s) => createPill(s.is_connected ? "connected" : "disconnected") },
+    { title: "State", render: (s) => createPill(getState(s)) },
     { title: "Since", render: (s) => formatTime(s.disconnected_at_ms ?? s.connected_at_ms) },
     {
       title: "Pending commands",
@@ -79,5 +90,6 @@ function describePage({ filter, cursors, page: { sessions, next_after: nextAfter
   if (nextAfter !== null) {
     toolbar.append(createButton("secondary", "Next page", () => loadPage(filter, [...cursors, nextAfter])));
   }
-  return [toolbar, createElement("div", "scroll", table)];
+  const notice = sessions.length === 0 ? createWhitespaceNotice("prefix", filter.prefix) : "";
+  return [toolbar, createElement("div", "scroll", table), notice];
 }

@@ -1,12 +1,12 @@
-// One device: its session, which is kept current, and its latest events and records.
+// One device: its session and its latest events, which are kept current, and its latest records.
 
-import { STALE_AFTER_MS, fetchSession } from "./api.js";
+import { ApiError, STALE_AFTER_MS, fetchSession } from "./api.js";
 import { createButton, createCode, createElement, createPill, createTable, getElement, getInput } from "./dom.js";
 import { describeConnections, describeOutcomes } from "./events.js";
 import { UNKNOWN, formatCount, formatDuration, formatTime } from "./format.js";
 import { Panel } from "./panel.js";
 import { createPayload } from "./payload.js";
-import { describeRecords, fetchLatestRecords } from "./records.js";
+import { createRecordPoller, describeRecords, fetchLatestRecords } from "./records.js";
 
 /** The API lists so many pending messages at a time. */
 const PENDING_PAGE_SIZE = 20;
@@ -20,12 +20,24 @@ const recordsPanel = new Panel("device-records", describeRecords);
 
 let shownClientId = "";
 
-/** @param {string} clientId */
-export function showDevice(clientId) {
+/**
+ * A client id may begin or end with whitespace, so that is removed only if `text` names no session.
+ * @param {string} text
+ */
+export function lookUpDevice(text) {
+  showDevice(text, text.trim() === text ? "" : text.trim());
+}
+
+/**
+ * @param {string} clientId
+ * @param {string} fallbackId unless empty, it is shown instead if the first request finds no session
+ */
+export function showDevice(clientId, fallbackId = "") {
   shownClientId = clientId;
+  getElement("device-trimmed").hidden = true;
   getInput("client-id").value = clientId;
   getElement("device-history").hidden = false;
-  loadSession(0);
+  loadSession(0, fallbackId);
   loadHistory();
   getElement("device-section").scrollIntoView();
 }
@@ -33,22 +45,39 @@ export function showDevice(clientId) {
 export function loadHistory() {
   const clientId = shownClientId;
   const stream = getInput("device-stream").value;
-  connectionsPanel.load(() => fetchLatestRecords("onelog.presence", clientId));
-  outcomesPanel.load(() => fetchLatestRecords("onelog.deliveries", clientId));
+  connectionsPanel.load(createRecordPoller("onelog.presence", clientId));
+  outcomesPanel.load(createRecordPoller("onelog.deliveries", clientId));
   recordsPanel.load(() => fetchLatestRecords(stream, clientId));
+}
+
+/** A command that leaves the session's pending ones must appear among the outcomes. */
+export function refreshDevice() {
+  [sessionPanel, connectionsPanel, outcomesPanel].forEach((panel) => panel.refresh());
 }
 
 export function clearDevice() {
   shownClientId = "";
+  getElement("device-trimmed").hidden = true;
   getElement("device-history").hidden = true;
   [sessionPanel, connectionsPanel, outcomesPanel, recordsPanel].forEach((panel) => panel.clear());
 }
 
-/** @param {number} startIndex of the first pending message to show */
-function loadSession(startIndex) {
+/**
+ * @param {number} startIndex of the first pending message to show
+ * @param {string} fallbackId as for `showDevice`
+ */
+function loadSession(startIndex, fallbackId = "") {
   const clientId = shownClientId;
   sessionPanel.load(async () => {
-    let session = await fetchSession(clientId, startIndex);
+    let session = await fetchSession(clientId, startIndex).catch((error) => {
+      const isAbsent = error instanceof ApiError && (error.status === 404 || error.status === 403);
+      if (isAbsent && fallbackId && clientId === shownClientId) {
+        showDevice(fallbackId);
+        getElement("device-trimmed").hidden = false;
+      }
+      throw error;
+    });
+    fallbackId = "";
     // The device may have acknowledged the messages of this page.
     if (startIndex > 0 && session.pending.length === 0) {
       startIndex = 0;

@@ -9,6 +9,9 @@
 
 const MAX_TABLE_ROWS = 500;
 
+/** Bounds the elements of one text. Further escapes are not highlighted. */
+const MAX_MARKED_ESCAPES = 200;
+
 /** Control and format characters, except for the joiners within an emoji. */
 const INVISIBLE_CHARACTER =
   /(?!(?<=\p{Extended_Pictographic}(?:\ufe0f|\p{Emoji_Modifier})?)\u200d\p{Extended_Pictographic})[\p{Cc}\p{Cf}]/gu;
@@ -54,8 +57,32 @@ export function createElement(tag, className, ...children) {
  * @param {string} text
  */
 export function createCode(text) {
-  const visible = text.replace(INVISIBLE_CHARACTER, (c) => `\\u{${c.codePointAt(0)?.toString(16)}}`);
-  return createElement("code", "", visible);
+  const code = createElement("code", "");
+  let startIndex = 0;
+  let escapeCount = 0;
+  for (const { 0: character, index } of text.matchAll(INVISIBLE_CHARACTER)) {
+    if (escapeCount++ === MAX_MARKED_ESCAPES) {
+      break;
+    }
+    code.append(text.slice(startIndex, index), createElement("span", "escape", formatEscape(character)));
+    startIndex = index + character.length;
+  }
+  code.append(text.slice(startIndex).replace(INVISIBLE_CHARACTER, formatEscape));
+  return code;
+}
+
+/** @param {string} character */
+function formatEscape(character) {
+  return `\\u{${character.codePointAt(0)?.toString(16)}}`;
+}
+
+/**
+ * Explains an empty result if `text` has whitespace at an end, which an input field does not show.
+ * @param {string} name of the input
+ * @param {string} text
+ */
+export function createWhitespaceNotice(name, text) {
+  return text === text.trim() ? "" : createElement("p", "notice warning", `The ${name} begins or ends with whitespace.`);
 }
 
 /**

@@ -2,7 +2,7 @@
 
 import { createCode, createPill } from "./dom.js";
 import { UNKNOWN, formatDuration, formatTime } from "./format.js";
-import { formatText } from "./payload.js";
+import { createBytes } from "./payload.js";
 import { describeLatestRecords } from "./records.js";
 
 /**
@@ -55,7 +55,7 @@ export function describeOutcomes(latest) {
       "Command",
       (e) => e.stream && createCode(`${e.stream}/${e.shard}@${e.offset}${e.end_offset ? ` up to ${e.end_offset}` : ""}`),
     ),
-    createColumn("Correlation data", (e) => (e.correlation_data ? createCode(formatText(e.correlation_data)) : UNKNOWN)),
+    createColumn("Correlation data", (e) => (e.correlation_data ? createBytes(e.correlation_data) : UNKNOWN)),
     createColumn("After", (e) =>
       formatDuration(e.time_ms && e.published_at_ms ? Math.max(0, e.time_ms - e.published_at_ms) : null),
     ),

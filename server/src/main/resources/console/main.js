@@ -3,7 +3,7 @@
 import { ApiError, STALE_AFTER_MS, fetchOverview, forgetLogin, getErrorMessage, hasLogin, logIn, logOut } from "./api.js";
 import { clearDashboard, renderDashboard, showHealth } from "./dashboard.js";
 import { deviceListPanel, listDevices } from "./device-list.js";
-import { clearDevice, loadHistory, sessionPanel, showDevice } from "./device.js";
+import { clearDevice, loadHistory, lookUpDevice, refreshDevice, sessionPanel } from "./device.js";
 import { getElement, getInput } from "./dom.js";
 import { recordsPanel, showStreamRecords } from "./records.js";
 
@@ -69,7 +69,7 @@ function showOverview(overview) {
   showView("dashboard");
   showConnectionError(null);
   renderDashboard(overview);
-  sessionPanel.refresh();
+  refreshDevice();
 }
 
 function handleSlowAnswer() {
@@ -139,7 +139,7 @@ function handleSubmit(formId, action) {
 handleSubmit("login", submitLogin);
 handleSubmit("records-form", showStreamRecords);
 handleSubmit("devices-form", listDevices);
-handleSubmit("device-form", () => showDevice(getInput("client-id").value));
+handleSubmit("device-form", () => lookUpDevice(getInput("client-id").value));
 handleSubmit("device-history-form", loadHistory);
 getElement("device-stream").addEventListener("change", loadHistory);
 getElement("logout").addEventListener("click", () => {

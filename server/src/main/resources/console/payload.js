@@ -6,9 +6,17 @@ import { UNKNOWN, formatCount } from "./format.js";
 const MAX_PREVIEW_GRAPHEMES = 80;
 const SEGMENTER = new Intl.Segmenter();
 
-/** @param {Bytes} bytes */
-export function formatText(bytes) {
-  return bytes.text ?? `base64:${bytes.base64}`;
+/**
+ * Shows text as it is, and Base64 with a label that is no part of the text.
+ * @param {Bytes} bytes
+ * @param {number} [endIndex] in the text or in the Base64
+ */
+export function createBytes(bytes, endIndex) {
+  const code = createCode((bytes.text ?? bytes.base64 ?? "").slice(0, endIndex));
+  if (bytes.text === undefined) {
+    code.dataset.encoding = "Base64";
+  }
+  return code;
 }
 
 /**
@@ -30,17 +38,17 @@ export function createPayload(record) {
   if (!record?.value) {
     return record ? createElement("span", "muted", "null") : UNKNOWN;
   }
-  const text = formatText(record.value);
+  const text = record.value.text ?? record.value.base64 ?? "";
   const previewEnd = findPreviewEnd(text);
   if (previewEnd === text.length && !record.is_truncated) {
-    return createCode(text);
+    return createBytes(record.value);
   }
   const byteCount = formatCount(
     record.value.base64 === undefined ? new TextEncoder().encode(text).length : atob(record.value.base64).length,
   );
   const label = record.is_truncated ? `… the first ${byteCount} bytes of a larger record` : `… all ${byteCount} bytes`;
-  const summary = createElement("summary", "", createCode(text.slice(0, previewEnd)), createElement("span", "", label));
-  const details = createElement("details", "payload", summary, createCode(text));
+  const summary = createElement("summary", "", createBytes(record.value, previewEnd), createElement("span", "", label));
+  const details = createElement("details", "payload", summary, createBytes(record.value));
   details.dataset.key = `${record.topic}/${record.shard}@${record.offset}`;
   return details;
 }

@@ -1,10 +1,10 @@
 // Finds and shows the latest records of a stream, or of one key in it.
 
-import { readRecords } from "./api.js";
-import { createCode, createElement, createTable, getInput } from "./dom.js";
+import { ApiError, readRecords } from "./api.js";
+import { createCode, createElement, createTable, createWhitespaceNotice, getInput } from "./dom.js";
 import { UNKNOWN, formatCount, formatTime } from "./format.js";
 import { Panel } from "./panel.js";
-import { createPayload, formatText } from "./payload.js";
+import { createBytes, createPayload } from "./payload.js";
 
 const SHOWN_RECORD_COUNT = 20;
 const SEARCH_TIMEOUT_MS = 10_000;
@@ -18,6 +18,8 @@ const WINDOW_GROWTH_FACTOR = 8;
  * @property {StoredRecord[]} records the newest first
  * @property {number} timeMs when the search began
  * @property {string | null} limitation why newer or further records may be missing
+ * @property {string | null} key
+ * @property {Offsets | null} endOffsets up to which the shards were read; null if a shard could not be read
  */
 
 /**
@@ -105,21 +107,82 @@ export async function fetchLatestRecords(stream, key) {
       records.length === SHOWN_RECORD_COUNT ||
       startOffsets.every(([, start]) => Number(start) <= 0)
     ) {
-      return { records, timeMs, limitation: limitations.join(" ") || null };
+      const limitation = limitations.join(" ") || null;
+      return { records, timeMs, limitation, key, endOffsets: unreadShards.length > 0 ? null : ends.next_offsets };
     }
   }
+}
+
+/**
+ * Adds the records that follow `previous`. Returns null if a shard could not be read.
+ * @param {string} stream
+ * @param {LatestRecords} previous
+ * @returns {Promise<LatestRecords | null>}
+ */
+async function fetchNewerRecords(stream, previous) {
+  if (previous.endOffsets === null) {
+    return null;
+  }
+  const timeMs = Date.now();
+  const { next_offsets: endOffsets, unavailable_shards } = await readRecords(stream, { default_offset: -1 });
+  if (unavailable_shards.length > 0) {
+    return null;
+  }
+  /** @type {Offsets} */
+  const startOffsets = {};
+  for (const [shard, endOffset] of Object.entries(endOffsets)) {
+    const startOffset = previous.endOffsets[shard] ?? 0;
+    if (startOffset !== endOffset) {
+      startOffsets[shard] = startOffset;
+    }
+  }
+  const window = await readWindow(stream, previous.key, startOffsets, endOffsets, timeMs + SEARCH_TIMEOUT_MS);
+  if (window.unreadShards.length > 0) {
+    return null;
+  }
+  // The previous read may have passed its end offsets.
+  const olderRecords = previous.records.filter(
+    (older) => !window.records.some(({ shard, offset }) => shard === older.shard && offset === older.offset),
+  );
+  const records = [...window.records, ...olderRecords].slice(0, SHOWN_RECORD_COUNT);
+  return { ...previous, records, timeMs, endOffsets };
+}
+
+/**
+ * Returns a function that fetches the latest records, and on later calls reads only what was appended since.
+ * @param {string} stream
+ * @param {string} key
+ */
+export function createRecordPoller(stream, key) {
+  /** @type {LatestRecords | null} */
+  let latest = null;
+  /** @type {ApiError | null} A request that is denied, or whose stream is absent, is not repeated. */
+  let denial = null;
+  return async () => {
+    if (denial) {
+      throw denial;
+    }
+    try {
+      latest = (latest && (await fetchNewerRecords(stream, latest))) ?? (await fetchLatestRecords(stream, key));
+      return latest;
+    } catch (error) {
+      denial = error instanceof ApiError && (error.status === 403 || error.status === 404) ? error : null;
+      throw error;
+    }
+  };
 }
 
 /**
  * @param {LatestRecords} latest
  * @param {import("./dom.js").Column<StoredRecord>[]} columns
  */
-export function describeLatestRecords({ records, timeMs, limitation }, columns) {
+export function describeLatestRecords({ records, timeMs, limitation, key }, columns) {
   const scope = records.length === SHOWN_RECORD_COUNT ? `The latest ${SHOWN_RECORD_COUNT}, as` : "As";
   return [
     createElement("p", "muted", `${scope} of ${formatTime(timeMs)}.`),
     ...(limitation ? [createElement("p", "notice degraded", `Incomplete. ${limitation}`)] : []),
     createTable(records, limitation ? "None found." : "None.", columns),
+    records.length === 0 ? createWhitespaceNotice("key", key ?? "") : "",
   ];
 }
 
@@ -128,7 +191,7 @@ export function describeRecords(latest) {
   return describeLatestRecords(latest, [
     { title: "Time", render: (r) => formatTime(r.timestamp_ms) },
     { title: "Record", render: (r) => createCode(`${r.shard}@${r.offset}`) },
-    { title: "Topic or key", render: (r) => createCode(r.topic ?? (r.key ? formatText(r.key) : UNKNOWN)) },
+    { title: "Topic or key", render: (r) => (r.topic === null && r.key ? createBytes(r.key) : createCode(r.topic ?? UNKNOWN)) },
     { title: "Payload", render: createPayload },
   ]);
 }

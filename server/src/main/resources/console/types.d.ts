@@ -139,6 +139,7 @@ interface SessionPage {
   sessions: {
     client_id: string;
     is_connected: boolean;
+    is_gateway_in_contact: boolean | null;
     connected_at_ms: number;
     disconnected_at_ms: number | null;
     pending_count: number;

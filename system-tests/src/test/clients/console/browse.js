@@ -6,6 +6,7 @@ const assert = require("node:assert/strict");
 const { execFileSync } = require("node:child_process");
 const { readFileSync } = require("node:fs");
 const { chromium } = require("playwright-core");
+const { checkAccuracy, checkGatewayStates } = require("./accuracy");
 const { checkDeviceHistory, checkDeviceList, checkPendingCommands, checkStreamRecords, lookUpDevice } = require("./devices");
 const { checkLayout } = require("./layout");
 
@@ -178,6 +179,7 @@ async function browseConsole(page, secondPage) {
   await checkMarkupStaysText(page);
   await checkStaleFigures(page);
   await checkSelectionPause(page);
+  await checkAccuracy(page);
   await checkStreamRecords(page);
   await checkDeviceList(page);
   await checkPendingCommands(page);
@@ -192,6 +194,9 @@ async function browseConsole(page, secondPage) {
   await page.locator("#health .degraded").waitFor();
   await page.getByText("declared dead: node 2").waitFor();
   assert.doesNotMatch(await page.locator("#problems").innerText(), /drain/);
+  await lookUpDevice(page, "on-node-2");
+  await page.locator("#device .pill.gateway_out_of_contact").waitFor();
+  await checkGatewayStates(page, ["connected", "gateway out of contact"]);
   await page.screenshot({ path: `${outputDirectory}/dead-node.png`, fullPage: true });
 
   await checkEndedLogin(page);

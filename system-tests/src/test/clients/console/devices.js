@@ -110,4 +110,12 @@ async function checkDeviceHistory(page) {
   assert.equal((await readColumn(page, "device-records", "Payload"))[1], "command 24");
 }
 
-module.exports = { checkDeviceHistory, checkDeviceList, checkPendingCommands, checkStreamRecords, lookUpDevice };
+module.exports = {
+  checkDeviceHistory,
+  checkDeviceList,
+  checkPendingCommands,
+  checkStreamRecords,
+  clickButton,
+  lookUpDevice,
+  readColumn,
+};

@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
 @Command(name = "list", description = "Lists the devices that have a session, by client id.")
 public final class DeviceListCommand extends ApiCommand {
   /** The widths are fixed, because rows are printed as their pages arrive. */
-  private static final String ROW_FORMAT = "%-7s  %-24s  %-7s  %s";
+  private static final String ROW_FORMAT = "%-11s  %-24s  %-7s  %s";
 
   @Option(names = "--prefix", paramLabel = "TEXT", description = "Only ids that start with TEXT.")
   private String prefix = "";
@@ -27,7 +27,7 @@ public final class DeviceListCommand extends ApiCommand {
   @Option(names = "--online", description = "Only connected devices.")
   private boolean isOnline;
 
-  @Option(names = "--offline", description = "Only disconnected devices.")
+  @Option(names = "--offline", description = "Only disconnected devices that still have a session.")
   private boolean isOffline;
 
   @Option(
@@ -70,6 +70,11 @@ public final class DeviceListCommand extends ApiCommand {
     if (rowCount == 0) {
       output.printDiagnostic("No device matches.");
     }
+    if (isOffline || offlineSinceMillis != null) {
+      output.printDiagnostic(
+          "Devices without a session are not listed: a clean session ends with its connection, and"
+              + " any other at its expiry. The stream onelog.presence has their events.");
+    }
     return ExitCodes.OK;
   }
 
@@ -82,13 +87,24 @@ public final class DeviceListCommand extends ApiCommand {
         + (hasPending ? "&has_pending=true" : "");
   }
 
+  private static String formatState(Row row) {
+    if (!row.isConnected()) {
+      return "offline";
+    }
+    Boolean isGatewayInContact = row.isGatewayInContact();
+    if (isGatewayInContact == null) {
+      return "unconfirmed";
+    }
+    return isGatewayInContact ? "online" : "unreachable";
+  }
+
   private static void printRow(Output output, Row row, boolean isFirst) {
     if (isFirst) {
       output.printLine(ROW_FORMAT.formatted("STATE", "SINCE", "PENDING", "CLIENT ID"));
     }
     output.printLine(
         ROW_FORMAT.formatted(
-            row.isConnected() ? "online" : "offline",
+            formatState(row),
             formatTime(row.isConnected() ? (Long) row.connectedAtMs() : row.disconnectedAtMs()),
             row.pendingCount() + (row.hasBacklog() ? "+" : ""),
             row.clientId()));

@@ -15,6 +15,7 @@ import io.onelog.server.api.ReadRoutes.ReadRequest;
 import io.onelog.server.api.RecordView;
 import io.onelog.stream.mapping.TopicFilter;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -30,6 +31,8 @@ import picocli.CommandLine.Parameters;
         "Prints a stream's committed records as they arrive. It joins no group and holds no"
             + " retention back.")
 public final class TailCommand extends ApiCommand {
+  private static final String NULL_TEXT = "(null)";
+  private static final String BASE64_PREFIX = "base64:";
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
   @Parameters(paramLabel = "STREAM", description = "The stream.")
@@ -119,11 +122,15 @@ public final class TailCommand extends ApiCommand {
     }
   }
 
+  /** Text that equals the notation of null or of binary data is itself printed in Base64. */
   static String formatBytes(@Nullable Bytes bytes) {
     if (bytes == null) {
-      return "(null)";
+      return NULL_TEXT;
     }
-    return bytes.text() != null ? bytes.text() : "base64:" + bytes.base64();
+    String text = bytes.text();
+    return text != null && !text.startsWith(BASE64_PREFIX) && !text.equals(NULL_TEXT)
+        ? text
+        : BASE64_PREFIX + Base64.getEncoder().encodeToString(bytes.decodeBytes());
   }
 
   private long getStartOffset() {

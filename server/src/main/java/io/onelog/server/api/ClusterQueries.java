@@ -201,6 +201,21 @@ public final class ClusterQueries {
     }
   }
 
+  /**
+   * Sends each of {@code queries} once to the leader of its shard, all at once, and returns the
+   * answers and failures by the same keys.
+   */
+  Map<String, QueryResult> queryLeadersOnce(
+      Map<String, Query> queries, Function<String, ShardId> shardLookup) {
+    return mainLoop.awaitResult(
+        callback ->
+            sendQueries(
+                queries,
+                key -> metadata.getMetadata().getLeaderId(shardLookup.apply(key)),
+                REPORT_TIMEOUT,
+                callback));
+  }
+
   /** Sends {@code query} once, to the live storage node with the least id. */
   <T extends QueryResult> T queryStorageNode(Query query, Class<T> answerType) {
     List<NodeInfo> nodes = mainLoop.getMetadata().getLiveNodes(NodeRole.STORAGE);

@@ -1,5 +1,7 @@
 package io.onelog.server.api;
 
+import io.onelog.core.ShardId;
+import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.UnreadRecords;
 import io.onelog.replication.RetentionHold;
 import io.onelog.server.admin.QueryResult;
@@ -7,6 +9,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,33 +67,54 @@ public record GroupView(
   static GroupView describeGroup(
       ClusterSnapshot snapshot, QueryResult.GroupReport group, boolean includesOffsets) {
     List<Position> positions = new ArrayList<>();
-    group
-        .offsets()
-        .forEach(
-            (shardId, offset) -> {
-              QueryResult.ReplicaReport leader = snapshot.findLeader(shardId);
-              positions.add(
-                  new Position(
-                      snapshot.getStreamName(shardId.streamId()),
-                      shardId.index(),
-                      offset,
-                      leader == null ? null : leader.commitOffset(),
-                      leader == null
-                          ? null
-                          : snapshot.countRecords(leader, offset, leader.commitOffset())));
-            });
+    Map<ShardId, Long> offsets = new TreeMap<>(group.offsets());
+    Set<Integer> releasedStreamIds = new TreeSet<>(group.protection().releasedStreamIds());
+    for (StreamInfo stream : listStreamsOfUnusedGroup(snapshot, group)) {
+      releasedStreamIds.add(stream.id());
+      for (int index = 0; index < stream.getShardCount(); index++) {
+        offsets.put(new ShardId(stream.id(), index), -1L);
+      }
+    }
+    offsets.forEach(
+        (shardId, offset) -> {
+          QueryResult.ReplicaReport leader = snapshot.findLeader(shardId);
+          positions.add(
+              new Position(
+                  snapshot.getStreamName(shardId.streamId()),
+                  shardId.index(),
+                  offset,
+                  leader == null ? null : leader.commitOffset(),
+                  leader == null
+                      ? null
+                      : snapshot.countRecords(leader, offset, leader.commitOffset())));
+        });
     return new GroupView(
         group.groupId(),
         group.generation(),
         group.members(),
         positions.stream().map(Position::stream).distinct().toList(),
         !group.protection().isProvisional(),
-        group.protection().releasedStreamIds().stream().map(snapshot::getStreamName).toList(),
+        releasedStreamIds.stream().map(snapshot::getStreamName).toList(),
         Totals.sumIfKnown(positions, Position::lag),
         snapshot.listRetentionHolds().stream()
             .filter(hold -> hold.holder().equals(UnreadRecords.formatGroupHolder(group.groupId())))
             .mapToLong(RetentionHold::getHeldRecordCount)
             .sum(),
         includesOffsets ? positions : null);
+  }
+
+  /**
+   * Returns the subscriptions of a group whose members left before its first commit. It holds no
+   * retention, so its report has no shards, but it has yet to read all records of these streams.
+   */
+  private static List<StreamInfo> listStreamsOfUnusedGroup(
+      ClusterSnapshot snapshot, QueryResult.GroupReport group) {
+    if (!group.members().isEmpty() || !group.offsets().isEmpty()) {
+      return List.of();
+    }
+    return group.protection().subscribedStreamNames().stream()
+        .map(snapshot.getMetadata()::getStreamByName)
+        .filter(Objects::nonNull)
+        .toList();
   }
 }

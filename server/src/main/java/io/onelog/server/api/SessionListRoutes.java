@@ -9,14 +9,18 @@ import io.onelog.server.admin.QueryResult;
 import io.onelog.server.http.ApiRequest;
 import io.onelog.server.http.Permission;
 import io.onelog.server.http.Routes;
+import io.onelog.session.protocol.ClientIdPartitioner;
+import io.onelog.session.server.shard.leader.SessionAdministration.Action;
 import io.onelog.session.server.shard.listing.SessionFilter;
 import io.onelog.session.server.shard.listing.SessionPage;
+import io.onelog.session.server.state.SessionDescription;
 import io.onelog.session.server.state.SessionSummary;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +40,9 @@ public final class SessionListRoutes {
   /** Less than a shard loop's queue holds, so that no listing is refused by itself. */
   private static final int MAX_QUERIES_IN_FLIGHT = 64;
 
+  /** A small part of the queries that a node may have pending for all requests. */
+  private static final int MAX_SESSION_QUERIES_IN_FLIGHT = 128;
+
   /** Added to a shard's even part of a page, because the hash spreads client ids unevenly. */
   private static final int EXTRA_SESSIONS_PER_SHARD = 16;
 
@@ -46,22 +53,36 @@ public final class SessionListRoutes {
    */
   public record Page(List<Row> sessions, @Nullable String nextAfter) {}
 
-  /** The JSON form of a {@link SessionSummary}; {@code disconnectedAtMs} is null if connected. */
+  /**
+   * The JSON form of a {@link SessionSummary}.
+   *
+   * @param isGatewayInContact false while the connection outlives a gateway that is dead or cut
+   *     off; null if the session is disconnected, or its leader did not confirm either state
+   * @param disconnectedAtMs null if connected
+   */
   public record Row(
       String clientId,
       boolean isConnected,
+      @Nullable Boolean isGatewayInContact,
       long connectedAtMs,
       @Nullable Long disconnectedAtMs,
       int pendingCount,
       boolean hasBacklog) {
-    private static Row describeSession(SessionSummary session) {
+    private static Row describeSession(SessionSummary session, @Nullable QueryResult detail) {
       return new Row(
           session.clientId(),
           session.isConnected(),
+          findGatewayContact(detail),
           session.connectedAtMs(),
           session.isConnected() ? null : session.disconnectedAtMs(),
           session.pendingCount(),
           session.hasBacklog());
+    }
+
+    private static @Nullable Boolean findGatewayContact(@Nullable QueryResult detail) {
+      SessionDescription session =
+          detail instanceof QueryResult.SessionResult result ? result.report().session() : null;
+      return (session == null || !session.isConnected()) ? null : session.gateway() != null;
     }
   }
 
@@ -101,16 +122,50 @@ public final class SessionListRoutes {
     String after = request.getQueryParameter("after").orElse("");
     do {
       SessionPage page = queryShards(stream, filter, after, limit - rows.size());
-      for (SessionSummary session : page.sessions()) {
-        rows.add(Row.describeSession(session));
-        characterCount += session.clientId().length();
-      }
-      after = page.nextAfter();
+      List<Row> addedRows = describeSessions(stream, page.sessions());
+      rows.addAll(addedRows);
+      characterCount += addedRows.stream().mapToInt(row -> row.clientId().length()).sum();
+      after =
+          addedRows.size() < page.sessions().size() ? rows.getLast().clientId() : page.nextAfter();
     } while (after != null
         && rows.size() < limit
         && characterCount < MAX_PAGE_CHARACTERS
         && System.nanoTime() - startNanos < MAX_PAGE_TIME.toNanos());
     return new Page(rows, after);
+  }
+
+  /**
+   * Asks for the gateway of each connected session, which a summary lacks. After {@link
+   * #MAX_PAGE_TIME} it returns only the first rows, but at least one.
+   */
+  private List<Row> describeSessions(StreamInfo stream, List<SessionSummary> sessions) {
+    Function<String, ShardId> shardLookup =
+        clientId ->
+            new ShardId(
+                stream.id(), ClientIdPartitioner.getShardIndex(clientId, stream.getShardCount()));
+    long startNanos = System.nanoTime();
+    List<Row> rows = new ArrayList<>();
+    do {
+      Map<String, Query> queries = new TreeMap<>();
+      int endIndex = rows.size();
+      while (endIndex < sessions.size() && queries.size() < MAX_SESSION_QUERIES_IN_FLIGHT) {
+        SessionSummary session = sessions.get(endIndex++);
+        String clientId = session.clientId();
+        if (session.isConnected()) {
+          // This pendingStartIndex lists no inbox entry, so the leader reads no record.
+          queries.put(
+              clientId,
+              new Query.ApplySessionAction(
+                  shardLookup.apply(clientId), clientId, Action.DESCRIBE, Integer.MAX_VALUE));
+        }
+      }
+      Map<String, QueryResult> details = context.queries().queryLeadersOnce(queries, shardLookup);
+      for (SessionSummary session : sessions.subList(rows.size(), endIndex)) {
+        rows.add(Row.describeSession(session, details.get(session.clientId())));
+      }
+    } while (rows.size() < sessions.size()
+        && System.nanoTime() - startNanos < MAX_PAGE_TIME.toNanos());
+    return rows;
   }
 
   /** Throws unless every shard answers, because a page must not omit a session. */

@@ -39,6 +39,8 @@ class ConsoleIT {
           Map.of(
               "ONELOG_SECURITY_ENABLED", "true",
               "ONELOG_SECURITY_ADMIN_PASSWORD_FILE", PASSWORD_FILE.toString(),
+              // The devices of a killed node keep their connections until the test has seen them.
+              "ONELOG_TUNING_SESSION_TIMEOUTS_GATEWAY_GRACE_PERIOD", "1h",
               "ONELOG_MQTT_AUTHENTICATION", "false",
               "ONELOG_KAFKA_AUTHENTICATION", "false"));
 
@@ -82,6 +84,9 @@ class ConsoleIT {
     }
     createFleet();
     createLongStream();
+    createGroupWithoutCommit();
+    createAmbiguousPayloads();
+    createWatchedAndSpacedSessions();
     String commandLine =
         String.join(
             " ",
@@ -92,7 +97,12 @@ class ConsoleIT {
             HexFormat.of().formatHex(MARKUP.getBytes(UTF_8)),
             DIRECTORY.toString());
     try (Device device = MqttLibrary.PAHO_5.createDevice("online");
+        Device watched = MqttLibrary.PAHO_5.createDevice("watched");
+        Device onLiveNode = MqttLibrary.PAHO_5.createDevice("on-node-1");
+        Device onKilledNode = MqttLibrary.PAHO_5.createDevice("on-node-2");
         Program browser = new Program(commandLine)) {
+      onLiveNode.connect(CLUSTER.getNode(1));
+      onKilledNode.connect(CLUSTER.getNode(2));
       device.connect(CLUSTER.getNode(1));
       device.subscribe(device.getCommandsTopic(), 1);
       device.publish(MARKUP, 1, MARKUP);
@@ -103,6 +113,8 @@ class ConsoleIT {
                 device.publish(device.getCommandsTopic(), 1, "on");
                 return browser.readOutput().contains("the figures are shown");
               });
+      awaitLine(browser, "waiting for the watched device to connect");
+      watched.connect(CLUSTER.getNode(1));
       awaitLine(browser, "waiting for node 0 to hang");
       CLUSTER.getNode(0).freeze();
       awaitLine(browser, "waiting for node 0 to resume");
@@ -111,6 +123,7 @@ class ConsoleIT {
       CLUSTER.getNode(2).kill();
 
       assertThat(browser.awaitOutput()).endsWith("done");
+      assertCommandsAgreeWithConsole();
     }
     // The deletion of a user stays pending while a storage node is stopped.
     CLUSTER.getNode(2).restart();
@@ -243,6 +256,56 @@ class ConsoleIT {
                 new ProducerRecord<>("long", index % 4999 == 0 ? "rare" : "frequent", "v" + index));
       }
     }
+  }
+
+  private static void createGroupWithoutCommit() {
+    try (var consumer = new KafkaClients(CLUSTER).createConsumer("uncommitted")) {
+      consumer.subscribe(List.of("long"));
+      KafkaClients.pollValues(consumer, "rare", 1);
+    }
+  }
+
+  /** Creates the records that accuracy.js expects, the oldest first. */
+  private static void createAmbiguousPayloads() throws Exception {
+    adminCli.readOutput("stream", "create", "notation", "--shards=1");
+    for (String value :
+        List.of(
+            "{'text': '\\n\\\\u{a}'}",
+            "{'base64': '/wA='}",
+            "{'text': 'base64:/wA='}",
+            "{'text': ' a   b '}")) {
+      anonymous
+          .withPassword("admin", PASSWORD)
+          .sendRequest("POST /v1/messages", "{'stream': 'notation', 'value': " + value + "}")
+          .parseJson();
+    }
+  }
+
+  private static void createWatchedAndSpacedSessions() throws Exception {
+    for (String clientId : List.of("watched", "spaced", "spaced ")) {
+      try (Device device = MqttLibrary.PAHO_5.createDevice(clientId)) {
+        device.connect(CLUSTER.getNode(0));
+        device.subscribe(device.getCommandsTopic(), 1);
+        device.disconnect();
+      }
+    }
+    adminCli.readOutput("publish", "devices/watched/commands", "--message=start");
+  }
+
+  private static void assertCommandsAgreeWithConsole() throws Exception {
+    assertThat(adminCli.readOutput("group", "list"))
+        .containsPattern("uncommitted +0 +5000 +long +no +long\n");
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(adminCli.readOutput("device", "list", "--prefix=on-node-"))
+                    .containsPattern("online .* on-node-1\nunreachable .* on-node-2\n"));
+    assertThat(adminCli.runCommand(0, "device", "list", "--offline").errors())
+        .contains("Devices without a session are not listed");
+    assertThat(adminCli.readOutput("tail", "notation", "--from-start", "--count=4"))
+        .containsOnlyOnce("base64:/wA=")
+        .contains("base64:YmFzZTY0Oi93QT0=");
   }
 
   private static void awaitLine(Program browser, String line) {
