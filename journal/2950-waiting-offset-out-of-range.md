@@ -16,6 +16,6 @@ An offset counts while it is stored, and not only while its group waits, because
 
 **Cost.** One controller round trip for a ListOffsets that asks for a child's earliest offset. End minus earliest exceeds the record count until the groups have committed in that child.
 Before Fetch version 11, a consumer from the earliest offset of such a child stays below its end until the child has a record.
-A model tester showed that with kafka-python 2.0, which crashes on the empty batch that would move it. It stays open: its ListOffsets equals Sarama's, which needs the lower answer.
+A model tester showed that with kafka-python 2.0, which crashes on the empty batch that would move it. Its ListOffsets equals Sarama's, which needs the lower answer, so [the Fetch response has changed](3372-old-consumer-below-empty-child.md).
 
 **Test.** `SplitGroupsTest`.

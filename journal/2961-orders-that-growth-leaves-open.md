@@ -8,4 +8,4 @@ All three options were reasoned, and none was built.
 | After an increase that is no split, a stale producer reorders a key for a later subscriber | Refuse the key in its former shard, as [a parent does](2722-stale-producers-after-a-split.md) | Such a topic has had only Kafka clients, with any partitioner. Their batches equal stale ones, and would be refused for ever once a device subscribes. |
 | A group that has read a parent's last record never commits it | End the wait after a timeout | The broker cannot tell that group from a slow one, because a Fetch names no group. |
 
-`SplitGroupsTest` and `SplitStateTest` mark the first two as expected failures.
+Later attempts took up the [first](3371-reset-waits-for-parents.md), the [second](3373-stale-producer-after-plain-increase.md) and the [third](3370-uncommitted-parent-stalls-children.md).

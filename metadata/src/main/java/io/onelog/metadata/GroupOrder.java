@@ -1,9 +1,13 @@
 package io.onelog.metadata;
 
+import static java.util.Objects.requireNonNull;
+
 import io.onelog.core.ShardId;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps each key's order for the consumer groups that read a stream when it is split.
@@ -49,8 +53,8 @@ public final class GroupOrder {
   /**
    * Returns the earliest offset that clients are told while the shard has deleted no record. It is
    * below every stored waiting offset, because clients reset a committed offset that precedes it,
-   * and is itself no waiting offset. An offset counts until its group replaces it: the wait may end
-   * between a client's OffsetFetch and its ListOffsets.
+   * and {@link #canSkipToBase} holds for it. An offset counts until its group replaces it: the wait
+   * may end between a client's OffsetFetch and its ListOffsets.
    */
   public static long findEarliestOffset(GroupDirectory groups, StreamInfo stream, int shardIndex) {
     ShardId shardId = new ShardId(stream.id(), shardIndex);
@@ -58,10 +62,22 @@ public final class GroupOrder {
     for (GroupInfo group : groups.listReaders(stream)) {
       long offset = group.getFirstUnreadOffset(shardId);
       if (isReservedOffset(stream, shardIndex, offset)) {
-        earliestOffset = Math.min(earliestOffset, offset - 1);
+        earliestOffset = Math.min(earliestOffset, offset - 2);
       }
     }
     return earliestOffset;
+  }
+
+  /**
+   * Returns whether a fetch at the reserved {@code offset} may get a batch that has only an earlier
+   * record. Sarama then advances by one, which must not make it wait as another group.
+   */
+  public static boolean canSkipToBase(
+      GroupDirectory groups, StreamInfo stream, ShardId shardId, long offset) {
+    return offset > 0
+        && isReservedOffset(stream, shardId.index(), offset)
+        && (!isReservedOffset(stream, shardId.index(), offset + 1)
+            || listOwners(groups, stream, shardId, offset + 1).isEmpty());
   }
 
   /**
@@ -87,6 +103,58 @@ public final class GroupOrder {
     return isReservedOffset(stream, shardIndex, storedOffset)
         ? storedOffset
         : Math.max(0, findEarliestOffset(groups, stream, shardIndex) - 1);
+  }
+
+  /**
+   * Returns what to store in the shard for a commit of {@code offsets} from outside the group. A
+   * reset to before a split, with the child at its start, makes the group wait again. One that
+   * names no ancestor only does so if it rewinds the child, because it is otherwise the operator's
+   * way to end a wait.
+   *
+   * @param offsets the results of {@link #translateCommittedOffset}, including the shard's
+   */
+  public static long translateResetOffset(
+      GroupDirectory groups,
+      StreamInfo stream,
+      int shardIndex,
+      String groupId,
+      Map<ShardId, CommittedOffset> offsets) {
+    ShardId shardId = new ShardId(stream.id(), shardIndex);
+    long offset = requireNonNull(offsets.get(shardId)).offset();
+    long baseOffset = stream.getBaseOffset(shardIndex).offset();
+    if (offset < 0 || offset > baseOffset || isReservedOffset(stream, shardIndex, offset)) {
+      return offset;
+    }
+    GroupInfo group = groups.getGroup(groupId);
+    Map<ShardId, CommittedOffset> storedOffsets = group == null ? Map.of() : group.offsets();
+    CommittedOffset stored = storedOffsets.get(shardId);
+    boolean isReplay = stored == null || stored.offset() > baseOffset;
+    boolean isBehind = false;
+    for (ShardRouting.Parent parent : stream.getRouting().listAncestors(shardIndex)) {
+      ShardId parentId = new ShardId(stream.id(), parent.index());
+      isReplay |= offsets.containsKey(parentId);
+      isBehind |=
+          isBehind(stream, parent, offsets.getOrDefault(parentId, storedOffsets.get(parentId)));
+    }
+    if (!isReplay || !isBehind) {
+      return offset;
+    }
+    return stored != null && isReservedOffset(stream, shardIndex, stored.offset())
+        ? stored.offset()
+        : Math.min(
+            findEarliestOffset(groups, stream, shardIndex) - 1,
+            computeWaitingOffset(baseOffset, TAIL_OFFSET_COUNT));
+  }
+
+  /** Returns whether a consumer of either isolation level has a record left before the hand-off. */
+  private static boolean isBehind(
+      StreamInfo stream, ShardRouting.Parent parent, @Nullable CommittedOffset committed) {
+    if (committed == null || committed.offset() < 0) {
+      return false;
+    }
+    long position = Math.max(committed.offset(), stream.getBaseOffset(parent.index()).offset());
+    return parent.handoffOffset() == GrowthStep.PENDING
+        || position < parent.getRecordEndOffset(/* isReadCommitted= */ true);
   }
 
   /** As {@link #findWait}, if no ancestor has deleted a record. */
@@ -124,6 +192,24 @@ public final class GroupOrder {
         .map(group -> findGroupWait(group, stream, shardIndex, isReadCommitted, logStartOffsets))
         .min(Comparator.naturalOrder())
         .orElse(Wait.NONE);
+  }
+
+  /**
+   * Returns a number that changes whenever a group with {@code waitingOffset} commits a record from
+   * before a split, in any parent: a consumer may read its partitions one after another.
+   */
+  public static long sumParentPositions(
+      GroupDirectory groups, StreamInfo stream, ShardId shardId, long waitingOffset) {
+    long sum = 0;
+    for (GroupInfo group : listOwners(groups, stream, shardId, waitingOffset)) {
+      for (GrowthStep step : stream.growthSteps()) {
+        for (int index = 0; index < step.handoffOffsets().size(); index++) {
+          long position = group.getFirstUnreadOffset(new ShardId(stream.id(), index));
+          sum += Math.min(position, step.handoffOffsets().get(index));
+        }
+      }
+    }
+    return sum;
   }
 
   private static List<GroupInfo> listOwners(

@@ -11,14 +11,21 @@ import io.onelog.metadata.Command;
 import io.onelog.metadata.CommittedOffset;
 import io.onelog.metadata.GrowthStep;
 import io.onelog.simulation.client.kafka.ScriptedKafkaClient;
+import io.onelog.simulation.cluster.ClusterShape;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.Record;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.requests.FetchResponse;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -27,8 +34,9 @@ class SplitGroupsTest {
   private static final long BASE_OFFSET = GrowthStep.RESERVED_OFFSET_COUNT;
   private static final int RECORD_COUNT = 3;
   private static final String OTHER_GROUP_ID = "other";
+  private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(30);
 
-  private final ScriptedScenario scenario = new ScriptedScenario();
+  private final ScriptedScenario scenario = new ScriptedScenario(createShape());
   private final ScriptedKafkaClient kafka = scenario.kafka;
 
   @BeforeEach
@@ -56,6 +64,26 @@ class SplitGroupsTest {
     assertThat(kafka.readStartOffset(CHILD)).isLessThanOrEqualTo(waitingOffset);
     kafka.commitOffset(CHILD, BASE_OFFSET + 1);
     assertThat(kafka.readStartOffset(CHILD)).isEqualTo(BASE_OFFSET);
+  }
+
+  @Test
+  void shouldMoveOldConsumerFromEarliestOffsetToEndOfEmptyChild() {
+    kafka.commitOffset(PARENT, 0);
+    kafka.addPartitions(STREAM_NAME, 2);
+    scenario.simulation.recover();
+    long earliestOffset = kafka.readStartOffset(CHILD);
+
+    assertThat(fetchChildInOldVersion(earliestOffset))
+        .singleElement()
+        .satisfies(
+            batch -> {
+              batch.ensureValid();
+              assertThat(batch.nextOffset()).isEqualTo(BASE_OFFSET);
+              assertThat(batch).extracting(Record::offset).containsExactly(earliestOffset - 1);
+            });
+    assertThat(fetchChildInOldVersion(kafka.readCommittedOffset(CHILD) - 1))
+        .as("batches that would advance Sarama to the waiting offset")
+        .isEmpty();
   }
 
   @Test
@@ -127,6 +155,31 @@ class SplitGroupsTest {
   }
 
   @Test
+  void shouldEndWaitOnlyAfterTimeoutWithoutCommitInParent() {
+    kafka.commitOffset(PARENT, 0);
+    splitStream();
+    long waitingOffset = kafka.readCommittedOffset(CHILD);
+
+    assertThat(canFetchChildWithin(waitingOffset, Duration.ofSeconds(25))).isFalse();
+    kafka.commitOffset(PARENT, RECORD_COUNT - 1);
+    assertThat(canFetchChildWithin(waitingOffset, Duration.ofSeconds(25))).isFalse();
+    kafka.commitOffset(PARENT, RECORD_COUNT - 1);
+    assertThat(canFetchChildWithin(waitingOffset, Duration.ofSeconds(10))).isTrue();
+  }
+
+  @Test
+  void shouldNotCountTimeInWhichGroupDoesNotFetch() {
+    kafka.commitOffset(PARENT, 0);
+    splitStream();
+    long waitingOffset = kafka.readCommittedOffset(CHILD);
+    assertThat(canFetchChildWithin(waitingOffset, Duration.ofSeconds(5))).isFalse();
+
+    scenario.simulator.runFor(COMMIT_TIMEOUT);
+
+    assertThat(canFetchChildWithin(waitingOffset, Duration.ofSeconds(5))).isFalse();
+  }
+
+  @Test
   void shouldGiveNoLeaderHintThatReplacesMetadataRefresh() {
     int leaderEpoch =
         scenario.cluster.getMetadata().getShard(scenario.cluster.getShardId(PARENT)).leaderEpoch();
@@ -166,9 +219,71 @@ class SplitGroupsTest {
     kafka.commitOffset(PARENT, kafka.readStartOffset(PARENT));
     kafka.commitOffset(CHILD, kafka.readStartOffset(CHILD));
 
-    boolean canFetch = canFetchChild(kafka.readCommittedOffset(CHILD));
+    assertChildIsHeldUntilParentIsCommitted();
+  }
+
+  @Test
+  void shouldHoldGroupAgainAfterEachResetOfParentAndChild() {
+    splitStream();
+    kafka.commitOffsets(Map.of(PARENT, (long) RECORD_COUNT, CHILD, BASE_OFFSET));
+    assertThat(kafka.readStartOffset(CHILD))
+        .as("after a reset to the split")
+        .isEqualTo(BASE_OFFSET);
+
+    for (long childOffset : new long[] {BASE_OFFSET, 0}) {
+      // The second request is a client's retry.
+      kafka.commitOffsets(Map.of(PARENT, 1L, CHILD, childOffset));
+      kafka.commitOffsets(Map.of(PARENT, 1L, CHILD, childOffset));
+
+      assertChildIsHeldUntilParentIsCommitted();
+      kafka.commitOffset(CHILD, BASE_OFFSET + 1);
+    }
+  }
+
+  @Test
+  void shouldKeepResetThatSkipsRecordsOfChild() {
+    splitStream();
+
+    kafka.commitOffsets(Map.of(PARENT, 0L, CHILD, BASE_OFFSET + 1));
+
+    assertThat(kafka.readCommittedOffset(CHILD)).isEqualTo(BASE_OFFSET + 1);
+  }
+
+  @Test
+  void shouldHoldGroupWithoutOffsetsThatStartsAtEarliestOnes() {
+    splitStream();
+    kafka.syncGroup(kafka.joinGroup(), List.of(PARENT, CHILD));
+    long committedOffset = kafka.readCommittedOffset(CHILD);
+
+    boolean canFetch =
+        canFetchChild(committedOffset < 0 ? kafka.readStartOffset(CHILD) : committedOffset);
 
     expectFailure("split-reorders-for-replay", () -> assertThat(canFetch).isFalse());
+  }
+
+  private static ClusterShape createShape() {
+    ClusterShape fixed = ClusterShape.createFixedShape();
+    SortedMap<String, String> tuning = new TreeMap<>(fixed.tuning());
+    tuning.put("kafka.fetch.parent_commit_timeout", COMMIT_TIMEOUT.toSeconds() + "s");
+    return new ClusterShape(fixed.nodeRoles(), 1, 1, 0, tuning);
+  }
+
+  private void assertChildIsHeldUntilParentIsCommitted() {
+    long waitingOffset = kafka.readCommittedOffset(CHILD);
+    assertThat(canFetchChild(waitingOffset)).isFalse();
+    assertThat(kafka.readStartOffset(CHILD)).isLessThan(waitingOffset);
+    assertThat(canFetchChild(BASE_OFFSET - 1)).as("a consumer of the last records").isTrue();
+    kafka.commitOffset(PARENT, RECORD_COUNT);
+    assertThat(canFetchChild(waitingOffset)).isTrue();
+  }
+
+  private List<RecordBatch> fetchChildInOldVersion(long offset) {
+    FetchResponseData.PartitionData result =
+        kafka.fetchInVersion(CHILD, offset, IsolationLevel.READ_UNCOMMITTED, 4);
+    assertThat(result.errorCode()).isZero();
+    List<RecordBatch> batches = new ArrayList<>();
+    FetchResponse.recordsOrFail(result).batches().forEach(batches::add);
+    return batches;
   }
 
   private void awaitRebalance(JoinGroupResponseData joined) {

@@ -17,12 +17,16 @@ import io.onelog.simulation.client.mqtt.ScriptedDevice;
 import io.onelog.simulation.cluster.ClusterShape;
 import io.onelog.simulation.cluster.SimulatedNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 
@@ -112,6 +116,35 @@ class SplitStateTest {
 
     List<String> payloads = scenario.collectPayloads(device);
     expectFailure("key-order-after-plain-increase", () -> assertThat(payloads).endsWith("newer"));
+  }
+
+  /** librdkafka partitions by CRC-32, so some of its batches equal those of a stale producer. */
+  @Test
+  void shouldAcceptOtherPartitionerAfterIncreaseThatIsNoSplit() {
+    createStream(Map.of());
+    kafka.addPartitions(STREAM_NAME, 2);
+    scenario.simulation.recover();
+    subscribeAndLeave("monitor", TOPIC_PREFIX + "#");
+
+    List<String> refusedKeys = new ArrayList<>();
+    for (int index = 0; index < 100; index++) {
+      String key = "device-" + index;
+      CRC32 checksum = new CRC32();
+      checksum.update(Utils.utf8(key));
+      TopicPartition partition = checksum.getValue() % 2 == 0 ? PARENT : CHILD;
+      int leaderId =
+          scenario
+              .cluster
+              .getMetadata()
+              .getShard(scenario.cluster.getShardId(partition))
+              .leaderId();
+      if (kafka.tryAppendRecord(leaderId, partition, kafka.createRecord(key, "on"))
+          != Errors.NONE) {
+        refusedKeys.add(key);
+      }
+    }
+
+    assertThat(refusedKeys).isEmpty();
   }
 
   /** An inbox takes few retained messages, and a filter with two subscribers has a queue. */

@@ -12,6 +12,8 @@ import java.time.Duration;
  * @param maxResponseBytes the cap on a request's {@code max_bytes}
  * @param maxColdFetches the number of requests on this node that read from disk at one time
  * @param maxColdPartitions the number of partitions that one request reads from disk
+ * @param parentCommitTimeout how long a group's fetches in a split's child wait while that group
+ *     commits no record from before the split
  */
 public record FetchConfig(
     Duration minPacingInterval,
@@ -19,8 +21,15 @@ public record FetchConfig(
     Duration maxWait,
     int maxResponseBytes,
     int maxColdFetches,
-    int maxColdPartitions) {
+    int maxColdPartitions,
+    Duration parentCommitTimeout) {
   public static final FetchConfig DEFAULT =
       new FetchConfig(
-          Duration.ofMillis(20), Duration.ofMillis(140), Duration.ofSeconds(60), 8 << 20, 4, 8);
+          Duration.ofMillis(20),
+          Duration.ofMillis(140),
+          Duration.ofSeconds(60),
+          8 << 20,
+          4,
+          8,
+          Duration.ofMinutes(10));
 }

@@ -27,7 +27,7 @@ public final class FetchHandler {
       ShardLoops<ShardResolver> shards,
       ErrorCounter errors) {
     this.config = config;
-    this.readers = shards.mapComponents(ShardReader::create);
+    this.readers = shards.mapComponents(resolver -> ShardReader.create(resolver, config));
     this.coldFetches = new ColdFetchQueue(config, maxBufferedBytes);
     this.errors = errors;
   }

@@ -10,7 +10,9 @@ import java.util.Map;
 
 /**
  * Applies {@link GroupOrder} to the fetches of one shard loop. While a fetch waits, it polls the
- * log start of the child's ancestors, so that no group waits for deleted records.
+ * log start of the child's ancestors, so that no group waits for deleted records. A group that has
+ * read a parent and never commits that equals one that has yet to read it, so its wait has a
+ * timeout.
  */
 final class ParentWaits {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
@@ -35,7 +37,20 @@ final class ParentWaits {
     }
   }
 
+  private static final class CommitWait {
+    long positionSum;
+    long checkedNanos;
+
+    /** How long the group has fetched without progress, while it could read its parents. */
+    long stalledNanos;
+
+    CommitWait(long checkedNanos) {
+      this.checkedNanos = checkedNanos;
+    }
+  }
+
   private static final class Ancestor {
+    boolean hasQueryFailed;
     long logStartOffset;
     long usedNanos;
     boolean isQueried;
@@ -46,9 +61,16 @@ final class ParentWaits {
   private final FetchWaiters waiters;
   private final Map<ShardId, Ancestor> ancestors = new HashMap<>();
   private final Map<Position, ResetWait> resetWaits = new HashMap<>();
+  private final Map<Position, CommitWait> commitWaits = new HashMap<>();
+  private final long commitTimeoutNanos;
   private boolean isPollScheduled;
 
-  ParentWaits(ClusterView cluster, LeaderQueries leaderQueries, FetchWaiters waiters) {
+  ParentWaits(
+      ClusterView cluster,
+      LeaderQueries leaderQueries,
+      FetchWaiters waiters,
+      Duration commitTimeout) {
+    this.commitTimeoutNanos = commitTimeout.toNanos();
     this.cluster = cluster;
     this.leaderQueries = leaderQueries;
     this.waiters = waiters;
@@ -72,13 +94,50 @@ final class ParentWaits {
             isReadCommitted,
             index -> pollLogStartOffset(new ShardId(stream.id(), index)));
     if (wait != GroupOrder.Wait.OFFSET_RESET) {
-      return wait == GroupOrder.Wait.PARENT_RECORDS;
+      return wait == GroupOrder.Wait.PARENT_RECORDS
+          && !hasCommitTimedOut(stream, new Position(shardId, offset));
     }
     long nowNanos = cluster.getLoop().getMonotonicNanos();
     ResetWait reset =
         resetWaits.computeIfAbsent(new Position(shardId, offset), _ -> new ResetWait(nowNanos));
     reset.usedNanos = nowNanos;
     return nowNanos - reset.startNanos < RESET_TIMEOUT_NANOS;
+  }
+
+  /** See {@link GroupOrder#canSkipToBase}. */
+  boolean canSkipToBase(ShardId shardId, long offset) {
+    StreamInfo stream = cluster.getMetadata().getStream(shardId.streamId());
+    return stream != null
+        && GroupOrder.canSkipToBase(cluster.getClient().getGroups(), stream, shardId, offset);
+  }
+
+  private boolean hasCommitTimedOut(StreamInfo stream, Position position) {
+    long nowNanos = cluster.getLoop().getMonotonicNanos();
+    CommitWait wait = commitWaits.computeIfAbsent(position, _ -> new CommitWait(nowNanos));
+    long elapsedNanos = nowNanos - wait.checkedNanos;
+    if (elapsedNanos >= POLL_INTERVAL.toNanos()) {
+      long positionSum =
+          GroupOrder.sumParentPositions(
+              cluster.getClient().getGroups(), stream, position.shardId(), position.offset());
+      if (positionSum != wait.positionSum || !canGroupProgress(stream, position.shardId())) {
+        wait.stalledNanos = 0;
+      } else {
+        // A longer gap between two fetches may be a stop of the group.
+        wait.stalledNanos += Math.min(elapsedNanos, IDLE_TIMEOUT_NANOS);
+      }
+      wait.positionSum = positionSum;
+      wait.checkedNanos = nowNanos;
+    }
+    return wait.stalledNanos >= commitTimeoutNanos;
+  }
+
+  /** Returns false during an outage that keeps a group from reading or committing the ancestors. */
+  private boolean canGroupProgress(StreamInfo stream, ShardId child) {
+    return cluster.getClient().isControllerReachable()
+        && !stream.getRouting().isSplitting()
+        && stream.getRouting().listAncestors(child.index()).stream()
+            .map(parent -> ancestors.get(new ShardId(stream.id(), parent.index())))
+            .allMatch(ancestor -> ancestor == null || !ancestor.hasQueryFailed);
   }
 
   /** Returns the last reported log start or 0, and asks again once per {@link #POLL_INTERVAL}. */
@@ -90,6 +149,7 @@ final class ParentWaits {
       leaderQueries.queryLogRange(
           shardId,
           range -> {
+            ancestor.hasQueryFailed = range == null;
             if (range != null) {
               ancestor.logStartOffset = range.startOffset();
             }
@@ -108,7 +168,9 @@ final class ParentWaits {
 
   private void wakeFetches() {
     isPollScheduled = false;
-    long idleNanos = cluster.getLoop().getMonotonicNanos() - IDLE_TIMEOUT_NANOS;
+    long nowNanos = cluster.getLoop().getMonotonicNanos();
+    long idleNanos = nowNanos - IDLE_TIMEOUT_NANOS;
+    commitWaits.values().removeIf(wait -> nowNanos - wait.checkedNanos > commitTimeoutNanos);
     ancestors.values().removeIf(ancestor -> ancestor.usedNanos < idleNanos);
     resetWaits.values().removeIf(reset -> reset.usedNanos < idleNanos);
     ancestors.values().forEach(ancestor -> ancestor.isQueried = false);

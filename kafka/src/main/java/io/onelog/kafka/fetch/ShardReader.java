@@ -17,7 +17,7 @@ record ShardReader(
     SharedReads sharedReads,
     ParentWaits parentWaits,
     AtomicLong queuedBytes) {
-  static ShardReader create(ShardResolver shards) {
+  static ShardReader create(ShardResolver shards, FetchConfig config) {
     EventLoop loop = shards.getEnvironment().loop();
     FetchWaiters waiters = new FetchWaiters();
     shards.getReplicas().addCommitListener(waiters::wakeCommitted);
@@ -30,7 +30,7 @@ record ShardReader(
         new LogEndConfirmations(loop, leaderQueries),
         waiters,
         new SharedReads(loop),
-        new ParentWaits(shards.getCluster(), leaderQueries, waiters),
+        new ParentWaits(shards.getCluster(), leaderQueries, waiters, config.parentCommitTimeout()),
         new AtomicLong());
   }
 }

@@ -91,7 +91,7 @@ public final class GroupCoordinator {
     new ConsumerGroupHandler(this, config, cluster, errors, environment.loop().getRandom())
         .registerApis(registry);
     OffsetCommitHandler commits =
-        new OffsetCommitHandler(this, config, cluster, errors, environment.loop());
+        new OffsetCommitHandler(this, config, cluster, errors, environment);
     commits.registerApis(registry);
     new TxnOffsetCommitHandler(this, commits, transactions, environment).registerApis(registry);
     new OffsetFetchHandler(this, cluster, errors).registerApis(registry);

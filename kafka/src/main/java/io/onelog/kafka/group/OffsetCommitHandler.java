@@ -2,7 +2,10 @@ package io.onelog.kafka.group;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.ClusterVersion;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.protocol.AbandonedRequestCheck;
@@ -41,19 +44,21 @@ final class OffsetCommitHandler {
 
   private final ErrorCounter errors;
   private final EventLoop loop;
+  private final VersionGate versionGate;
 
   OffsetCommitHandler(
       GroupCoordinator coordinator,
       GroupConfig config,
       ClusterView cluster,
       ErrorCounter errors,
-      EventLoop loop) {
+      Environment environment) {
     this.coordinator = coordinator;
     this.config = config;
     this.cluster = cluster;
 
     this.errors = errors;
-    this.loop = loop;
+    this.loop = environment.loop();
+    this.versionGate = environment.getVersionGate();
   }
 
   void registerApis(ApiRegistry registry) {
@@ -79,7 +84,9 @@ final class OffsetCommitHandler {
     commitOffsets(
         request,
         body,
-        commit.offsets(),
+        body.generationIdOrMemberEpoch() < 0 && versionGate.isActive(ClusterVersion.V4)
+            ? translateReset(body.groupId(), commit.offsets())
+            : commit.offsets(),
         error -> request.respond(commit.responseFactory().apply(error)));
   }
 
@@ -131,6 +138,25 @@ final class OffsetCommitHandler {
         ? offset
         : GroupOrder.translateCommittedOffset(
             cluster.getClient().getGroups(), stream, shardId.index(), groupId, offset);
+  }
+
+  /** See {@link GroupOrder#translateResetOffset}. */
+  private Map<ShardId, CommittedOffset> translateReset(
+      String groupId, Map<ShardId, CommittedOffset> offsets) {
+    Map<ShardId, CommittedOffset> translated = new TreeMap<>(offsets);
+    translated.replaceAll(
+        (shardId, requested) -> {
+          StreamInfo stream = cluster.getMetadata().getStream(shardId.streamId());
+          long offset =
+              stream == null
+                  ? requested.offset()
+                  : GroupOrder.translateResetOffset(
+                      cluster.getClient().getGroups(), stream, shardId.index(), groupId, offsets);
+          return offset == requested.offset()
+              ? requested
+              : new CommittedOffset(offset, -1, requested.metadata(), requested.origin());
+        });
+    return translated;
   }
 
   /**

@@ -272,6 +272,12 @@ public final class ScriptedKafkaClient {
 
   private FetchResponseData.PartitionData fetchPartition(
       TopicPartition partition, long offset, IsolationLevel isolation) {
+    return fetchInVersion(partition, offset, isolation, 12);
+  }
+
+  /** {@code version} is one that names topics. */
+  public FetchResponseData.PartitionData fetchInVersion(
+      TopicPartition partition, long offset, IsolationLevel isolation, int version) {
     var query =
         new FetchRequestData.FetchPartition()
             .setPartition(partition.partition())
@@ -285,7 +291,7 @@ public final class ScriptedKafkaClient {
             .setMinBytes(1)
             .setIsolationLevel(isolation.id())
             .setTopics(List.of(topic));
-    return this.<FetchResponseData>tryCall(getLeaderId(partition), request, 12)
+    return this.<FetchResponseData>tryCall(getLeaderId(partition), request, version)
         .map(response -> response.responses().getFirst().partitions().getFirst())
         .orElse(
             new FetchResponseData.PartitionData().setErrorCode(Errors.NETWORK_EXCEPTION.code()));
@@ -364,8 +370,12 @@ public final class ScriptedKafkaClient {
   }
 
   public void commitOffset(TopicPartition partition, long offset) {
+    commitOffsets(Map.of(partition, offset));
+  }
+
+  public void commitOffsets(Map<TopicPartition, Long> offsets) {
     OffsetCommitResponseData response =
-        callCoordinator(groupRequests.createCommit("", -1, Map.of(partition, offset)), 9);
+        callCoordinator(groupRequests.createCommit("", -1, offsets), 9);
     assertSuccess(response.topics().getFirst().partitions().getFirst().errorCode());
   }
 
