@@ -1,5 +1,6 @@
 import java.util.Properties;
 import java.util.concurrent.CountDownLatch;
+import java.util.regex.Pattern;
 import org.apache.kafka.common.serialization.Serdes;
 import org.apache.kafka.streams.KafkaStreams;
 import org.apache.kafka.streams.StreamsBuilder;
@@ -9,11 +10,14 @@ import org.apache.kafka.streams.kstream.Materialized;
 
 /**
  * Adds up each device's readings exactly once, and writes the running totals to the topic "bills".
- * A reading is a number of watt-hours. Needs kafka-streams.
+ * A reading is a whole number of watt-hours. Needs kafka-streams, which billing-pom.xml fetches.
  *
  * <p>Usage: java -cp 'libs/*' Billing.java bootstrap.servers=HOST:PORT [STREAMS_SETTING=VALUE]...
  */
 public final class Billing {
+  /** Nine digits at most, so that a total overflows only after billions of readings. */
+  private static final Pattern READING = Pattern.compile("[-+]?[0-9]{1,9}");
+
   public static void main(String[] arguments) throws InterruptedException {
     Properties settings = new Properties();
     settings.put("application.id", "billing");
@@ -26,6 +30,7 @@ public final class Billing {
     StreamsBuilder builder = new StreamsBuilder();
     // The record's key is the device id in devices/ID/readings.
     builder.stream("readings", Consumed.with(Serdes.String(), Serdes.String()))
+        .filter(Billing::validateReading)
         .groupByKey()
         .aggregate(
             () -> "0",
@@ -39,5 +44,14 @@ public final class Billing {
     Runtime.getRuntime().addShutdownHook(new Thread(streams::close));
     streams.start();
     new CountDownLatch(1).await();
+  }
+
+  /** An exception would fail the same record at each retry, and so stop every device's billing. */
+  private static boolean validateReading(String deviceId, String reading) {
+    boolean isValid = reading != null && READING.matcher(reading).matches();
+    if (!isValid) {
+      System.err.println("skipped a reading that is not whole watt-hours: deviceId=" + deviceId);
+    }
+    return isValid;
   }
 }

@@ -50,7 +50,8 @@ public final class TailCommand extends ApiCommand {
   @Option(
       names = {"-n", "--last"},
       paramLabel = "N",
-      description = "Starts N records before the end of each shard. Default: 0.")
+      description =
+          "Starts N records before the end of each shard, counted before any filter. Default: 0.")
   private @Nullable Long lastCount;
 
   @Option(names = "--topic", paramLabel = "FILTER", description = "Prints only these MQTT topics.")
@@ -83,6 +84,7 @@ public final class TailCommand extends ApiCommand {
   @Override
   protected int runCommand(ApiClient client, Output output) throws InterruptedException {
     long startOffset = getStartOffset();
+    explainFilteredLastCount(output);
     Map<Integer, ReadPosition> offsets =
         shardIndex == null ? null : Map.of(shardIndex, ReadPosition.ofOffset(startOffset));
     Page page = readPage(client, offsets, startOffset);
@@ -131,6 +133,14 @@ public final class TailCommand extends ApiCommand {
     return text != null && !text.startsWith(BASE64_PREFIX) && !text.equals(NULL_TEXT)
         ? text
         : BASE64_PREFIX + Base64.getEncoder().encodeToString(bytes.decodeBytes());
+  }
+
+  private void explainFilteredLastCount(Output output) {
+    if (lastCount != null && lastCount > 0 && (key != null || topicFilter != null)) {
+      output.printDiagnostic(
+          "onelog: --last counts each shard's records before --key and --topic select among them;"
+              + " --since finds earlier matches");
+    }
   }
 
   private long getStartOffset() {

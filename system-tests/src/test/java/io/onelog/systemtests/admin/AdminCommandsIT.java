@@ -126,9 +126,9 @@ class AdminCommandsIT {
               .parseJson()
               .get("next_offsets");
       assertThat(tokens.get("0").isTextual()).isTrue();
-      assertThat(
-              cli.readOutput("tail", "long", "--last=90", "--key=small", "--exit-at-end").lines())
-          .hasSize(45);
+      var filtered = cli.runCommand(0, "tail", "long", "--last=90", "--key=small", "--exit-at-end");
+      assertThat(filtered.output().lines()).hasSize(45);
+      assertThat(filtered.errors()).contains("--last counts each shard's records before --key");
       producer.send(new ProducerRecord<>("long", "small", "later")).get();
 
       for (int attempt = 0; attempt < 2; attempt++) {
