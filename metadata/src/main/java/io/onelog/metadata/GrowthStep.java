@@ -7,7 +7,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * One increase of the shard count of a stream that has MQTT topics.
@@ -18,13 +20,16 @@ import java.util.TreeMap;
  * @param handoffOffsets by parent, the offset from which it has no publish of a child's key, or
  *     {@link #PENDING}. It is empty unless the step is a split.
  * @param recordEnds by parent. Each reports them once its earlier transactions have ended.
+ * @param completeChildIndexes the children of pending parents that a restore has brought back with
+ *     a complete hand-off. Their state is newer than their parent's copy, so they inherit nothing.
  */
 @Since(ClusterVersion.V3)
 public record GrowthStep(
     int previousCount,
     int shardCount,
     List<Long> handoffOffsets,
-    @Since(ClusterVersion.V4) Map<Integer, RecordEnds> recordEnds) {
+    @Since(ClusterVersion.V4) Map<Integer, RecordEnds> recordEnds,
+    @Since(ClusterVersion.V4) Set<Integer> completeChildIndexes) {
   public static final long PENDING = -1;
 
   /**
@@ -38,6 +43,7 @@ public record GrowthStep(
   public GrowthStep {
     handoffOffsets = List.copyOf(handoffOffsets);
     recordEnds = Collections.unmodifiableMap(new TreeMap<>(recordEnds));
+    completeChildIndexes = Collections.unmodifiableSet(new TreeSet<>(completeChildIndexes));
   }
 
   public boolean isSplit() {
@@ -56,7 +62,13 @@ public record GrowthStep(
     offsets.set(parentIndex, offset);
     Map<Integer, RecordEnds> ends = new TreeMap<>(recordEnds);
     ends.remove(parentIndex);
-    return new GrowthStep(previousCount, shardCount, offsets, ends);
+    Set<Integer> childIndexes = new TreeSet<>(completeChildIndexes);
+    childIndexes.removeIf(index -> index % previousCount == parentIndex);
+    return new GrowthStep(previousCount, shardCount, offsets, ends, childIndexes);
+  }
+
+  public GrowthStep withCompleteChildIndexes(Set<Integer> childIndexes) {
+    return new GrowthStep(previousCount, shardCount, handoffOffsets, recordEnds, childIndexes);
   }
 
   /** Returns whether the shard is a parent that has handed off, and has yet to report its ends. */
@@ -69,6 +81,6 @@ public record GrowthStep(
   public GrowthStep withRecordEnds(int parentIndex, RecordEnds parentEnds) {
     Map<Integer, RecordEnds> ends = new TreeMap<>(recordEnds);
     ends.put(parentIndex, parentEnds);
-    return new GrowthStep(previousCount, shardCount, handoffOffsets, ends);
+    return new GrowthStep(previousCount, shardCount, handoffOffsets, ends, completeChildIndexes);
   }
 }

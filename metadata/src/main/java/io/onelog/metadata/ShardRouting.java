@@ -58,6 +58,18 @@ public record ShardRouting(int shardCount, List<GrowthStep> steps) {
     return mayHaveLostKeys(shardIndex) && isHandoffPending(shardIndex);
   }
 
+  /** See {@link GrowthStep#completeChildIndexes}. */
+  public boolean isCompleteChild(int shardIndex) {
+    return !steps.isEmpty() && steps.getLast().completeChildIndexes().contains(shardIndex);
+  }
+
+  /** Returns whether {@code parentIndex} has a child in {@link GrowthStep#completeChildIndexes}. */
+  public boolean hasCompleteChild(int parentIndex) {
+    return !steps.isEmpty()
+        && steps.getLast().completeChildIndexes().stream()
+            .anyMatch(index -> index % steps.getLast().previousCount() == parentIndex);
+  }
+
   /** Returns whether any hand-off is pending. */
   public boolean isSplitting() {
     return !steps.isEmpty() && steps.getLast().handoffOffsets().contains(GrowthStep.PENDING);

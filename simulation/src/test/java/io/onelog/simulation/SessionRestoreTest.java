@@ -1,5 +1,6 @@
 package io.onelog.simulation;
 
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,7 +22,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -34,6 +37,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Sessions and streams agree after a restore, whichever of their backups is the newer one. */
 @Execution(ExecutionMode.CONCURRENT)
 class SessionRestoreTest extends RestoreFixture {
+  private static final int KEY_COUNT = 24;
   private static final String ORDERS = "$streams/" + TOPIC + "/meter/orders";
   private static final String SESSION_BACKUPS =
       BackupKeys.SHARDS_PREFIX + StreamInfo.SESSION_STREAM_ID + "-";
@@ -132,7 +136,7 @@ class SessionRestoreTest extends RestoreFixture {
     List<String> keys = IntStream.range(0, 12).mapToObj(number -> "meter" + number).toList();
     keys.forEach(key -> dispatcher.publish("$streams/" + TOPIC + "/" + key, key, true));
     NavigableMap<String, byte[]> earlierObjects = backUpAndCopyObjects();
-    splitTopic(cluster);
+    splitTopic(cluster, 2);
     waitForBackups();
     RestoredCluster restored = new RestoredCluster(cluster);
     replaceObjects(
@@ -140,7 +144,7 @@ class SessionRestoreTest extends RestoreFixture {
         switch (olderPart) {
           case "controller" -> BackupKeys.CONTROLLER_PREFIX;
           case "parent" -> getBackupPrefix();
-          default -> getBackupPrefix().replace("/0-0/", "/1-0/");
+          default -> getChildBackupPrefix(1);
         },
         earlierObjects);
 
@@ -152,6 +156,76 @@ class SessionRestoreTest extends RestoreFixture {
     assertThat(reader.getPayloads()).containsExactlyInAnyOrderElementsOf(keys);
   }
 
+  @Test
+  void shouldKeepNewerRetainedMessagesOfSiblingsInRepeatedHandoff() {
+    createTopic(Map.of());
+    ScriptedDevice dispatcher = connectDevice("dispatcher");
+    publishRetained(dispatcher, "old");
+    NavigableMap<String, byte[]> earlierObjects = backUpAndCopyObjects();
+    splitTopic(cluster, 4);
+    List<String> expected = new ArrayList<>();
+    for (int number = 0; number < KEY_COUNT; number++) {
+      boolean isCleared = number % 3 == 0;
+      dispatcher.publish(formatTopic(number), isCleared ? "" : "new" + number, true);
+      if (selectShard(number) == 1) {
+        expected.add("old" + number);
+      } else if (!isCleared) {
+        expected.add("new" + number);
+      }
+    }
+
+    RestoredCluster restored = restoreWithOlderChild(earlierObjects);
+
+    assertThat(readRetained(restored)).containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @Test
+  void shouldKeepRetainedMessagesThatArePublishedBeforeRepeatedHandoff() {
+    createTopic(Map.of());
+    publishRetained(connectDevice("dispatcher"), "old");
+    splitTopic(cluster, 4);
+    waitForBackups();
+    RestoredCluster restored = new RestoredCluster(cluster);
+    replaceObjects(restored, getChildBackupPrefix(1), new TreeMap<>());
+    restored.prepareVoters(false);
+    restored.store.refuseDownloads(getChildBackupPrefix(2));
+    restored.cluster.getNodes().forEach(SimulatedNode::start);
+    restored.simulator.runUntil(
+        () -> restored.cluster.getMetadata().getSessionStream() != null, TIMEOUT);
+    ScriptedDevice dispatcher = connectDevice(restored, "dispatcher");
+    List<String> expected = new ArrayList<>();
+    for (int number = 0; number < KEY_COUNT; number++) {
+      expected.add("new" + number);
+      dispatcher.sendRetained(formatTopic(number), expected.getLast());
+    }
+    restored.simulator.runFor(Duration.ofSeconds(2));
+    assertThat(
+            requireNonNull(restored.cluster.getMetadata().getStreamByName(TOPIC))
+                .getRouting()
+                .isSplitting())
+        .isTrue();
+
+    restored.store.clearFaults();
+    restored.waitForPreferredLeaders();
+
+    assertThat(readRetained(restored)).containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @Test
+  void shouldKeepRetainedMessagesOfTwoSplitsThatBackupOfChildPredates() {
+    createTopic(Map.of());
+    List<String> expected = publishRetained(connectDevice("dispatcher"), "old");
+    NavigableMap<String, byte[]> earlierObjects = backUpAndCopyObjects();
+    splitTopic(cluster, 2);
+    splitTopic(cluster, 4);
+
+    List<String> payloads = readRetained(restoreWithOlderChild(earlierObjects));
+
+    expectFailure(
+        "latest-restore-skips-earlier-handoff",
+        () -> assertThat(payloads).containsExactlyInAnyOrderElementsOf(expected));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {4, 100})
   void shouldResumeSessionWithMessagesInShardThatRestoredControllerLacks(int messageCount) {
@@ -160,7 +234,7 @@ class SessionRestoreTest extends RestoreFixture {
     meter.subscribe("$streams/" + TOPIC + "/#");
     meter.disconnect(false);
     NavigableMap<String, byte[]> earlierObjects = backUpAndCopyObjects();
-    splitTopic(cluster);
+    splitTopic(cluster, 2);
     ScriptedDevice dispatcher = connectDevice("dispatcher");
     IntStream.range(0, messageCount)
         .forEach(number -> dispatcher.publish("$streams/" + TOPIC + "/key" + number, "old", false));
@@ -177,7 +251,7 @@ class SessionRestoreTest extends RestoreFixture {
 
     restored.simulator.runUntil(() -> resumed.getPayloads().contains("new"), TIMEOUT);
     assertThat(resumed.getPayloads()).hasSize(restoredCount + 1);
-    splitTopic(restored.cluster);
+    splitTopic(restored.cluster, 2);
     IntStream.range(0, 8)
         .forEach(
             number -> publisher.publish("$streams/" + TOPIC + "/key" + number, "later", false));
@@ -188,7 +262,7 @@ class SessionRestoreTest extends RestoreFixture {
   void shouldStoreQos2PublishOfSessionWithOpenShardThatRestoredControllerLacks() {
     createTopic(Map.of());
     NavigableMap<String, byte[]> earlierObjects = backUpAndCopyObjects();
-    splitTopic(cluster);
+    splitTopic(cluster, 2);
     ScriptedDevice meter = connectDevice("meter");
     for (int packetId = 1; packetId <= 8; packetId++) {
       meter.startExchange("$streams/" + TOPIC + "/key" + packetId, "old", packetId, false);
@@ -260,11 +334,11 @@ class SessionRestoreTest extends RestoreFixture {
     }
   }
 
-  private static void splitTopic(SimulatedCluster target) {
+  private static void splitTopic(SimulatedCluster target, int shardCount) {
     target
         .getNodes()
         .getFirst()
-        .submitCommand(new Command.AddShards(TOPIC, 2, false, List.of()), _ -> {});
+        .submitCommand(new Command.AddShards(TOPIC, shardCount, false, List.of()), _ -> {});
     target
         .getSimulator()
         .runUntil(
@@ -272,8 +346,46 @@ class SessionRestoreTest extends RestoreFixture {
                 requireNonNull(target.getMetadata().getStreamByName(TOPIC))
                         .getRouting()
                         .getSettledShardCount()
-                    == 2,
+                    == shardCount,
             TIMEOUT);
+  }
+
+  private String getChildBackupPrefix(int shardIndex) {
+    return getBackupPrefix().replace("/0-0/", "/" + shardIndex + "-0/");
+  }
+
+  private static String formatTopic(int keyNumber) {
+    return "$streams/" + TOPIC + "/meter" + keyNumber;
+  }
+
+  private int selectShard(int keyNumber) {
+    return Utils.toPositive(Utils.murmur2(("meter" + keyNumber).getBytes(UTF_8)))
+        % requireNonNull(cluster.getMetadata().getStreamByName(TOPIC)).getShardCount();
+  }
+
+  /** Returns the payloads, which are {@code prefix} and the number of each key. */
+  private static List<String> publishRetained(ScriptedDevice publisher, String prefix) {
+    List<String> payloads = new ArrayList<>();
+    for (int number = 0; number < KEY_COUNT; number++) {
+      payloads.add(prefix + number);
+      assertThat(publisher.publish(formatTopic(number), payloads.getLast(), true)).isLessThan(0x80);
+    }
+    return payloads;
+  }
+
+  private static List<String> readRetained(RestoredCluster restored) {
+    restored.simulator.runFor(BACKUP_DELAY);
+    ScriptedDevice reader = connectDevice(restored, "reader");
+    reader.subscribe("$streams/" + TOPIC + "/#");
+    restored.simulator.runFor(BACKUP_DELAY);
+    return reader.getPayloads();
+  }
+
+  private RestoredCluster restoreWithOlderChild(NavigableMap<String, byte[]> earlierObjects) {
+    waitForBackups();
+    RestoredCluster restored = new RestoredCluster(cluster);
+    replaceObjects(restored, getChildBackupPrefix(1), earlierObjects);
+    return restoreCluster(restored);
   }
 
   private RestoredCluster restoreWithOlderPart(

@@ -17,6 +17,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** An object store in memory, with the faults of a real one. It outlives every process. */
 public final class SimulatedObjectStore implements ObjectStore {
@@ -51,6 +52,7 @@ public final class SimulatedObjectStore implements ObjectStore {
   private Duration maxLatency = Duration.ofMillis(20);
   private Consumer<String> deletionListener = _ -> {};
   private long requestCount;
+  private @Nullable String unreadablePrefix;
 
   public SimulatedObjectStore(Simulator simulator) {
     this.simulator = simulator;
@@ -77,6 +79,7 @@ public final class SimulatedObjectStore implements ObjectStore {
   }
 
   public void clearFaults() {
+    unreadablePrefix = null;
     probabilities.clear();
   }
 
@@ -88,6 +91,11 @@ public final class SimulatedObjectStore implements ObjectStore {
   /** {@code listener} gets the key of each existing object just before it is deleted. */
   public void setDeletionListener(Consumer<String> listener) {
     deletionListener = listener;
+  }
+
+  /** Fails the downloads of the keys under {@code prefix} until {@link #clearFaults}. */
+  public void refuseDownloads(String prefix) {
+    unreadablePrefix = prefix;
   }
 
   @Override
@@ -144,6 +152,9 @@ public final class SimulatedObjectStore implements ObjectStore {
       Consumer<IOException> onFailure) {
     submit(
         () -> {
+          if (unreadablePrefix != null && key.startsWith(unreadablePrefix)) {
+            throw new IOException("injected refusal of key=" + key);
+          }
           byte[] contents = objects.get(key);
           if (contents == null) {
             throw new NoSuchFileException(key);

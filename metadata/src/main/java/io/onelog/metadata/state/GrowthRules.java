@@ -235,7 +235,8 @@ final class GrowthRules {
             previousCount,
             stream.getShardCount(),
             Collections.nCopies(isSplit ? previousCount : 0, GrowthStep.PENDING),
-            Map.of());
+            Map.of(),
+            Set.of());
     return stream.withGrowth(
         Stream.concat(stream.growthSteps().stream().filter(GrowthStep::isSplit), Stream.of(step))
             .toList(),

@@ -17,6 +17,7 @@ import io.onelog.stream.record.Slice;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -57,7 +58,8 @@ class CopiedCommandHeadersTest {
             .build());
     StreamInfo split =
         requireNonNull(view.getMetadata().getStreamByName("output"))
-            .withGrowth(List.of(new GrowthStep(1, SHARD_COUNT, List.of(0L), Map.of())), null);
+            .withGrowth(
+                List.of(new GrowthStep(1, SHARD_COUNT, List.of(0L), Map.of(), Set.of())), null);
     ProducedRecordCheck check = new ProducedRecordCheck(new TopicResolver(view), split, 0);
 
     for (int windowIndex = 0; windowIndex < 20; windowIndex++) {

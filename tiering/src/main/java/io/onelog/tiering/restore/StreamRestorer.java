@@ -209,7 +209,8 @@ public final class StreamRestorer {
       List<Integer> indexes = IntStream.range(0, latest.shardCount()).boxed().toList();
       metadata.submit(
           new Command.RestoreStream(
-              UnsavedHandoffs.markAsPending(latest.stream(), headsByIndex::get),
+              UnsavedHandoffs.markAsPending(
+                  metadata.getMetadata(), latest.stream(), headsByIndex::get),
               candidate.listLogGenerations(),
               heads.stream().mapToInt(head -> head.log().getLastEpoch()).max().orElseThrow(),
               firstOffset),

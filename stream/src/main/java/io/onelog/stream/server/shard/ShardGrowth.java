@@ -45,6 +45,9 @@ final class ShardGrowth {
   private int fenceCollectionCount;
   private boolean hasDelayedWrite;
 
+  /** Such a child ignores the hand-off, so it would never get a publish that its parent stores. */
+  private boolean hasCompleteChild;
+
   private record ChunkWaiter(Runnable sendReply) implements CommitWaiter {
     @Override
     public void onCommitted() {
@@ -85,6 +88,7 @@ final class ShardGrowth {
       router = new KeyRouter(stream);
       movedMessages.setRouter(router);
     }
+    hasCompleteChild = router != null && router.getRouting().hasCompleteChild(shardIndex);
     if (handoff != null
         && (router == null
             || !router.getRouting().isPendingParent(shardIndex)
@@ -114,6 +118,7 @@ final class ShardGrowth {
   /** Returns whether the operations of gateways and session shards must wait. */
   boolean isPaused() {
     return isHandingOff()
+        || hasCompleteChild
         || (openRequest != null && !openRequest.hasDeviceState() && !hasDeviceState());
   }
 
@@ -236,6 +241,10 @@ final class ShardGrowth {
     if (router == null
         || !router.getRouting().isHandoffPending(shardIndex)
         || !replica.isWritable()) {
+      return;
+    }
+    if (router.getRouting().isCompleteChild(shardIndex)) {
+      sendReply.run();
       return;
     }
     appender.flush();
