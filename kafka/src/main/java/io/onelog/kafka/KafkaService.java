@@ -148,7 +148,7 @@ public final class KafkaService {
         .registerApis(registry);
     new ListOffsetsHandler(loop, cluster, shards, errors).registerApis(registry);
     new LeaderEpochHandler(loop, cluster, shards, errors).registerApis(registry);
-    new ProducerAdminHandler(loop, cluster, shards, errors).registerApis(registry);
+    new ProducerAdminHandler(loop, cluster, shards, transactions, errors).registerApis(registry);
     TopicDeletionTimes deletionTimes = new TopicDeletionTimes(loop, view);
     new TopicHandler(cluster, config.topics(), deletionTimes, errors).registerApis(registry);
     BrokerSettings settings =

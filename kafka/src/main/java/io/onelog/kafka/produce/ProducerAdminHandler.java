@@ -15,8 +15,15 @@ import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.replication.Replica;
 import io.onelog.stream.server.shard.ShardTransactions;
+import io.onelog.stream.server.transaction.OpenTransaction;
+import io.onelog.transaction.client.TransactionClient;
+import io.onelog.transaction.protocol.CoordinatorOperation;
+import io.onelog.transaction.protocol.CoordinatorResult;
+import io.onelog.transaction.protocol.TransactionalId;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
@@ -29,7 +36,11 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
-/** Serves DescribeProducers, and WriteTxnMarkers for an operator's abort. */
+/**
+ * Serves DescribeProducers, and WriteTxnMarkers for an operator's abort. Only a coordinator decides
+ * a transaction, so an abort finds it in the shard, has its coordinator abort all of it, and only
+ * then appends the marker.
+ */
 public final class ProducerAdminHandler {
   /** WriteTxnMarkers has no timeout of its own. */
   private static final Duration ABORT_TIMEOUT = Duration.ofSeconds(10);
@@ -37,13 +48,38 @@ public final class ProducerAdminHandler {
   private final EventLoop loop;
   private final ClusterView cluster;
   private final ShardLoops<ShardResolver> shards;
+  private final TransactionClient coordinators;
   private final ErrorCounter errors;
 
+  /** The abort in one partition. One loop at a time uses it. */
+  private static final class PartitionAbort {
+    final WriteTxnMarkersRequestData.WritableTxnMarker marker;
+    final ShardId shardId;
+    final Consumer<Errors> errorSetter;
+
+    /** Null if the abort has its result. */
+    @Nullable OpenTransaction transaction;
+
+    PartitionAbort(
+        WriteTxnMarkersRequestData.WritableTxnMarker marker,
+        ShardId shardId,
+        Consumer<Errors> errorSetter) {
+      this.marker = marker;
+      this.shardId = shardId;
+      this.errorSetter = errorSetter;
+    }
+  }
+
   public ProducerAdminHandler(
-      EventLoop loop, ClusterView cluster, ShardLoops<ShardResolver> shards, ErrorCounter errors) {
+      EventLoop loop,
+      ClusterView cluster,
+      ShardLoops<ShardResolver> shards,
+      TransactionClient coordinators,
+      ErrorCounter errors) {
     this.loop = loop;
     this.cluster = cluster;
     this.shards = shards;
+    this.coordinators = coordinators;
     this.errors = errors;
   }
 
@@ -101,7 +137,7 @@ public final class ProducerAdminHandler {
 
   private void handleMarkers(KafkaRequest request, WriteTxnMarkersRequestData body) {
     WriteTxnMarkersResponseData response = new WriteTxnMarkersResponseData();
-    ShardTasks<ShardResolver> tasks = new ShardTasks<>(shards);
+    List<PartitionAbort> aborts = new ArrayList<>();
     for (WriteTxnMarkersRequestData.WritableTxnMarker marker : body.markers()) {
       var markerResult =
           new WriteTxnMarkersResponseData.WritableTxnMarkerResult()
@@ -116,40 +152,122 @@ public final class ProducerAdminHandler {
               new WriteTxnMarkersResponseData.WritableTxnMarkerPartitionResult()
                   .setPartitionIndex(index);
           topicResult.partitions().add(result);
-          addAbort(
-              tasks,
-              marker,
-              cluster.findShardId(topic.name(), index),
-              error -> result.setErrorCode(errors.recordError(error)));
+          Consumer<Errors> errorSetter = error -> result.setErrorCode(errors.recordError(error));
+          ShardId shardId = cluster.findShardId(topic.name(), index);
+          if (marker.transactionResult()) {
+            // Only a coordinator commits, because it knows all partitions of the transaction.
+            errorSetter.accept(Errors.INVALID_REQUEST);
+          } else if (shardId == null) {
+            errorSetter.accept(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+          } else {
+            aborts.add(new PartitionAbort(marker, shardId, errorSetter));
+          }
         }
       }
     }
-    tasks.runTasks(loop, () -> request.respond(response));
+    findTransactions(
+        aborts,
+        () -> decideAborts(aborts, () -> appendMarkers(aborts, () -> request.respond(response))));
   }
 
-  private void addAbort(
-      ShardTasks<ShardResolver> tasks,
-      WriteTxnMarkersRequestData.WritableTxnMarker marker,
-      @Nullable ShardId shardId,
-      Consumer<Errors> errorSetter) {
-    if (marker.transactionResult()) {
-      // Only a coordinator commits, because it knows all partitions of the transaction.
-      errorSetter.accept(Errors.INVALID_REQUEST);
-    } else if (shardId == null) {
-      errorSetter.accept(Errors.UNKNOWN_TOPIC_OR_PARTITION);
-    } else {
+  private void findTransactions(List<PartitionAbort> aborts, Runnable onDone) {
+    ShardTasks<ShardResolver> tasks = new ShardTasks<>(shards);
+    for (PartitionAbort abort : aborts) {
+      AtomicReference<@Nullable OpenTransaction> found = new AtomicReference<>();
       addReplicaTask(
           tasks,
-          shardId,
+          abort.shardId,
           /* allowsFollower= */ false,
-          errorSetter,
-          (shard, onDone) ->
-              shard.abortTransaction(
-                  marker.producerId(),
-                  marker.producerEpoch(),
-                  marker.coordinatorEpoch(),
-                  error -> onDone.accept(Errors.forCode(error.getCode()))));
+          error -> {
+            abort.transaction = found.get();
+            abort.errorSetter.accept(error);
+          },
+          (shard, onResult) ->
+              shard.findTransactionToAbort(
+                  abort.marker.producerId(),
+                  abort.marker.producerEpoch(),
+                  abort.marker.coordinatorEpoch(),
+                  open -> {
+                    found.set(open);
+                    onResult.accept(Errors.NONE);
+                  },
+                  error -> onResult.accept(Errors.forCode(error.getCode()))));
     }
+    tasks.runTasks(loop, onDone);
+  }
+
+  private void decideAborts(List<PartitionAbort> aborts, Runnable onDone) {
+    CompletionCounter completion = new CompletionCounter(onDone);
+    for (PartitionAbort abort : aborts) {
+      if (abort.transaction != null) {
+        completion.startOperation();
+        decideAbort(
+            abort.transaction,
+            error -> {
+              if (error != Errors.NONE) {
+                abort.transaction = null;
+                abort.errorSetter.accept(error);
+              }
+              completion.completeOperation();
+            });
+      }
+    }
+    completion.seal();
+  }
+
+  /**
+   * Gives {@code callback} NONE once the coordinator has decided to abort {@code open}. A
+   * transaction that its coordinator has lost is refused, because its shard aborts it anyway.
+   */
+  private void decideAbort(OpenTransaction open, Consumer<Errors> callback) {
+    coordinators.submitOperation(
+        new CoordinatorOperation.DescribeId(open.transactionalId()),
+        description -> {
+          if (!description.isOk()) {
+            callback.accept(Errors.COORDINATOR_NOT_AVAILABLE);
+          } else if (description.ids().stream().noneMatch(id -> isProducerOf(id, open))) {
+            callback.accept(Errors.INVALID_TXN_STATE);
+          } else {
+            coordinators.submitOperation(
+                new CoordinatorOperation.AbortTransaction(open.transactionalId(), open.number()),
+                result -> callback.accept(toAbortError(result)));
+          }
+        });
+  }
+
+  /** An id that has expired and is used again may repeat a transaction number. */
+  private static boolean isProducerOf(TransactionalId id, OpenTransaction open) {
+    return id.producer().producerId() == open.producerId()
+        || id.marker().producerId() == open.producerId();
+  }
+
+  private static Errors toAbortError(CoordinatorResult result) {
+    return switch (result.status()) {
+      case OK -> Errors.NONE;
+      case UNAVAILABLE -> Errors.REQUEST_TIMED_OUT;
+      default -> Errors.INVALID_TXN_STATE;
+    };
+  }
+
+  /** The coordinator sends the markers too, but the response must follow them. */
+  private void appendMarkers(List<PartitionAbort> aborts, Runnable onDone) {
+    ShardTasks<ShardResolver> tasks = new ShardTasks<>(shards);
+    for (PartitionAbort abort : aborts) {
+      OpenTransaction transaction = abort.transaction;
+      if (transaction != null) {
+        addReplicaTask(
+            tasks,
+            abort.shardId,
+            /* allowsFollower= */ false,
+            abort.errorSetter,
+            (shard, onResult) ->
+                shard.abortTransaction(
+                    transaction,
+                    abort.marker.coordinatorEpoch(),
+                    error -> onResult.accept(Errors.forCode(error.getCode()))));
+      }
+    }
+    tasks.runTasks(loop, onDone);
   }
 
   /**

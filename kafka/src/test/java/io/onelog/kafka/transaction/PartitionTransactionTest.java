@@ -15,6 +15,7 @@ import io.onelog.replication.Replica;
 import io.onelog.stream.protocol.TransactionMarker;
 import io.onelog.stream.server.shard.ShardTransactions;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.compress.Compression;
@@ -23,6 +24,7 @@ import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DescribeProducersRequestData;
 import org.apache.kafka.common.message.DescribeProducersResponseData;
+import org.apache.kafka.common.message.EndTxnResponseData;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.WriteTxnMarkersRequestData;
@@ -237,6 +239,42 @@ class PartitionTransactionTest {
     assertThat(describeProducer(operator).currentTxnStartOffset()).isEqualTo(-1);
     Requests.appendValues(leader, "later");
     assertThat(producer.readCommittedValues(0)).containsExactly("committed", "later");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldAbortWholeTransactionForMarkerOfOnePartition(boolean followsKip890) {
+    TransactionalProducer aborted = TransactionalProducer.start(cluster, leaderId, followsKip890);
+    aborted.sendValue(0, "first");
+    aborted.sendValue(1, "second");
+    aborted.sendOffset(1);
+
+    assertThat(writeMarker(leader, describeProducer(leader), false)).isEqualTo(Errors.NONE);
+
+    assertThat(aborted.endTransaction(true)).isEqualTo(Errors.PRODUCER_FENCED);
+    cluster.runFor(Duration.ofMillis(100));
+    assertThat(aborted.readCommittedValues(0)).isEmpty();
+    assertThat(aborted.readCommittedValues(1)).isEmpty();
+    assertThat(aborted.fetchOffset(false).committedOffset()).isNegative();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 250, 500, 1_000, 2_000, 4_000, 8_000})
+  void shouldKeepTransactionAtomicIfAbortOverlapsCommit(int abortDelayMicros) {
+    producer.sendValue(0, "first");
+    producer.sendValue(1, "second");
+    DescribeProducersResponseData.ProducerState state = describeProducer(leader);
+    WireClient operator = cluster.connect(leaderId);
+    WireClient committer = cluster.connect(producer.findCoordinatorId());
+
+    WireClient.Call<EndTxnResponseData> commit = committer.send(producer.createEnd(true), 4);
+    cluster.runFor(Duration.of(abortDelayMicros, ChronoUnit.MICROS));
+    writeMarker(operator, state, false);
+
+    int expectedCount = commit.awaitResponse().errorCode() == Errors.NONE.code() ? 1 : 0;
+    cluster.runFor(Duration.ofMillis(100));
+    assertThat(producer.readCommittedValues(0)).hasSize(expectedCount);
+    assertThat(producer.readCommittedValues(1)).hasSize(expectedCount);
   }
 
   private WireClient connectReader(boolean usesFollower) {

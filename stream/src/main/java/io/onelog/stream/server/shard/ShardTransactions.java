@@ -41,9 +41,21 @@ public interface ShardTransactions {
   List<ProducerDescription> listProducers();
 
   /**
-   * Aborts the open transaction of {@code producerId}, if there is one, whatever its coordinator
-   * decides. Requires a ready leader.
+   * Gives {@code onOpen} the open transaction of {@code producerId}, for an operator's abort. If
+   * there is none, or an epoch is outdated, {@code onResult} gets the abort's result instead.
+   * Requires a ready leader.
+   */
+  void findTransactionToAbort(
+      long producerId,
+      int producerEpoch,
+      int coordinatorEpoch,
+      Consumer<OpenTransaction> onOpen,
+      Consumer<ProduceError> onResult);
+
+  /**
+   * Appends the abort marker of {@code transaction}, unless the log has it. Requires a ready
+   * leader, and that the coordinator has decided to abort.
    */
   void abortTransaction(
-      long producerId, int producerEpoch, int coordinatorEpoch, Consumer<ProduceError> callback);
+      OpenTransaction transaction, int coordinatorEpoch, Consumer<ProduceError> callback);
 }

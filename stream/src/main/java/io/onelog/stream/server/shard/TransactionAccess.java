@@ -65,30 +65,41 @@ record TransactionAccess(
   }
 
   @Override
-  public void abortTransaction(
-      long producerId, int producerEpoch, int coordinatorEpoch, Consumer<ProduceError> callback) {
-    MarkerAppender markers = requireNonNull(leadership).markers();
+  public void findTransactionToAbort(
+      long producerId,
+      int producerEpoch,
+      int coordinatorEpoch,
+      Consumer<OpenTransaction> onOpen,
+      Consumer<ProduceError> onResult) {
     OpenTransaction open = state.getTransactions().findOpenTransaction(producerId);
-    Consumer<Boolean> onResult =
-        isCommitted ->
-            callback.accept(isCommitted ? ProduceError.NONE : ProduceError.NOT_LEADER_OR_FOLLOWER);
     if (producerEpoch < state.getProducers().getEpoch(producerId)) {
-      callback.accept(ProduceError.INVALID_PRODUCER_EPOCH);
+      onResult.accept(ProduceError.INVALID_PRODUCER_EPOCH);
     } else if (coordinatorEpoch < getCoordinatorEpoch(producerId)) {
-      callback.accept(ProduceError.TRANSACTION_COORDINATOR_FENCED);
+      onResult.accept(ProduceError.TRANSACTION_COORDINATOR_FENCED);
     } else if (open == null) {
-      markers.awaitCommit(onResult);
+      requireNonNull(leadership).markers().awaitCommit(createCommitCallback(onResult));
     } else {
-      markers.handleMarker(
-          new TransactionMarker(
-              replica.getShardId(),
-              producerId,
-              producerEpoch,
-              open.number(),
-              coordinatorEpoch,
-              false),
-          onResult);
+      onOpen.accept(open);
     }
+  }
+
+  @Override
+  public void abortTransaction(
+      OpenTransaction transaction, int coordinatorEpoch, Consumer<ProduceError> callback) {
+    TransactionMarker marker =
+        new TransactionMarker(
+            replica.getShardId(),
+            transaction.producerId(),
+            transaction.producerEpoch(),
+            transaction.number(),
+            coordinatorEpoch,
+            false);
+    requireNonNull(leadership).markers().handleMarker(marker, createCommitCallback(callback));
+  }
+
+  private static Consumer<Boolean> createCommitCallback(Consumer<ProduceError> callback) {
+    return isCommitted ->
+        callback.accept(isCommitted ? ProduceError.NONE : ProduceError.NOT_LEADER_OR_FOLLOWER);
   }
 
   private int getCoordinatorEpoch(long producerId) {
