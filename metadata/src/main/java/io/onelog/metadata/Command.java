@@ -236,7 +236,19 @@ public sealed interface Command {
   record CountRemovedGroups(long metadataVersion, List<ShardRange> ranges) implements Command {}
 
   /** The committed records of a shard. {@code endOffset} is exclusive. */
-  record ShardRange(ShardId shardId, long startOffset, long endOffset) {}
+  record ShardRange(
+      ShardId shardId,
+      long startOffset,
+      long endOffset,
+      @Since(ClusterVersion.V4) List<SkippedRange> skippedRanges) {
+    /** Returns the records from {@code offset} on, which is negative if that is beyond the end. */
+    public long countRecordsFrom(long offset) {
+      long fromOffset = Math.max(startOffset, offset);
+      return endOffset
+          - fromOffset
+          - SkippedRange.countOffsets(skippedRanges, fromOffset, endOffset);
+    }
+  }
 
   /**
    * Adds records that the sender has deleted unread to {@link ReaderState#unreadTotals}.

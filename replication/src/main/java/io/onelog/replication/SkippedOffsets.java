@@ -1,6 +1,7 @@
 package io.onelog.replication;
 
 import io.onelog.metadata.OffsetGap;
+import io.onelog.metadata.SkippedRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToLongFunction;
@@ -12,12 +13,10 @@ import java.util.function.IntToLongFunction;
 public final class SkippedOffsets {
   public static final SkippedOffsets NONE = new SkippedOffsets(List.of());
 
-  private record Range(long startOffset, long endOffset) {}
-
   /** Ascending and disjoint. */
-  private final List<Range> ranges;
+  private final List<SkippedRange> ranges;
 
-  private SkippedOffsets(List<Range> ranges) {
+  private SkippedOffsets(List<SkippedRange> ranges) {
     this.ranges = ranges;
   }
 
@@ -27,13 +26,13 @@ public final class SkippedOffsets {
     if (gaps.isEmpty()) {
       return NONE;
     }
-    List<Range> ranges = new ArrayList<>();
+    List<SkippedRange> ranges = new ArrayList<>();
     long previousEndOffset = 0;
     for (OffsetGap gap : gaps) {
       long startOffset =
           Math.max(previousEndOffset, findEpochEndOffset.applyAsLong(gap.lastLostEpoch()));
       if (startOffset < gap.endOffset()) {
-        ranges.add(new Range(startOffset, gap.endOffset()));
+        ranges.add(new SkippedRange(startOffset, gap.endOffset()));
         previousEndOffset = gap.endOffset();
       }
     }
@@ -50,20 +49,17 @@ public final class SkippedOffsets {
    * message whose receiver counts records by subtraction.
    */
   public long excludeFromStart(long fromOffset, long endOffset) {
-    long offset = fromOffset;
-    for (Range range : ranges) {
-      offset +=
-          Math.max(
-              0,
-              Math.min(endOffset, range.endOffset()) - Math.max(fromOffset, range.startOffset()));
-    }
-    return offset;
+    return fromOffset + SkippedRange.countOffsets(ranges, fromOffset, endOffset);
+  }
+
+  public List<SkippedRange> listRanges() {
+    return ranges;
   }
 
   /** Returns {@code endOffset} without the skipped offsets that directly precede it. */
   public long trimEnd(long endOffset) {
     long offset = endOffset;
-    for (Range range : ranges.reversed()) {
+    for (SkippedRange range : ranges.reversed()) {
       if (offset > range.startOffset() && offset <= range.endOffset()) {
         offset = range.startOffset();
       }

@@ -16,6 +16,8 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The offsets that a restore skips are in no count of records. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -32,9 +34,14 @@ class RestoredCountsTest extends RestoreFixture {
     assertThat(listUnreadCounts(restored, Cause.RECORDS_DELETED)).containsExactly(3L);
   }
 
-  @Test
-  void shouldCountOnlyRecordsOfRemovedGroup() {
-    RestoredCluster restored = restoreThreeRecords(1);
+  @ParameterizedTest
+  @CsvSource({"1, 0, 2", "1, 2, 4", "3, 1, 1", "1000, 1, 1"})
+  void shouldCountOnlyRecordsOfRemovedGroup(
+      long committedOffset, int newRecordCount, long expectedCount) {
+    RestoredCluster restored = restoreThreeRecords(committedOffset);
+    for (int count = 0; count < newRecordCount; count++) {
+      appendValue(restored.kafka, PARTITION, "new");
+    }
 
     restored
         .cluster
@@ -42,7 +49,7 @@ class RestoredCountsTest extends RestoreFixture {
         .getFirst()
         .submitCommand(new Command.DeleteGroup(ScriptedKafkaClient.GROUP_ID), _ -> {});
 
-    assertThat(listUnreadCounts(restored, Cause.GROUP_REMOVED)).containsExactly(2L);
+    assertThat(listUnreadCounts(restored, Cause.GROUP_REMOVED)).containsExactly(expectedCount);
   }
 
   @Test

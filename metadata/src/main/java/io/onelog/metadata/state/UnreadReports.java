@@ -85,7 +85,7 @@ final class UnreadReports {
     List<UnreadRecords> unread = new ArrayList<>();
     for (Command.ShardRange range : command.ranges()) {
       for (RemovedPosition position : takePositions(range.shardId())) {
-        long recordCount = range.endOffset() - Math.max(range.startOffset(), position.offset());
+        long recordCount = range.countRecordsFrom(position.offset());
         if (position.version() > command.metadataVersion()) {
           addPosition(range.shardId(), position);
         } else if (recordCount > 0) {

@@ -55,7 +55,8 @@ class UnreadReportsTest extends StateMachineTestBase {
     return executeCommand(
             0,
             new Command.CountRemovedGroups(
-                version, List.of(new Command.ShardRange(shardId, startOffset, endOffset))))
+                version,
+                List.of(new Command.ShardRange(shardId, startOffset, endOffset, List.of()))))
         .value();
   }
 

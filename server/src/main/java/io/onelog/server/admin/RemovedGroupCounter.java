@@ -4,10 +4,13 @@ import static io.onelog.metadata.UnreadTotal.Cause.GROUP_REMOVED;
 
 import io.micrometer.core.instrument.Counter;
 import io.onelog.core.Environment;
+import io.onelog.core.codec.ClusterVersion;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.UnreadRecords;
+import io.onelog.replication.SkippedOffsets;
 import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
@@ -22,12 +25,14 @@ final class RemovedGroupCounter {
 
   private final MetadataClient metadata;
   private final StorageAccess storage;
+  private final VersionGate versionGate;
   private final Counter unreadRecords;
   private boolean isReporting;
 
   RemovedGroupCounter(Environment environment, MetadataClient metadata, StorageAccess storage) {
     this.metadata = metadata;
     this.storage = storage;
+    versionGate = environment.getVersionGate();
     unreadRecords = environment.metrics().counter("onelog.group.removed.unread.records");
     metadata.addListener(_ -> reportOffsetsIfDue());
   }
@@ -52,13 +57,14 @@ final class RemovedGroupCounter {
                         && image.getLeaderId(replica.shardId()) == metadata.getNodeId())
             .filter(replica -> image.getReaders().uncountedShardIds().contains(replica.shardId()))
             .map(
-                replica ->
-                    new Command.ShardRange(
-                        replica.shardId(),
-                        replica.startOffset(),
-                        sample
-                            .getSkippedOffsets(replica.shardId())
-                            .trimEnd(replica.commitOffset())))
+                replica -> {
+                  SkippedOffsets skipped = sample.getSkippedOffsets(replica.shardId());
+                  return new Command.ShardRange(
+                      replica.shardId(),
+                      replica.startOffset(),
+                      skipped.trimEnd(replica.commitOffset()),
+                      versionGate.isActive(ClusterVersion.V4) ? skipped.listRanges() : List.of());
+                })
             .toList();
     if (ranges.isEmpty()) {
       isReporting = false;
