@@ -19,7 +19,7 @@ The restore of a deleted stream takes the same path.
 
 These designs were rejected on paper, and not built.
 
-- **Before cluster version 4** the metadata cannot hold the fact, and a child cannot infer it. A record of its own proves nothing, because released builds let Kafka producers write to a pending child.
+- **Before cluster version 4** (`version-3-restore-reverts-siblings`) the metadata cannot hold the fact, and a child cannot infer it. A record of its own proves nothing, because released builds let Kafka producers write to a pending child.
   A cleared message leaves no trace in its table.
 - **Two splits** (`latest-restore-skips-earlier-handoff`). Only the last step can be pending, which `ShardRouting` and all its users assume. Merging both steps into one pending step would give a grandchild
   its grandparent's copies, even where its parent has newer ones. It would also drop the hand-off offsets that order the readers of unaffected shards.

@@ -11,4 +11,4 @@ It could trim a gap at the end of the log, but not one before a record.
 
 **Cost.** One component in cluster version 4. Earlier versions count as before, since the leader does not know the groups' offsets. A total that is already wrong expires after a day.
 
-**Still open.** The offsets that an accepted loss or `onelog node restore` has lost are in no `OffsetGap`, so they count as records. That was not attempted.
+**Still open** (`lost-offsets-count-as-records`). The offsets that an accepted loss or `onelog node restore` has lost are in no `OffsetGap`, so they count as records. That was not attempted: each shard has ranges of its own, which would have to be added to its log, its snapshots and its backups.

@@ -3,6 +3,7 @@ package io.onelog.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.simulation.client.kafka.GroupMember;
 import io.onelog.simulation.client.kafka.Producer;
 import io.onelog.simulation.client.mqtt.Device;
@@ -47,9 +48,14 @@ final class FixedScenario {
   }
 
   FixedScenario(ClusterShape shape, boolean reusesPacketIds, long seed) {
+    this(shape, reusesPacketIds, seed, ClusterVersion.NEWEST);
+  }
+
+  FixedScenario(ClusterShape shape, boolean reusesPacketIds, long seed, ClusterVersion version) {
     simulator = new Simulator(seed);
     simulation = new Simulation(simulator, shape, coverage);
     cluster = simulation.getCluster();
+    cluster.getNodes().forEach(node -> node.installBuild(version));
     history = simulation.getHistory();
     faults = simulation.getFaults();
     DeviceProfile profile =

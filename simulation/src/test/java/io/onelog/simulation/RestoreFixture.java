@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.simulation.client.kafka.ScriptedKafkaClient;
 import io.onelog.simulation.client.kafka.ScriptedTransactions;
 import io.onelog.simulation.cluster.ClusterShape;
@@ -28,7 +29,11 @@ abstract class RestoreFixture extends TieringFixture {
   static final Duration BACKUP_DELAY = Duration.ofSeconds(4);
 
   RestoreFixture() {
-    super(addSessionShard(ClusterShape.createFixedShape()));
+    this(ClusterVersion.NEWEST);
+  }
+
+  RestoreFixture(ClusterVersion version) {
+    super(addSessionShard(ClusterShape.createFixedShape()), version);
   }
 
   /** With two session shards, the nodes have no heap limit. */

@@ -3,6 +3,7 @@ package io.onelog.simulation;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.metadata.NodeRole;
 import io.onelog.replication.Replica;
 import io.onelog.simulation.client.kafka.ScriptedKafkaClient;
@@ -27,7 +28,11 @@ abstract class TieringFixture {
   final String prefix;
 
   TieringFixture(ClusterShape shape) {
-    scenario = new FixedScenario(shape.withObjectStore(), true);
+    this(shape, ClusterVersion.NEWEST);
+  }
+
+  TieringFixture(ClusterShape shape, ClusterVersion version) {
+    scenario = new FixedScenario(shape.withObjectStore(), true, 1, version);
     cluster = scenario.cluster;
     store = requireNonNull(cluster.getObjectStore());
     kafka = new ScriptedKafkaClient(cluster, scenario.history, scenario.coverage);

@@ -1,17 +1,24 @@
 package io.onelog.simulation;
 
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.metadata.Command;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.UnreadRecords;
+import io.onelog.metadata.UnreadTotal;
+import io.onelog.simulation.client.kafka.ScriptedKafkaClient;
 import io.onelog.simulation.client.kafka.StandaloneConsumer;
 import io.onelog.simulation.cluster.ClusterShape;
 import io.onelog.simulation.cluster.SimulatedNode;
 import io.onelog.testkit.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,5 +77,33 @@ class TieringLossTest extends TieringFixture {
         () ->
             consumer.getPositions().getOrDefault(FixedScenario.READINGS, 0L)
                 == getLeader().getCommitOffset());
+  }
+
+  @Test
+  void shouldNotCountOffsetsThatAcceptedLossSkipsAsUnreadRecords() {
+    TopicPartition partition = new TopicPartition("counted", 0);
+    kafka.createTopic(partition.topic(), 0, Map.of());
+    kafka.appendRecord(partition, kafka.createRecord("key", "old"));
+    kafka.commitOffset(partition.topic(), 100);
+    cluster.getNodes(NodeRole.STORAGE).forEach(node -> node.getProcess().crash());
+    LOST_IDS.forEach(nodeId -> cluster.findNode(nodeId).getHost().getDisk().erase());
+    cluster.getNodes(NodeRole.STORAGE).forEach(SimulatedNode::start);
+    scenario.simulator.runFor(Duration.ofSeconds(15));
+    cluster.findNode(3).submitCommand(new Command.AcceptDataLoss(LOST_IDS), _ -> {});
+    runUntil(() -> cluster.findHealthProblem() == null);
+    assertThat(kafka.appendRecord(partition, kafka.createRecord("key", "new"))).isEqualTo(100);
+    kafka.commitOffset(partition.topic(), 0);
+
+    cluster
+        .findNode(3)
+        .submitCommand(new Command.DeleteGroup(ScriptedKafkaClient.GROUP_ID), _ -> {});
+    runUntil(() -> !listUnreadRecords().isEmpty());
+
+    long recordCount = listUnreadRecords().getFirst().recordCount();
+    expectFailure("lost-offsets-count-as-records", () -> assertThat(recordCount).isEqualTo(2));
+  }
+
+  private List<UnreadRecords> listUnreadRecords() {
+    return cluster.getMetadata().getReaders().listUnreadRecords(UnreadTotal.Cause.GROUP_REMOVED);
   }
 }
