@@ -168,7 +168,9 @@ After adding an entry, run `scripts/index-journal`. To change an entry's section
 - 3004 [Four shapes of Fetch responses crashed or stalled clients](3004-fetch-shapes-crash-clients.md)
 - 3202 [Causes of intermittent failures in the system tests' harness](3202-intermittent-system-tests.md)
 - 3217 [Open leads after the fixes of restores, splits, transactions, sites, outcomes and memory](3217-open-leads.md)
+- 3322 [Six misleading views of the console](3322-misleading-console-views.md)
 - 3340 [Review of the changed tests, promises and formats](3340-review-of-changed-tests.md)
+- 3373 [A stale producer after an increase that is no split stays open](3373-stale-producer-after-plain-increase.md)
 
 ## Measurements and reviews
 
@@ -833,3 +835,13 @@ After adding an entry, run `scripts/index-journal`. To change an entry's section
 - 3215 [A follower answered OFFSET_OUT_OF_RANGE for records that were not deleted](3215-follower-refuses-pending-deletion.md)
 - 3216 [A sole survivor stopped serving reads once retention had deleted records](3216-survivor-stops-reads-after-deletion.md)
 - 3218 [A producer that was fenced during the search for its retry's original got UNKNOWN_PRODUCER_ID](3218-fence-during-search-for-original.md)
+- 3300 [Twelve documented steps failed or misled](3300-manual-steps.md)
+- 3301 [The manual contradicted itself in 26 places](3301-contradictions-in-the-manual.md)
+- 3320 [A group that stopped before its first commit had lag 0](3320-lag-before-first-commit.md)
+- 3321 [The list showed a dead gateway's devices as connected](3321-listed-devices-of-lost-gateway.md)
+- 3350 [A repeated hand-off reverted the retained messages of siblings](3350-repeated-handoff-reverts-siblings.md)
+- 3351 [An operator's abort ended a transaction in one partition only](3351-partial-abort.md)
+- 3352 [A removed group's unread count included the offsets that a restore had skipped](3352-removed-group-counts-skipped-offsets.md)
+- 3370 [A group that never committed a parent's last record never got the children](3370-uncommitted-parent-stalls-children.md)
+- 3371 [A replay read parent and child side by side](3371-reset-waits-for-parents.md)
+- 3372 [An old consumer never reached the end of an empty child](3372-old-consumer-below-empty-child.md)
