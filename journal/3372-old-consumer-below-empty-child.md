@@ -8,11 +8,9 @@
 |---|---|
 | Report the base as the earliest offset of an empty child, or while the waiting groups have no members | Rejected on paper: Sarama resets its offset, and skips a record that arrives meanwhile. |
 | `OFFSET_OUT_OF_RANGE` for that fetch | Rejected on paper: the client returns to the same offset, or skips to the end. |
-| A batch in the shape that compaction leaves | Chosen. |
+| A batch in the shape that compaction leaves | Built, and undone. |
 
-**Fix.** Such a fetch gets a batch that ends at the base, and whose only record precedes the fetch offset. Clients drop that record, as they do in any batch that starts before their position.
-Sarama then advances by one, and could arrive at a group's waiting offset. So no batch is sent directly below one, and the earliest offset is two below the lowest.
+**The failed fix.** Such a fetch got a batch that ended at the base, and whose only record preceded the fetch offset. A model tester then found that kafka-python deserializes that record
+before it drops it, so an application's JSON deserializer threw in 3 of 4 starts. No invented value suits every deserializer, and that is worse than the bug.
 
-**Cost.** An old consumer directly below a waiting offset still keeps its position until the child has a record. kafka-go was not run against this batch.
-
-**Test.** `SplitGroupsTest.shouldMoveOldConsumerFromEarliestOffsetToEndOfEmptyChild`.
+**Open** as `split-empty-child-never-ends`, in `SplitGroupsTest.shouldMoveOldConsumerFromEarliestOffsetToEndOfEmptyChild`.

@@ -835,6 +835,7 @@ After adding an entry, run `scripts/index-journal`. To change an entry's section
 - 3215 [A follower answered OFFSET_OUT_OF_RANGE for records that were not deleted](3215-follower-refuses-pending-deletion.md)
 - 3216 [A sole survivor stopped serving reads once retention had deleted records](3216-survivor-stops-reads-after-deletion.md)
 - 3218 [A producer that was fenced during the search for its retry's original got UNKNOWN_PRODUCER_ID](3218-fence-during-search-for-original.md)
+- 3219 [After an abort, franz-go's next commits failed](3219-franz-go-commit-fails-after-abort.md)
 - 3300 [Twelve documented steps failed or misled](3300-manual-steps.md)
 - 3301 [The manual contradicted itself in 26 places](3301-contradictions-in-the-manual.md)
 - 3320 [A group that stopped before its first commit had lag 0](3320-lag-before-first-commit.md)

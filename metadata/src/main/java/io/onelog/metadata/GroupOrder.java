@@ -52,9 +52,9 @@ public final class GroupOrder {
 
   /**
    * Returns the earliest offset that clients are told while the shard has deleted no record. It is
-   * below every stored waiting offset, because clients reset a committed offset that precedes it,
-   * and {@link #canSkipToBase} holds for it. An offset counts until its group replaces it: the wait
-   * may end between a client's OffsetFetch and its ListOffsets.
+   * below every stored waiting offset, because clients reset a committed offset that precedes it.
+   * An offset counts until its group replaces it: the wait may end between a client's OffsetFetch
+   * and its ListOffsets.
    */
   public static long findEarliestOffset(GroupDirectory groups, StreamInfo stream, int shardIndex) {
     ShardId shardId = new ShardId(stream.id(), shardIndex);
@@ -66,18 +66,6 @@ public final class GroupOrder {
       }
     }
     return earliestOffset;
-  }
-
-  /**
-   * Returns whether a fetch at the reserved {@code offset} may get a batch that has only an earlier
-   * record. Sarama then advances by one, which must not make it wait as another group.
-   */
-  public static boolean canSkipToBase(
-      GroupDirectory groups, StreamInfo stream, ShardId shardId, long offset) {
-    return offset > 0
-        && isReservedOffset(stream, shardId.index(), offset)
-        && (!isReservedOffset(stream, shardId.index(), offset + 1)
-            || listOwners(groups, stream, shardId, offset + 1).isEmpty());
   }
 
   /**

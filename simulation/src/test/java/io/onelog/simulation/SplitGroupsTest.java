@@ -23,7 +23,6 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.junit.jupiter.api.BeforeEach;
@@ -73,14 +72,11 @@ class SplitGroupsTest {
     scenario.simulation.recover();
     long earliestOffset = kafka.readStartOffset(CHILD);
 
-    assertThat(fetchChildInOldVersion(earliestOffset))
-        .singleElement()
-        .satisfies(
-            batch -> {
-              batch.ensureValid();
-              assertThat(batch.nextOffset()).isEqualTo(BASE_OFFSET);
-              assertThat(batch).extracting(Record::offset).containsExactly(earliestOffset - 1);
-            });
+    var batches = fetchChildInOldVersion(earliestOffset);
+    assertThat(batches)
+        .as("records that nobody wrote")
+        .allMatch(batch -> !batch.iterator().hasNext());
+    expectFailure("split-empty-child-never-ends", () -> assertThat(batches).isNotEmpty());
     assertThat(fetchChildInOldVersion(kafka.readCommittedOffset(CHILD) - 1))
         .as("batches that would advance Sarama to the waiting offset")
         .isEmpty();

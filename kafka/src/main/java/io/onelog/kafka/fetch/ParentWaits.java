@@ -104,13 +104,6 @@ final class ParentWaits {
     return nowNanos - reset.startNanos < RESET_TIMEOUT_NANOS;
   }
 
-  /** See {@link GroupOrder#canSkipToBase}. */
-  boolean canSkipToBase(ShardId shardId, long offset) {
-    StreamInfo stream = cluster.getMetadata().getStream(shardId.streamId());
-    return stream != null
-        && GroupOrder.canSkipToBase(cluster.getClient().getGroups(), stream, shardId, offset);
-  }
-
   private boolean hasCommitTimedOut(StreamInfo stream, Position position) {
     long nowNanos = cluster.getLoop().getMonotonicNanos();
     CommitWait wait = commitWaits.computeIfAbsent(position, _ -> new CommitWait(nowNanos));

@@ -21,6 +21,7 @@ import io.onelog.replication.VisibleRecords;
 import io.onelog.replication.remote.PrefetchStatus;
 import io.onelog.storage.Entry;
 import io.onelog.storage.IoClass;
+import io.onelog.stream.record.RecordBatch;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -305,10 +306,9 @@ final class PartitionRead implements StreamedRecords {
       baseOffset = Math.max(baseOffset, replica.skipRestoreGap(startOffset));
     }
     if (startOffset >= 0 && startOffset < baseOffset) {
-      boolean hasSubstitute = reader.parentWaits().canSkipToBase(shardId, startOffset);
-      skippedBatch =
-          EmptyBatch.createUpTo(startOffset, baseOffset, replica.getLeaderEpoch(), hasSubstitute);
       startOffset = baseOffset;
+      skippedBatch =
+          new EmptyBatch(RecordBatch.encodeEmptyBatch(baseOffset - 1, 1, replica.getLeaderEpoch()));
     }
   }
 
@@ -423,9 +423,8 @@ final class PartitionRead implements StreamedRecords {
       if (aborted != null) {
         result.setAbortedTransactions(aborted.listTransactions());
       }
-      EmptyBatch batch = skippedBatch == null ? null : skippedBatch.selectForVersion(version);
-      if (sizeBytes == 0 && batch != null) {
-        result.setRecords(batch);
+      if (sizeBytes == 0 && skippedBatch != null && version >= EmptyBatch.FIRST_FETCH_VERSION) {
+        result.setRecords(skippedBatch);
       }
     }
     return result;

@@ -7,6 +7,7 @@ import org.apache.kafka.common.protocol.Errors;
 /** Translates a coordinator's result into the error that a client's API version knows. */
 public final class TransactionErrors {
   private static final int FIRST_COMMIT_VERSION_WITH_ABORTABLE = 4;
+  private static final int LAST_COMMIT_VERSION_OF_KAFKAJS = 1;
 
   private TransactionErrors() {}
 
@@ -14,10 +15,9 @@ public final class TransactionErrors {
     return switch (result.status()) {
       case OK -> Errors.NONE;
       case UNAVAILABLE -> Errors.COORDINATOR_NOT_AVAILABLE;
-      // KafkaJS repeats a TxnOffsetCommit after no other error.
       case UNCONFIRMED ->
           api == ApiKeys.TXN_OFFSET_COMMIT
-              ? Errors.UNKNOWN_TOPIC_OR_PARTITION
+              ? selectCommitRetryError(version)
               : Errors.CONCURRENT_TRANSACTIONS;
       case COMPLETING ->
           api == ApiKeys.TXN_OFFSET_COMMIT
@@ -38,6 +38,13 @@ public final class TransactionErrors {
       case STALE_GENERATION -> Errors.ILLEGAL_GENERATION;
       case OFFSETS_TOO_LARGE -> Errors.INVALID_COMMIT_OFFSET_SIZE;
     };
+  }
+
+  /** KafkaJS repeats a TxnOffsetCommit only after the first error, and franz-go not after that. */
+  private static Errors selectCommitRetryError(short version) {
+    return version <= LAST_COMMIT_VERSION_OF_KAFKAJS
+        ? Errors.UNKNOWN_TOPIC_OR_PARTITION
+        : Errors.COORDINATOR_LOAD_IN_PROGRESS;
   }
 
   private static boolean knowsProducerFenced(ApiKeys api, short version) {

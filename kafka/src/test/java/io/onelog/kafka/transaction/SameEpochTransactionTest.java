@@ -144,7 +144,7 @@ class SameEpochTransactionTest {
     cluster.runFor(Duration.ofMillis(50));
 
     assertThat(producer.commitOffsets(client, producer.createOffsetCommit(20)))
-        .isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+        .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
     assertThat(producer.commitOffsets(client, producer.createOffsetCommit(5)))
         .isEqualTo(Errors.NONE);
 

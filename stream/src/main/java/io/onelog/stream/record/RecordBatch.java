@@ -85,21 +85,6 @@ public final class RecordBatch {
   }
 
   /**
-   * Returns a batch as compaction leaves one: it covers {@code offsetCount} offsets, and has a
-   * record only at the first. That record has no key, value or header.
-   */
-  public static ByteBuffer encodeCompactedBatch(long baseOffset, int offsetCount, int leaderEpoch) {
-    // Zigzag varints: length 6, attributes, two deltas of 0, two lengths of -1, and no header.
-    byte[] record = {12, 0, 0, 0, 1, 1, 0};
-    ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + record.length).put(HEADER_BYTES, record);
-    RecordBatch batch = new RecordBatch().writeHeader(bytes, 0, bytes.capacity(), 1, NO_TIMESTAMP);
-    batch.setLastOffsetDelta(offsetCount - 1);
-    batch.assignPosition(baseOffset, leaderEpoch);
-    batch.seal(NO_TIMESTAMP);
-    return bytes;
-  }
-
-  /**
    * Fills in the header of an uncompressed batch with no producer, whose records already follow it
    * up to the absolute index {@code end}, and views that batch.
    */
