@@ -168,6 +168,7 @@ After adding an entry, run `scripts/index-journal`. To change an entry's section
 - 3004 [Four shapes of Fetch responses crashed or stalled clients](3004-fetch-shapes-crash-clients.md)
 - 3202 [Causes of intermittent failures in the system tests' harness](3202-intermittent-system-tests.md)
 - 3217 [Open leads after the fixes of restores, splits, transactions, sites, outcomes and memory](3217-open-leads.md)
+- 3230 [What eight testers found, and what is open](3230-testers.md)
 - 3322 [Six misleading views of the console](3322-misleading-console-views.md)
 - 3340 [Review of the changed tests, promises and formats](3340-review-of-changed-tests.md)
 - 3373 [A stale producer after an increase that is no split stays open](3373-stale-producer-after-plain-increase.md)
