@@ -18,8 +18,8 @@ import java.util.random.RandomGenerator;
  * faults and premature finalizations. It ends with the newest version active.
  */
 final class UpgradePhase {
-  static final ClusterVersion PREVIOUS_VERSION =
-      ClusterVersion.of(ClusterVersion.NEWEST.getNumber() - 1);
+  /** The version of the last release, so that the upgrade crosses every later one. */
+  static final ClusterVersion PREVIOUS_VERSION = ClusterVersion.V3;
 
   private final Simulation simulation;
   private final SimulatedCluster cluster;

@@ -14,13 +14,15 @@ public enum ClusterVersion {
   /** Adds sites, repair, object storage and the built-in event streams. */
   V3(3),
   /** Adds consistent restores, ordered splits and revocable node keys. */
-  V4(4);
+  V4(4),
+  /** Adds shorter paths for commands and connections. */
+  V5(5);
 
   /** The version of data that states none. */
   public static final ClusterVersion OLDEST = V1;
 
   /** The last version that this build decodes, and that of the clusters which it creates. */
-  public static final ClusterVersion NEWEST = V4;
+  public static final ClusterVersion NEWEST = V5;
 
   private static final List<ClusterVersion> ALL = List.of(values());
 
