@@ -9,6 +9,8 @@ import io.onelog.stream.mapping.MqttMessage;
 import java.time.Duration;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class WillReservationTest {
   private SessionCluster cluster = new SessionCluster(1, SessionCluster.TINY_CONFIG);
@@ -65,6 +67,75 @@ class WillReservationTest {
       cluster.runForSeconds(6);
       assertThat(getReservationIds()).as("delayMicros=%d", delayMicros).isEmpty();
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"WAITING", "DISCONNECTING"})
+  void shouldKeepSessionWhoseConnectWaitsForReservationBeyondItsExpiry(ClientState clientState) {
+    Device device = startStalledResume(null, clientState);
+
+    cluster.runForSeconds(25);
+    cluster.getStreams().areWillReservationsStalled = false;
+    cluster.runForSeconds(2);
+
+    assertThat(device.payloads).containsExactly("command");
+  }
+
+  @Test
+  void shouldCancelDelayedWillWhoseSuccessorWaitsForReservation() {
+    Will will = new Will(SessionCluster.createMessage("status", 1, "offline"), 5);
+    Device device = startStalledResume(will, ClientState.WAITING);
+
+    cluster.runForSeconds(8);
+    cluster.getStreams().areWillReservationsStalled = false;
+    cluster.runForSeconds(8);
+
+    assertThat(device.payloads).containsExactly("command");
+    assertThat(cluster.getStreams().getPublishedWills()).isEmpty();
+  }
+
+  @Test
+  void shouldKeepSessionForRetryOfConnectThatTimesOutBehindReservation() {
+    Device device = startStalledResume(null, ClientState.WAITING);
+
+    cluster.runForSeconds(7);
+    device.dropConnection();
+    cluster.getStreams().areWillReservationsStalled = false;
+    cluster.runForSeconds(5);
+    device.connect(0);
+    cluster.runForSeconds(1);
+
+    assertThat(device.payloads).containsExactly("command");
+  }
+
+  @Test
+  void shouldExpireSessionOneIntervalAfterItsWaitingConnectHasEnded() {
+    Device device = startStalledResume(null, ClientState.WAITING);
+
+    cluster.runForSeconds(25);
+    device.dropConnection();
+    cluster.runForSeconds(9);
+    assertThat(cluster.getCount("onelog.session.expired")).isZero();
+    cluster.runForSeconds(3);
+
+    assertThat(cluster.getCount("onelog.session.expired")).isOne();
+  }
+
+  /** Returns a device that has come back after 2 s of an expiry interval of 10 s. */
+  private Device startStalledResume(Will previousWill, ClientState clientState) {
+    cluster.activateNewestVersion();
+    cluster.runForSeconds(20);
+    Device previous = new Device(cluster, "d1");
+    previous.expirySeconds = 10;
+    previous.will = previousWill;
+    previous.connect(0).subscribe("t", 1).dropConnection();
+    cluster.publish("t", 1, "command");
+    cluster.runForSeconds(2);
+    cluster.getStreams().areWillReservationsStalled = true;
+    Device device = createDevice("a");
+    device.clientState = clientState;
+    device.startConnect(0);
+    return device;
   }
 
   private Device createDevice(String willTopic) {

@@ -160,6 +160,8 @@ public final class InMemoryStreams {
       public void reserveWill(
           ShardId shard, long reservationId, Publication will, Consumer<Boolean> callback) {
         if (areWillReservationsStalled) {
+          loop.schedule(
+              Duration.ofMillis(100), () -> reserveWill(shard, reservationId, will, callback));
           return;
         }
         submit(

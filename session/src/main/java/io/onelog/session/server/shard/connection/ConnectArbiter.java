@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.BiConsumer;
+import java.util.function.ObjLongConsumer;
 import org.agrona.collections.Hashing;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +76,10 @@ public final class ConnectArbiter {
       this.request = needsRepetition ? request.withoutWill() : request;
       blockedSinceNanos = nowNanos;
     }
+
+    boolean isFrom(GatewayChannel sender, long connectionId) {
+      return channel.equals(sender) && request.connectionId() == connectionId;
+    }
   }
 
   private final SessionShardState state;
@@ -97,6 +102,8 @@ public final class ConnectArbiter {
    */
   private final long[] maxEpochs = new long[BUCKET_COUNT];
 
+  private ObjLongConsumer<String> interruptionListener = (_, _) -> {};
+
   /** A held request returns to {@code requestHandler} in its turn. */
   public ConnectArbiter(
       SessionShardContext context,
@@ -111,6 +118,14 @@ public final class ConnectArbiter {
     connectTimes = new ConnectTimes(loop.getMonotonicNanos());
     checkJob = new BudgetedJob(loop, this::checkNextClient);
     Arrays.fill(maxEpochs, state.getLastConnectionEpoch());
+  }
+
+  /**
+   * {@code listener} gets the client id and the age in milliseconds of each suspended request that
+   * leaves this arbiter undecided, so that its gateway or its client has to repeat it.
+   */
+  void setInterruptionListener(ObjLongConsumer<String> listener) {
+    interruptionListener = listener;
   }
 
   /** Returns whether {@code request} may take its session now. Otherwise it is answered or held. */
@@ -153,6 +168,11 @@ public final class ConnectArbiter {
     return !heldByClientId.getOrDefault(clientId, List.of()).isEmpty();
   }
 
+  /** Returns the age of the oldest held request of {@code clientId}, or 0 if there is none. */
+  long getHeldAgeMs(String clientId) {
+    return hasHeldConnect(clientId) ? getAgeMs(heldByClientId.get(clientId).getFirst()) : 0;
+  }
+
   public void handleAnnouncement(
       GatewayChannel channel, SessionRequest.AnnounceConnect announcement) {
     queues.handleAnnouncement(channel, announcement, loop.getMonotonicNanos());
@@ -177,13 +197,21 @@ public final class ConnectArbiter {
     }
   }
 
+  /** As {@link #removeRequest}, for a request whose connection has ended without an answer. */
+  void cancelRequest(GatewayChannel channel, long connectionId, String clientId) {
+    heldByClientId.getOrDefault(clientId, List.of()).stream()
+        .filter(held -> held.isFrom(channel, connectionId))
+        .findFirst()
+        .ifPresent(this::reportInterruption);
+    removeRequest(channel, connectionId, clientId);
+  }
+
   /** Ends the wait of later CONNECTs for one that has been accepted or canceled. */
   void removeRequest(GatewayChannel channel, long connectionId, String clientId) {
     queues.removeRequest(channel, connectionId, clientId);
     List<HeldConnect> held = heldByClientId.get(clientId);
     if (held != null) {
-      held.removeIf(
-          each -> each.channel.equals(channel) && each.request.connectionId() == connectionId);
+      held.removeIf(each -> each.isFrom(channel, connectionId));
       requestCheck(clientId);
     }
   }
@@ -241,6 +269,8 @@ public final class ConnectArbiter {
       // The gateway replays the request on its next channel.
       if (connect.channel.isOpen()) {
         checkHeldConnect(connect);
+      } else {
+        reportInterruption(connect);
       }
     }
     return true;
@@ -257,6 +287,7 @@ public final class ConnectArbiter {
     switch (verdict) {
       case ADMIT -> {
         if (held.needsRepetition) {
+          reportInterruption(held);
           channel.sendEvent(new SessionEvent.RepeatRequest(request.connectionId()));
         } else {
           requestHandler.accept(channel, request);
@@ -279,6 +310,16 @@ public final class ConnectArbiter {
         }
       }
     }
+  }
+
+  private void reportInterruption(HeldConnect held) {
+    if (held.isSuspended) {
+      interruptionListener.accept(held.request.options().clientId(), getAgeMs(held));
+    }
+  }
+
+  private long getAgeMs(HeldConnect held) {
+    return Math.max(0, Duration.ofNanos(loop.getMonotonicNanos() - held.arrivalNanos).toMillis());
   }
 
   private void sendConflict(GatewayChannel channel, SessionRequest.Connect request) {

@@ -138,7 +138,7 @@ public final class ConnectHandler {
           && (!request.publishWill() || request.reason() == EndReason.GATEWAY_STOPPED)) {
         lifecycle.getWills().discardDueWill(drain.connectionEpoch());
       }
-      arbiter.removeRequest(channel, request.connectionId(), request.clientId());
+      arbiter.cancelRequest(channel, request.connectionId(), request.clientId());
     }
     // The socket is closed, so no client waits for this answer.
     log.runAfterSharedCommit(

@@ -42,7 +42,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A new leader treats every gateway as out of contact, so its timers start after one grace
  * period, and taking over costs no scan. It then finds them in the {@link SessionStateIndex}. A
  * CONNECT first applies the deadlines that had passed at its arrival, and timers apply only those
- * that no waiting CONNECT has preceded.
+ * that no waiting CONNECT has preceded. A CONNECT that this leader holds can wait for a stream
+ * without a limit, so it restarts the timers of its own session instead of delaying all.
  */
 public final class SessionLifecycle {
   /** Spreads the work that follows the loss of many connections over several ticks. */
@@ -108,6 +109,7 @@ public final class SessionLifecycle {
     waitingConnects = new WaitingConnects(context.loop(), context.config().timeouts());
     gracePeriods = new GracePeriods(context.config().timeouts());
     gracePeriods.startPeriod(this::inheritSessions, this::checkInheritedSession);
+    arbiter.setInterruptionListener(this::onConnectInterrupted);
   }
 
   public WillPublisher getWills() {
@@ -389,6 +391,14 @@ public final class SessionLifecycle {
     checkDeadlines(session, 0);
   }
 
+  /** Gives the repetition of a CONNECT that has waited for {@code ageMs} a whole interval. */
+  private void onConnectInterrupted(String clientId, long ageMs) {
+    Session session = state.findSession(clientId);
+    if (session != null) {
+      checkDeadlines(session, 0, ageMs, true);
+    }
+  }
+
   private void stopTimers(Session session) {
     deadlines.removeSession(session);
     lostConnections.removeSession(session);
@@ -483,8 +493,17 @@ public final class SessionLifecycle {
 
   /** Does what is due for {@code session}, and schedules what is not. */
   private void checkDeadlines(Session session, long willDeferralMs) {
+    checkDeadlines(session, willDeferralMs, arbiter.getHeldAgeMs(session.getClientId()), false);
+  }
+
+  /**
+   * Restarts the timers that a CONNECT of age {@code heldAgeMs} has preceded, if one of them is due
+   * or the CONNECT {@code isInterrupted}.
+   */
+  private void checkDeadlines(
+      Session session, long willDeferralMs, long heldAgeMs, boolean isInterrupted) {
     deadlines.removeSession(session);
-    long connectAgeMs = waitingConnects.getMaxAgeMs();
+    long connectAgeMs = Math.max(heldAgeMs, waitingConnects.getMaxAgeMs());
     boolean hasExpired = deadlines.hasExpired(session, connectAgeMs);
     if (session.getWill() != null
         && (hasExpired || deadlines.isWillDue(session, Math.max(willDeferralMs, connectAgeMs)))) {
@@ -496,9 +515,17 @@ public final class SessionLifecycle {
     }
     if (hasExpired) {
       expireSession(session);
-    } else {
-      deadlines.addSession(session, willDeferralMs);
+      return;
     }
+    boolean needsRestart =
+        isInterrupted
+            || (heldAgeMs > 0
+                && (deadlines.hasExpired(session, 0)
+                    || deadlines.isWillDue(session, willDeferralMs)));
+    if (needsRestart && session.getConnectionState() instanceof ConnectionState.Offline offline) {
+      logTimers(session, createOffline(offline.reason(), offline.endedAtMs(), 0));
+    }
+    deadlines.addSession(session, willDeferralMs);
   }
 
   /** Requires that {@code session} is not listed in {@link #deadlines}. */
