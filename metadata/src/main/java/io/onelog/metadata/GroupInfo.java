@@ -81,8 +81,8 @@ public record GroupInfo(
   }
 
   /**
-   * Returns whether the group has an offset in {@code stream}, or has subscribed to it and has
-   * members or any offset.
+   * Returns whether the group has an offset in {@code stream}, or has subscribed to it. Before
+   * cluster version 5, a subscription counts only while the group has members or any offset.
    */
   public boolean readsStream(StreamInfo stream) {
     return hasOffsetIn(stream.id())
@@ -129,6 +129,6 @@ public record GroupInfo(
   }
 
   private boolean isInUse() {
-    return hasMembers() || !offsets.isEmpty();
+    return protection.keepsSubscriptions() || hasMembers() || !offsets.isEmpty();
   }
 }

@@ -1,6 +1,8 @@
 package io.onelog.metadata;
 
 import io.onelog.core.codec.AddedIn;
+import io.onelog.core.codec.ClusterVersion;
+import io.onelog.core.codec.Since;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Set;
@@ -22,6 +24,8 @@ import java.util.function.Consumer;
  *     next subscription ends their release.
  * @param deletionTimesMsByName the controller's running time at the deletion of each stream that
  *     the group read while it had members. The group gets offset 0 in a new stream of that name.
+ * @param keepsSubscriptions whether the subscriptions count while the group has neither members nor
+ *     offsets. From cluster version 5, that is true of every group.
  */
 public record GroupProtection(
     @AddedIn(formatVersion = 4) boolean isProvisional,
@@ -29,7 +33,8 @@ public record GroupProtection(
     @AddedIn(formatVersion = 4) Set<String> subscribedStreamNames,
     @AddedIn(formatVersion = 4) Set<Integer> releasedStreamIds,
     @AddedIn(formatVersion = 5) Set<Integer> resumableStreamIds,
-    @AddedIn(formatVersion = 5) Map<String, Long> deletionTimesMsByName) {
+    @AddedIn(formatVersion = 5) Map<String, Long> deletionTimesMsByName,
+    @Since(ClusterVersion.V5) boolean keepsSubscriptions) {
   public GroupProtection {
     subscribedStreamNames = Collections.unmodifiableSet(new TreeSet<>(subscribedStreamNames));
     releasedStreamIds = Collections.unmodifiableSet(new TreeSet<>(releasedStreamIds));
@@ -38,7 +43,7 @@ public record GroupProtection(
   }
 
   public static GroupProtection createProvisional(long firstActiveMs) {
-    return new GroupProtection(true, firstActiveMs, Set.of(), Set.of(), Set.of(), Map.of());
+    return new GroupProtection(true, firstActiveMs, Set.of(), Set.of(), Set.of(), Map.of(), false);
   }
 
   public GroupProtection toEstablished() {
@@ -48,7 +53,19 @@ public record GroupProtection(
         subscribedStreamNames,
         releasedStreamIds,
         resumableStreamIds,
-        deletionTimesMsByName);
+        deletionTimesMsByName,
+        keepsSubscriptions);
+  }
+
+  public GroupProtection withKeptSubscriptions() {
+    return new GroupProtection(
+        isProvisional,
+        firstActiveMs,
+        subscribedStreamNames,
+        releasedStreamIds,
+        resumableStreamIds,
+        deletionTimesMsByName,
+        true);
   }
 
   public GroupProtection withSubscribedStreamNames(Set<String> names) {
@@ -58,7 +75,8 @@ public record GroupProtection(
         names,
         releasedStreamIds,
         resumableStreamIds,
-        deletionTimesMsByName);
+        deletionTimesMsByName,
+        keepsSubscriptions);
   }
 
   /** Ignores those of {@code resumableIds} that are not in {@code releasedIds}. */
@@ -71,7 +89,8 @@ public record GroupProtection(
         subscribedStreamNames,
         releasedIds,
         retainedIds,
-        deletionTimesMsByName);
+        deletionTimesMsByName,
+        keepsSubscriptions);
   }
 
   /**
@@ -86,6 +105,7 @@ public record GroupProtection(
         subscribedStreamNames,
         releasedStreamIds,
         resumableStreamIds,
-        timesMs);
+        timesMs,
+        keepsSubscriptions);
   }
 }

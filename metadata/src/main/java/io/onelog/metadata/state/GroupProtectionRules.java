@@ -1,5 +1,6 @@
 package io.onelog.metadata.state;
 
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.GroupInfo;
@@ -14,6 +15,22 @@ import java.util.function.Predicate;
 /** Changes of {@link GroupProtection}, and the expiry of groups that lack it. */
 final class GroupProtectionRules {
   private GroupProtectionRules() {}
+
+  static GroupProtection createProtection(ControllerState state) {
+    GroupProtection protection = GroupProtection.createProvisional(state.activityTimeMs);
+    return state.getClusterVersion().isAtLeast(ClusterVersion.V5)
+        ? protection.withKeptSubscriptions()
+        : protection;
+  }
+
+  /** Gives the existing groups the rules of the cluster version that has just become active. */
+  static void upgradeGroups(ControllerState state) {
+    if (state.getClusterVersion().isAtLeast(ClusterVersion.V5)) {
+      for (GroupInfo group : state.getGroups().getGroups()) {
+        state.putGroup(group.withProtection(group.protection().withKeptSubscriptions()));
+      }
+    }
+  }
 
   /** Returns {@code group}, established if activity at the current time makes it so. */
   static GroupInfo establishIfDue(ControllerState state, GroupInfo group) {

@@ -173,7 +173,7 @@ final class GroupRules {
     GroupInfo group = state.getGroup(groupId);
     return group == null
         ? GroupInfo.createEmpty(groupId)
-            .withProtection(GroupProtection.createProvisional(state.activityTimeMs))
+            .withProtection(GroupProtectionRules.createProtection(state))
         : group;
   }
 

@@ -90,6 +90,7 @@ final class RestoreRules {
       return;
     }
     state.importBackup(backup);
+    GroupProtectionRules.upgradeGroups(state);
     AccessControl access = state.getMetadata().getAccessControl();
     state.setAccessControl(
         new AccessControl(

@@ -90,6 +90,7 @@ public final class UpgradeRules {
             .noneMatch(node -> upgrade.isWaitingFor(node.id()))) {
       setUpgrade(state, UpgradeState.ofActiveVersion(upgrade.targetVersion()));
       EventStreamRules.createEventStreams(state);
+      GroupProtectionRules.upgradeGroups(state);
     }
   }
 

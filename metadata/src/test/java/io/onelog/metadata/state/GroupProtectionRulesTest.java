@@ -82,6 +82,24 @@ class GroupProtectionRulesTest extends StateMachineTestBase {
     assertThat(listHeldStreams()).containsExactly("readings");
   }
 
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void shouldHoldSubscribedStreamsOfGroupThatLeftBeforeItsFirstCommit(boolean precedesUpgrade) {
+    if (!precedesUpgrade) {
+      activateVersion(5);
+    }
+    saveGroup(ONE_MEMBER, "readings", "commands");
+    saveGroup(GroupMembership.EMPTY);
+    activateVersion(5);
+    assertThat(listHeldStreams()).containsExactly("readings", "commands");
+
+    executeCommand(0, new Command.ReleaseGroup(GROUP_ID, "readings"));
+    assertThat(listHeldStreams()).containsExactly("commands");
+    executeCommand(0, new Command.DeleteOffsets(GROUP_ID, List.of(new ShardId(2, 0))));
+    assertThat(listHeldStreams()).isEmpty();
+    assertThat(survivesExpiry()).isFalse();
+  }
+
   @Test
   void shouldReleaseStreamUntilGroupIsProtectedOrRestarted() {
     Command release = new Command.ReleaseGroup(GROUP_ID, "readings");

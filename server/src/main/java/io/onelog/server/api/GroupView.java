@@ -104,8 +104,9 @@ public record GroupView(
   }
 
   /**
-   * Returns the subscriptions of a group whose members left before its first commit. It holds no
-   * retention, so its report has no shards, but it has yet to read all records of these streams.
+   * Returns the subscriptions of a group whose members left before its first commit. Before cluster
+   * version 5 it holds no retention, so its report has no shards, but it has yet to read all
+   * records of these streams.
    */
   private static List<StreamInfo> listStreamsOfUnusedGroup(
       ClusterSnapshot snapshot, QueryResult.GroupReport group) {

@@ -294,7 +294,7 @@ class ConsoleIT {
 
   private static void assertCommandsAgreeWithConsole() throws Exception {
     assertThat(adminCli.readOutput("group", "list"))
-        .containsPattern("uncommitted +0 +5000 +long +no +long\n");
+        .containsPattern("uncommitted +0 +5000 +long +no +-\n");
     await()
         .atMost(TIMEOUT)
         .untilAsserted(
