@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * Which shard of a stream has which key hashes. A shard owns the hashes that equal its index modulo
  * its {@linkplain #getModulus modulus}.
  *
- * @param steps oldest first. Only the last one can have pending hand-offs.
+ * @param steps oldest first. Only a restore makes a hand-off pending in another than the last one.
+ *     All later hand-offs of those keys are then pending too, and run in their order.
  */
 public record ShardRouting(int shardCount, List<GrowthStep> steps) {
   /**
@@ -31,11 +32,30 @@ public record ShardRouting(int shardCount, List<GrowthStep> steps) {
   /** {@code keyHash} is not negative. */
   public int selectShard(int keyHash) {
     int index = keyHash % shardCount;
-    return isHandoffPending(index) ? index % steps.getLast().previousCount() : index;
+    GrowthStep step = findPendingStep(index);
+    return step == null ? index : index % step.previousCount();
   }
 
   public int getModulus(int shardIndex) {
-    return isPendingParent(shardIndex) ? steps.getLast().previousCount() : shardCount;
+    GrowthStep step = findNextHandoff(shardIndex);
+    return step == null ? shardCount : step.previousCount();
+  }
+
+  /** Returns the step in which the shard must hand off now, or null if there is none. */
+  public @Nullable GrowthStep findNextHandoff(int shardIndex) {
+    GrowthStep step = findPendingStep(shardIndex);
+    return step != null && shardIndex < step.previousCount() ? step : null;
+  }
+
+  private @Nullable GrowthStep findPendingStep(int shardIndex) {
+    if (isHandoffPending(shardIndex)) {
+      for (GrowthStep step : steps) {
+        if (step.isPending(shardIndex)) {
+          return step;
+        }
+      }
+    }
+    return null;
   }
 
   /** Returns whether a writer with older metadata may send the shard a key that it does not own. */
@@ -55,19 +75,28 @@ public record ShardRouting(int shardCount, List<GrowthStep> steps) {
   }
 
   public boolean isPendingParent(int shardIndex) {
-    return mayHaveLostKeys(shardIndex) && isHandoffPending(shardIndex);
+    return findNextHandoff(shardIndex) != null;
+  }
+
+  /** Returns whether the shard's own parent has yet to hand off. */
+  public boolean isPendingChild(int shardIndex) {
+    Parent parent = findParent(shardIndex);
+    return parent != null && parent.handoffOffset() == GrowthStep.PENDING;
   }
 
   /** See {@link GrowthStep#completeChildIndexes}. */
   public boolean isCompleteChild(int shardIndex) {
-    return !steps.isEmpty() && steps.getLast().completeChildIndexes().contains(shardIndex);
+    return steps.stream().anyMatch(step -> step.completeChildIndexes().contains(shardIndex));
   }
 
-  /** Returns whether {@code parentIndex} has a child in {@link GrowthStep#completeChildIndexes}. */
+  /**
+   * Returns whether a pending parent has a descendant in {@link GrowthStep#completeChildIndexes}.
+   */
   public boolean hasCompleteChild(int parentIndex) {
-    return !steps.isEmpty()
-        && steps.getLast().completeChildIndexes().stream()
-            .anyMatch(index -> index % steps.getLast().previousCount() == parentIndex);
+    return isPendingParent(parentIndex)
+        && steps.stream()
+            .flatMap(step -> step.completeChildIndexes().stream())
+            .anyMatch(index -> index % getModulus(parentIndex) == parentIndex);
   }
 
   /** Returns whether any hand-off is pending. */
@@ -77,7 +106,14 @@ public record ShardRouting(int shardCount, List<GrowthStep> steps) {
 
   /** Returns the shard count before the split in progress, if there is one. */
   public int getSettledShardCount() {
-    return isSplitting() ? steps.getLast().previousCount() : shardCount;
+    if (isSplitting()) {
+      for (GrowthStep step : steps) {
+        if (step.handoffOffsets().contains(GrowthStep.PENDING)) {
+          return step.previousCount();
+        }
+      }
+    }
+    return shardCount;
   }
 
   /** Returns the offset of the shard's last completed hand-off, or {@link GrowthStep#PENDING}. */

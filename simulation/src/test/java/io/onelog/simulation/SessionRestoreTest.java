@@ -1,6 +1,5 @@
 package io.onelog.simulation;
 
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -221,9 +220,40 @@ class SessionRestoreTest extends RestoreFixture {
 
     List<String> payloads = readRetained(restoreWithOlderChild(earlierObjects));
 
-    expectFailure(
-        "latest-restore-skips-earlier-handoff",
-        () -> assertThat(payloads).containsExactlyInAnyOrderElementsOf(expected));
+    assertThat(payloads).containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  /** Bit {@code i} of {@code olderShardMask} takes the backup of shard {@code i} of 8 away. */
+  @ParameterizedTest
+  @ValueSource(ints = {0x02, 0x04, 0x0a, 0x82, 0x8a, 0x46, 0x28, 0xfe})
+  void shouldRepeatHandoffsOfThreeSplitsInTheirOrder(int olderShardMask) {
+    createTopic(Map.of());
+    ScriptedDevice dispatcher = connectDevice("dispatcher");
+    publishRetained(dispatcher, "old");
+    ScriptedDevice meter = connectDevice("meter");
+    meter.subscribe("$streams/" + TOPIC + "/#");
+    meter.disconnect(false);
+    List.of(2, 4, 8).forEach(shardCount -> splitTopic(cluster, shardCount));
+    List<String> expected = new ArrayList<>();
+    for (int number = 0; number < KEY_COUNT; number++) {
+      boolean isKept = (olderShardMask >> selectShard(number) & 1) == 0;
+      if (isKept) {
+        dispatcher.publish(formatTopic(number), "new" + number, true);
+      }
+      expected.add((isKept ? "new" : "old") + number);
+    }
+    waitForBackups();
+    RestoredCluster restored = new RestoredCluster(cluster);
+    IntStream.range(1, 8)
+        .filter(index -> (olderShardMask >> index & 1) != 0)
+        .forEach(index -> replaceObjects(restored, getChildBackupPrefix(index), new TreeMap<>()));
+
+    assertThat(readRetained(restoreCluster(restored)))
+        .containsExactlyInAnyOrderElementsOf(expected);
+
+    List<String> later = publishRetained(connectDevice(restored, "dispatcher"), "later");
+    ScriptedDevice resumed = connectDevice(restored, "meter");
+    restored.simulator.runUntil(() -> resumed.getPayloads().containsAll(later), TIMEOUT);
   }
 
   @ParameterizedTest

@@ -1,6 +1,5 @@
 package io.onelog.simulation;
 
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -56,8 +55,6 @@ class Version3RestoreTest extends RestoreFixture {
     reader.subscribe(METER_TOPIC);
     restored.simulator.runUntil(() -> !reader.getPayloads().isEmpty(), TIMEOUT);
 
-    expectFailure(
-        "version-3-restore-reverts-siblings",
-        () -> assertThat(reader.getPayloads()).containsExactly("new"));
+    assertThat(reader.getPayloads()).containsExactly("new");
   }
 }

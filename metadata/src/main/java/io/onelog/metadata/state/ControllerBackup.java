@@ -1,6 +1,7 @@
 package io.onelog.metadata.state;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.VersionGate;
 import io.onelog.metadata.BaseOffset;
 import io.onelog.metadata.ClusterMetadata;
@@ -13,6 +14,7 @@ import io.onelog.metadata.RestorePoint;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StagedOffsets;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.UpgradeState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -74,6 +76,8 @@ public final class ControllerBackup {
       int lastEpoch,
       boolean isCut) {
     ControllerState state = ControllerState.decodeSnapshot(snapshot, new VersionGate());
+    // A restored cluster forms in the newest version, on which the streams may rely.
+    UpgradeRules.setUpgrade(state, UpgradeState.ofActiveVersion(ClusterVersion.NEWEST.getNumber()));
     streams.forEach(state::putStream);
     ClusterMetadata metadata = state.getMetadata();
     state.retiredLeaderEpoch =

@@ -98,9 +98,10 @@ final class GrowthRules {
       ControllerState state, int nodeId, Command.CompleteHandoff command) {
     int index = command.parent().index();
     StreamInfo stream = state.getStream(command.parent().streamId());
+    GrowthStep step = stream == null ? null : stream.getRouting().findNextHandoff(index);
     if (stream == null
-        || stream.getShardCount() != command.shardCount()
-        || !stream.getRouting().isPendingParent(index)
+        || step == null
+        || step.shardCount() != command.shardCount()
         || !isLeader(stream.getShard(index), nodeId, command.leaderEpoch())) {
       return CommandResult.createFailure(
           Status.CONFLICT,
@@ -108,7 +109,7 @@ final class GrowthRules {
               .formatted(command.parent(), command.leaderEpoch()));
     }
     List<GrowthStep> steps = new ArrayList<>(stream.growthSteps());
-    steps.add(steps.removeLast().withHandoffOffset(index, command.endOffset()));
+    steps.set(steps.indexOf(step), step.withHandoffOffset(index, command.endOffset()));
     state.putStream(stream.withGrowth(steps, stream.growthRequest()));
     return CommandResult.OK;
   }

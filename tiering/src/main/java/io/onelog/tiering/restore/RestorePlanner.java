@@ -138,8 +138,7 @@ public final class RestorePlanner {
             shardId, startOffset > metadata.getBaseOffset(shardId) ? startOffset : 0);
       }
       // A child may learn of its hand-off after the cut, which has its entries all the same.
-      streams.add(
-          hasWholeCut ? stream : UnsavedHandoffs.markAsPending(metadata, stream, heads::get));
+      streams.add(hasWholeCut ? stream : UnsavedHandoffs.markAsPending(stream, heads::get));
     }
 
     RestorePoint point =

@@ -1,10 +1,12 @@
 package io.onelog.tiering.restore;
 
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.OffsetGap;
+import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.StreamKind;
 import io.onelog.tiering.access.StoreClient;
 import io.onelog.tiering.backup.BackupObject;
@@ -207,10 +209,18 @@ public final class StreamRestorer {
                       .min()
                       .orElseThrow());
       List<Integer> indexes = IntStream.range(0, latest.shardCount()).boxed().toList();
+      StreamInfo stream = UnsavedHandoffs.markAsPending(latest.stream(), headsByIndex::get);
+      ClusterVersion requiredVersion = UnsavedHandoffs.findRequiredVersion(stream);
+      if (!metadata.getMetadata().getMembership().upgrade().isActive(requiredVersion)) {
+        fail(
+            CommandResult.Status.VERSION_INACTIVE,
+            "some backups of stream '%s' predate a split, and their retained messages can be restored only in cluster version %d; finalize the upgrade first"
+                .formatted(name, requiredVersion.getNumber()));
+        return;
+      }
       metadata.submit(
           new Command.RestoreStream(
-              UnsavedHandoffs.markAsPending(
-                  metadata.getMetadata(), latest.stream(), headsByIndex::get),
+              stream,
               candidate.listLogGenerations(),
               heads.stream().mapToInt(head -> head.log().getLastEpoch()).max().orElseThrow(),
               firstOffset),

@@ -2,6 +2,7 @@ package io.onelog.stream.server.growth;
 
 import static io.onelog.core.codec.ClusterVersion.V3;
 import static io.onelog.core.codec.ClusterVersion.V4;
+import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.codec.Since;
 import io.onelog.core.codec.VersionGate;
@@ -35,6 +36,7 @@ public final class HandoffEncoder {
   private final VersionGate versionGate;
   private final int parentIndex;
   private final KeyRouter router;
+  private final int shardCount;
   private final ReferencedWills wills;
   private final WireWriter commonChanges = new WireWriter();
   private final SnapshotEncoder fences = new SnapshotEncoder(commonChanges, false);
@@ -62,6 +64,7 @@ public final class HandoffEncoder {
     this.versionGate = versionGate;
     this.parentIndex = parentIndex;
     this.router = router;
+    shardCount = requireNonNull(router.getRouting().findNextHandoff(parentIndex)).shardCount();
     if (clientFences.getFenceCount() <= maxFenceCount) {
       clientFences.addToSnapshot(fences, commonChanges);
     } else {
@@ -123,7 +126,7 @@ public final class HandoffEncoder {
   /** A topic that an earlier split has moved belongs to none of {@code outputs}. */
   private int writeToOwner(
       String topic, Supplier<RetainedChange> change, Map<Integer, WireWriter> outputs) {
-    WireWriter output = outputs.get(router.hashTopic(topic) % router.getRouting().shardCount());
+    WireWriter output = outputs.get(router.hashTopic(topic) % shardCount);
     return output == null
         ? 0
         : RetainedPart.writeInheritedChange(versionGate, change.get(), output).getSize();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.ShardId;
 import io.onelog.metadata.Command;
+import io.onelog.metadata.GrowthStep;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.replication.Replica;
@@ -52,6 +53,7 @@ final class ParentHandoff {
   private final StreamShardState state;
   private final KeyRouter router;
   private final long attempt;
+  private final int shardCount;
   private final List<Integer> childIndexes;
   private final ReferencedWills wills;
   private final Map<Integer, byte[]> unconfirmedChunks = new TreeMap<>();
@@ -79,12 +81,12 @@ final class ParentHandoff {
     this.router = router;
     attempt = (long) replica.getLeaderEpoch() << Integer.SIZE | attemptNumber;
     int parentIndex = replica.getShardId().index();
-    int stride = router.getRouting().getModulus(parentIndex);
+    GrowthStep step = requireNonNull(router.getRouting().findNextHandoff(parentIndex));
+    shardCount = step.shardCount();
+    int stride = step.previousCount();
     childIndexes =
         IntStream.iterate(
-                parentIndex + stride,
-                index -> index < router.getRouting().shardCount(),
-                index -> index + stride)
+                parentIndex + stride, index -> index < shardCount, index -> index + stride)
             .boxed()
             .toList();
     childIndexes.forEach(index -> unconfirmedChunks.put(index, new byte[0]));
@@ -99,8 +101,9 @@ final class ParentHandoff {
     wills.readWills();
   }
 
+  /** Returns the shard count after the split to which this hand-off belongs. */
   int getShardCount() {
-    return router.getRouting().shardCount();
+    return shardCount;
   }
 
   boolean isReady() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.GrowthRequest;
+import io.onelog.metadata.GrowthStep;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.capacity.StateBudget;
@@ -89,10 +90,8 @@ final class ShardGrowth {
       movedMessages.setRouter(router);
     }
     hasCompleteChild = router != null && router.getRouting().hasCompleteChild(shardIndex);
-    if (handoff != null
-        && (router == null
-            || !router.getRouting().isPendingParent(shardIndex)
-            || router.getRouting().shardCount() != handoff.getShardCount())) {
+    GrowthStep step = router == null ? null : router.getRouting().findNextHandoff(shardIndex);
+    if (handoff != null && (step == null || step.shardCount() != handoff.getShardCount())) {
       handoff.logPause("has ended");
       handoff = null;
     }
@@ -239,7 +238,7 @@ final class ShardGrowth {
   void handleChunk(HandoffChunk chunk, Runnable sendReply) {
     GrowthPart part = state.getGrowth();
     if (router == null
-        || !router.getRouting().isHandoffPending(shardIndex)
+        || !router.getRouting().isPendingChild(shardIndex)
         || !replica.isWritable()) {
       return;
     }
