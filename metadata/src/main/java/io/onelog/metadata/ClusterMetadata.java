@@ -239,6 +239,12 @@ public final class ClusterMetadata {
     return streamsById.get(streamId);
   }
 
+  /** See {@link StreamSeal#unsavedShardIndexes}. */
+  public boolean awaitsLastBackup(ShardId shardId) {
+    StreamInfo stream = getStoredStream(shardId.streamId());
+    return stream != null && stream.awaitsLastBackup(shardId.index());
+  }
+
   public List<StreamInfo> getSealedStreams() {
     return sealedStreams;
   }

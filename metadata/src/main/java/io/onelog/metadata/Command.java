@@ -144,8 +144,13 @@ public sealed interface Command {
    *
    * @param endOffset above every record that the shard can ever have served
    * @param holdsPacketIds false to have the shard removed
+   * @param needsBackup true to keep the shard as it is, until a later report
    */
-  record SealedShard(ShardId shardId, long endOffset, boolean holdsPacketIds) {}
+  record SealedShard(
+      ShardId shardId,
+      long endOffset,
+      boolean holdsPacketIds,
+      @Since(ClusterVersion.V5) boolean needsBackup) {}
 
   /**
    * Replaces a stream's settings. The template must stay the same.

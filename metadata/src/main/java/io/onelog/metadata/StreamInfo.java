@@ -177,7 +177,16 @@ public record StreamInfo(
     return seal != null && seal.unreportedShardIndexes().contains(shardIndex);
   }
 
-  public StreamInfo withSeal(StreamSeal newSeal) {
+  /** See {@link StreamSeal#unsavedShardIndexes}. */
+  public boolean awaitsLastBackup(int shardIndex) {
+    return seal != null && seal.unsavedShardIndexes().contains(shardIndex);
+  }
+
+  public boolean awaitsLastBackups() {
+    return seal != null && !seal.unsavedShardIndexes().isEmpty();
+  }
+
+  public StreamInfo withSeal(@Nullable StreamSeal newSeal) {
     return new StreamInfo(
         id,
         uuid,

@@ -19,9 +19,9 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 
 /**
- * Deletes a stream and restores it, twice, while the store and a node fail. It must have its
- * earlier records and retained message, reuse no offset, store every new publish, and send a
- * subscriber no record again.
+ * Deletes a stream and restores it, twice, while the store and a node fail. It must have all its
+ * records and retained message, reuse no offset, store every new publish, and send a subscriber no
+ * record again.
  */
 final class StreamRestoreScenario extends FocusedScenario {
   private static final String RETAINED_TOPIC = "history/meter/state";
@@ -56,7 +56,6 @@ final class StreamRestoreScenario extends FocusedScenario {
           "the QoS 2 publish was refused");
       expectedDeliveries.add("repeated");
       simulator.runFor(BACKUP_DELAY);
-      NavigableMap<Long, String> expected = kafka.readAllValues(partition, 0);
       meter.finishExchange(60_000);
       expectedDeliveries.addAll(publishValues(meter));
       waitForDeliveries(subscriber, expectedDeliveries);
@@ -70,12 +69,8 @@ final class StreamRestoreScenario extends FocusedScenario {
 
       NavigableMap<Long, String> restored = kafka.readAllValues(partition, 0);
       require(
-          restored.size() >= expected.size()
-              && restored.equals(written.headMap(restored.lastKey(), true)),
-          "the restored offsets are "
-              + restored.keySet()
-              + ", expected at least "
-              + expected.keySet());
+          restored.equals(written),
+          "the restored offsets are " + restored.keySet() + ", expected " + written.keySet());
       // The backup holds this packet id, and the gateway's sequence numbers.
       require(
           meter.startExchange(TOPIC, "repeated", 60_000, false) == 0

@@ -19,6 +19,7 @@ import io.onelog.simulation.cluster.SimulatedLimits;
 import io.onelog.simulation.cluster.SimulatedNode;
 import io.onelog.stream.server.retained.RetainedSource;
 import io.onelog.stream.server.shard.ShardTransactions;
+import io.onelog.testkit.SimulatedObjectStore;
 import io.onelog.tiering.layout.BackupKeys;
 import io.onelog.tiering.layout.StoreKeys;
 import io.onelog.tiering.restore.StreamRestorer;
@@ -78,6 +79,48 @@ class StreamRestoreTest extends RestoreFixture {
     }
 
     assertThat(backUpAndRestore().kafka.readAllValues(PARTITION, 0)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void shouldRestoreEverythingThatWasWrittenWhileUploadsFailed(boolean changesLeader) {
+    createTopic(Map.of());
+    waitForBackups();
+    store.setFaultProbability(SimulatedObjectStore.Fault.REFUSED, 1);
+    appendRecords();
+    String topic = "$streams/" + TOPIC + "/meter";
+    ScriptedDevice device = connectDevice("meter");
+    assertThat(device.publish(topic, "retained", true)).isZero();
+    NavigableMap<Long, String> expected = kafka.readAllValues(PARTITION, 0);
+    SimulatedNode leader =
+        cluster.getNodes().get(cluster.getMetadata().getLeaderId(cluster.getShardId(PARTITION)));
+
+    kafka.deleteTopic(TOPIC);
+    scenario.simulator.runFor(BACKUP_DELAY);
+    if (changesLeader) {
+      leader.getHost().losePower();
+      scenario.simulator.runFor(BACKUP_DELAY);
+      kafka.closeConnections();
+    }
+    scenario.simulation.recover();
+
+    assertThat(restoreStream(-1).status()).isEqualTo(CommandResult.Status.OK);
+    assertThat(kafka.readAllValues(PARTITION, 0)).isEqualTo(expected);
+    ScriptedDevice reader = connectDevice("reader");
+    reader.subscribe(topic);
+    runUntil(() -> reader.getPayloads().contains("retained"));
+  }
+
+  @Test
+  void shouldRestoreLastRecordsOfStreamThatHasJustBeenDeleted() {
+    createEvictedTopic();
+    appendValue(kafka, PARTITION, "last");
+    NavigableMap<Long, String> expected = kafka.readAllValues(PARTITION, 0);
+    kafka.deleteTopic(TOPIC);
+
+    assertThat(restoreStream(-1).status()).isEqualTo(CommandResult.Status.OK);
+
+    assertThat(kafka.readAllValues(PARTITION, 0)).isEqualTo(expected);
   }
 
   @Test

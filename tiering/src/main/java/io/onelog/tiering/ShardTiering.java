@@ -114,13 +114,18 @@ public final class ShardTiering {
       if (!shard.log.isLeader() || findStream(shard.log) == null) {
         shard.cut.cancelPreparation();
         shards.remove(shard.log);
+      } else if (findUndeletedStream(shard.log) == null) {
+        shard.cut.cancelPreparation();
       }
     }
     logs.get().forEach(log -> addShard(log, nowNanos));
   }
 
   private List<ShardCut> listCuts() {
-    return shards.values().stream().map(shard -> shard.cut).toList();
+    return shards.values().stream()
+        .filter(shard -> findUndeletedStream(shard.log) != null)
+        .map(shard -> shard.cut)
+        .toList();
   }
 
   private void onTick() {
@@ -169,6 +174,12 @@ public final class ShardTiering {
 
   /** Returns null for a stream that has nothing in the store, or whose last backups must stay. */
   private @Nullable StreamInfo findStream(UploadableLog log) {
+    return log.needsLastBackup()
+        ? view.getMetadata().getStoredStream(log.getShardId().streamId())
+        : findUndeletedStream(log);
+  }
+
+  private @Nullable StreamInfo findUndeletedStream(UploadableLog log) {
     StreamInfo stream = view.getMetadata().getStoredStream(log.getShardId().streamId());
     boolean hasCuts = client.getActiveVersion().isAtLeast(ClusterVersion.V4);
     return stream != null && (hasCuts ? stream.isInCuts() : stream.isBackedUp()) ? stream : null;
@@ -188,7 +199,7 @@ public final class ShardTiering {
               client,
               finder,
               loop.getRandom().nextInt(Integer.MAX_VALUE),
-              () -> findStream(log),
+              () -> findUndeletedStream(log),
               config.uploadInterval().dividedBy(2));
       shard.collectAtNanos =
           nowNanos + loop.getRandom().nextLong(config.collectionInterval().toNanos());
@@ -216,7 +227,9 @@ public final class ShardTiering {
           || !shard.log.canCommit()) {
         continue;
       }
-      if (nowNanos >= shard.collectAtNanos && client.getMonitor().mayDelete()) {
+      if (!stream.isSealed()
+          && nowNanos >= shard.collectAtNanos
+          && client.getMonitor().mayDelete()) {
         startCollection(shard);
       } else if (isBackupDue(shard, nowNanos) && needsUploadBeforeBackup(shard)) {
         shard.hasUploadedForBackup = true;
@@ -234,7 +247,9 @@ public final class ShardTiering {
 
   /** A backup copies the entries that no range holds, so it waits for a backlog of uploads. */
   private boolean isBackupDue(LedShard shard, long nowNanos) {
-    boolean isAwaited = shard.cut.needsBackup() && nowNanos >= shard.retryBackupAtNanos;
+    boolean isAwaited =
+        (shard.cut.needsBackup() || shard.log.needsLastBackup())
+            && nowNanos >= shard.retryBackupAtNanos;
     return (isAwaited || nowNanos >= shard.backUpAtNanos)
         && shard.getPendingBytes() <= 2L * config.rangeBytes();
   }

@@ -124,7 +124,8 @@ public final class TieringService {
             monitor::mayUpload,
             monitor::isReadable,
             config.getBackupInterval(),
-            config.deletedStreamRetention().plus(config.collectionInterval().multipliedBy(2))));
+            config.deletedStreamRetention().plus(config.collectionInterval().multipliedBy(2)),
+            isReadOnly));
     loops.add(
         new ShardTiering(
             environment,

@@ -5,6 +5,8 @@ import io.onelog.metadata.BaseOffset;
 import io.onelog.metadata.Command.SealedShard;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.GroupInfo;
+import io.onelog.metadata.NodeInfo;
+import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.StreamSeal;
@@ -22,7 +24,7 @@ import java.util.stream.IntStream;
 final class SealRules {
   private SealRules() {}
 
-  /** Removes {@code stream} at once if neither its end offsets nor any packet id can matter. */
+  /** Removes {@code stream} at once if no end offset, packet id or last backup can matter. */
   static void sealStream(ControllerState state, StreamInfo stream) {
     reserveReportedOffsets(state, stream);
     List<String> readerGroupIds =
@@ -38,14 +40,30 @@ final class SealRules {
             || !stream.config().template().equals(TopicTemplate.NONE);
     List<ShardInfo> shards = new ArrayList<>(stream.shards());
     Set<Integer> unreportedIndexes = new TreeSet<>();
+    Set<Integer> unsavedIndexes = new TreeSet<>();
     for (int index = 0; index < shards.size(); index++) {
-      if (needsReports && !stream.getBaseOffset(index).isPending()) {
+      boolean hasStarted = !stream.getBaseOffset(index).isPending();
+      if (hasStarted && needsReports) {
         unreportedIndexes.add(index);
-      } else {
+      }
+      if (hasStarted && canWriteLastBackup(state, shards.get(index))) {
+        unsavedIndexes.add(index);
+      } else if (!unreportedIndexes.contains(index)) {
         shards.set(index, ShardInfo.REMOVED);
       }
     }
-    storeSealedStream(state, stream, shards, unreportedIndexes);
+    storeSealedStream(state, stream, shards, new StreamSeal(unreportedIndexes, unsavedIndexes));
+  }
+
+  /** The deletion of a stream must also get rid of a shard that has lost its quorum. */
+  private static boolean canWriteLastBackup(ControllerState state, ShardInfo shard) {
+    List<Integer> liveIds =
+        state.getMetadataWithoutStreams().getLiveNodes(NodeRole.STORAGE).stream()
+            .map(NodeInfo::id)
+            .toList();
+    return state.getClusterVersion().isAtLeast(ClusterVersion.V5)
+        && shard.replicas().stream().filter(liveIds::contains).count()
+            >= Math.min(2, shard.replicas().size());
   }
 
   /**
@@ -74,7 +92,7 @@ final class SealRules {
       stream.forEachShard(
           (shardId, shard) -> {
             if (lostIds.containsAll(shard.replicas())) {
-              reports.add(new SealedShard(shardId, 0, false));
+              reports.add(new SealedShard(shardId, 0, false, false));
             }
           });
     }
@@ -122,10 +140,15 @@ final class SealRules {
     }
     List<ShardInfo> shards = new ArrayList<>(stream.shards());
     Set<Integer> unreportedIndexes = new TreeSet<>(stream.seal().unreportedShardIndexes());
+    Set<Integer> unsavedIndexes = new TreeSet<>(stream.seal().unsavedShardIndexes());
     for (SealedShard report : reports) {
       int index = report.shardId().index();
       ShardInfo shard = stream.getShard(index);
       boolean isFirstReport = unreportedIndexes.remove(index);
+      if (report.needsBackup()) {
+        continue;
+      }
+      isFirstReport |= unsavedIndexes.remove(index);
       if (shard != null && !report.holdsPacketIds()) {
         shards.set(index, ShardInfo.REMOVED);
       } else if (shard != null && isFirstReport && shard.hasLeader()) {
@@ -133,7 +156,7 @@ final class SealRules {
         shards.set(index, shard.withElection(shard.leaderId(), ShardInfo.NO_NODE));
       }
     }
-    storeSealedStream(state, stream, shards, unreportedIndexes);
+    storeSealedStream(state, stream, shards, new StreamSeal(unreportedIndexes, unsavedIndexes));
 
     UnaryOperator<List<BaseOffset>> resolver = offsets -> resolveOffsets(offsets, reports);
     state.deletedTopics.updateEndOffsets(stream.name(), resolver);
@@ -158,14 +181,11 @@ final class SealRules {
   }
 
   private static void storeSealedStream(
-      ControllerState state,
-      StreamInfo stream,
-      List<ShardInfo> shards,
-      Set<Integer> unreportedIndexes) {
+      ControllerState state, StreamInfo stream, List<ShardInfo> shards, StreamSeal seal) {
     if (shards.stream().allMatch(ShardInfo::isRemoved)) {
       state.removeStream(stream.id());
     } else {
-      state.putStream(stream.withShards(shards).withSeal(new StreamSeal(unreportedIndexes)));
+      state.putStream(stream.withShards(shards).withSeal(seal));
     }
   }
 }

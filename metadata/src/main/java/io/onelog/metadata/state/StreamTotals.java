@@ -30,7 +30,8 @@ final class StreamTotals {
 
   /** A deletion makes room at once. Only shards that turn out to remain are counted again. */
   private static boolean isCounted(StreamInfo stream) {
-    return stream.seal() == null || stream.seal().unreportedShardIndexes().isEmpty();
+    return stream.seal() == null
+        || (stream.seal().unreportedShardIndexes().isEmpty() && !stream.awaitsLastBackups());
   }
 
   /** {@code delta} is 1 to add {@code shard}, or -1 to subtract it. */

@@ -177,7 +177,8 @@ class SealRulesTest extends StateMachineTestBase {
         0,
         new Command.ReportSealedShards(
             List.of(
-                new Command.SealedShard(new ShardId(streamId, index), endOffset, holdsPacketIds))));
+                new Command.SealedShard(
+                    new ShardId(streamId, index), endOffset, holdsPacketIds, false))));
   }
 
   private StreamInfo getStream() {

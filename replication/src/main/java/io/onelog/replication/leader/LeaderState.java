@@ -161,6 +161,11 @@ public final class LeaderState {
     return StreamKind.fromStreamId(storedLog.getShardId().streamId()).isInternal();
   }
 
+  boolean haveAllReplicasDiskSpace() {
+    return hasDiskSpace()
+        && links.stream().allMatch(link -> !link.isResponsive() || link.hasDiskSpace());
+  }
+
   boolean hasDiskSpace() {
     return context.getStore().getWriteCapacity().admitsWrite(mayUseReserve());
   }

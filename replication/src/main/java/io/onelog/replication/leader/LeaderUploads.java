@@ -12,6 +12,7 @@ import io.onelog.replication.log.ReplicaLog;
 import io.onelog.replication.log.ShardSnapshot;
 import io.onelog.replication.remote.RemoteIndex;
 import io.onelog.replication.remote.RemoteRange;
+import io.onelog.replication.remote.RemoteStore;
 import io.onelog.replication.remote.ReplicaImage;
 import io.onelog.replication.remote.UploadableLog;
 import io.onelog.storage.EntryType;
@@ -36,6 +37,7 @@ public final class LeaderUploads implements UploadableLog {
   private List<RemoteRange> expandedRanges = List.of();
   private long retainedIndex = Long.MAX_VALUE;
   private boolean areCommitsPaused;
+  private long lastBackupEndOffset = -1;
 
   LeaderUploads(ReplicationContext context, LeaderState leaderState) {
     this.context = context;
@@ -106,6 +108,23 @@ public final class LeaderUploads implements UploadableLog {
     return StreamKind.fromStreamId(getShardId().streamId()).isInternal()
         || isTiered()
         || log.getStateMachine().getRetentionPolicy().keepsCompactedRecords();
+  }
+
+  /** A deletion frees full disks at once, whatever the state of the store. */
+  @Override
+  public boolean needsLastBackup() {
+    RemoteStore store = context.getRemoteStore();
+    return context.getMetadata().awaitsLastBackup(getShardId())
+        && store != null
+        && !store.isReadOnly()
+        && lastBackupEndOffset < storedLog.getEndOffset()
+        && isContentBackedUp()
+        && leaderState.haveAllReplicasDiskSpace();
+  }
+
+  @Override
+  public void recordLastBackup(long endOffset) {
+    lastBackupEndOffset = endOffset;
   }
 
   @Override
@@ -237,9 +256,10 @@ public final class LeaderUploads implements UploadableLog {
                 stored == null || !isLeader() || isDeleted() ? null : createImage(stored)));
   }
 
-  /** The shard of a deleted stream discards its records and state. */
+  /** The shard of a deleted stream discards its records and state after its last backup. */
   private boolean isDeleted() {
-    return context.getMetadata().isStreamDeleted(getShardId().streamId());
+    return context.getMetadata().isStreamDeleted(getShardId().streamId())
+        && !context.getMetadata().awaitsLastBackup(getShardId());
   }
 
   /**

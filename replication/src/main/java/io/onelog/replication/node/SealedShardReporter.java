@@ -1,5 +1,7 @@
 package io.onelog.replication.node;
 
+import static java.util.Objects.requireNonNull;
+
 import io.onelog.core.ShardId;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.Command.SealedShard;
@@ -11,9 +13,9 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Tells the controller where the sealed shards that this loop leads end, and when they hold no more
- * packet ids. A report needs no write in the shard: the seal is in the metadata, which every later
- * leader has too.
+ * Tells the controller where the sealed shards that this loop leads end, and when they need no
+ * backup and hold no more packet ids. A report needs no write in the shard: the seal is in the
+ * metadata, which every later leader has too.
  */
 final class SealedShardReporter {
   private static final int MAX_REPORT_COUNT = 1_024;
@@ -54,10 +56,15 @@ final class SealedShardReporter {
     ShardId shardId = leader.getShardId();
     leader.getStateMachine().flush();
     boolean holdsPacketIds = leader.getStateMachine().holdsPacketIds();
-    if (!holdsPacketIds || stream.awaitsEndOffset(shardId.index())) {
-      reports.add(new SealedShard(shardId, leader.getEndOffset(), holdsPacketIds));
+    boolean awaitsBackup = stream.awaitsLastBackup(shardId.index());
+    boolean needsBackup =
+        requireNonNull(leader.getRole().getLeadership()).getUploads().needsLastBackup();
+    if (stream.awaitsEndOffset(shardId.index())
+        || (!needsBackup && (awaitsBackup || !holdsPacketIds))) {
+      reports.add(new SealedShard(shardId, leader.getEndOffset(), holdsPacketIds, needsBackup));
     }
     if (holdsPacketIds
+        && !awaitsBackup
         && leader.getLogStartOffset() < leader.getCommitOffset()
         && trimmingShardIds.add(shardId)) {
       leader.advanceLogStart(leader.getCommitOffset(), _ -> trimmingShardIds.remove(shardId));

@@ -10,6 +10,7 @@ import java.util.function.BooleanSupplier;
  *     their local copies for as long as their disks allow.
  * @param isReadable whether a follower that catches up may skip the uploaded entries
  * @param streamRestorePeriod from a stream's deletion to the collection of its objects
+ * @param isReadOnly whether this node never writes to the store
  */
 public record RemoteStore(
     RemoteLogReader reader,
@@ -17,4 +18,5 @@ public record RemoteStore(
     BooleanSupplier isAvailable,
     BooleanSupplier isReadable,
     Duration backupInterval,
-    Duration streamRestorePeriod) {}
+    Duration streamRestorePeriod,
+    boolean isReadOnly) {}

@@ -45,6 +45,12 @@ public interface UploadableLog {
   /** Returns false if the stream's settings keep its records out of the store. */
   boolean isContentBackedUp();
 
+  /** Returns whether the stream is deleted, and the shard remains for a backup of its end. */
+  boolean needsLastBackup();
+
+  /** The store has a backup up to {@code endOffset} that began after the stream's deletion. */
+  void recordLastBackup(long endOffset);
+
   /** Keeps the entries from {@code index} on the disk. {@link Long#MAX_VALUE} releases them. */
   void setRetainedIndex(long index);
 

@@ -245,7 +245,10 @@ public final class ShardBackupWriter {
       copier.writeObject(
           key,
           new BackupObject.ShardHead(
-              timeMillis, stream.withShards(List.of()), stream.getShardCount(), extent),
+              timeMillis,
+              stream.withShards(List.of()).withSeal(null),
+              stream.getShardCount(),
+              extent),
           () -> {
             Backup written =
                 new Backup(
@@ -299,7 +302,13 @@ public final class ShardBackupWriter {
       client.deleteSelectedObjects(
           BackupKeys.formatShardPrefix(directory),
           isObsolete,
-          () -> onEnded.accept(true),
+          () -> {
+            // A restore of the stream may follow at once, so nothing is deleted after this report.
+            if (stream.isSealed()) {
+              log.recordLastBackup(written.extent().endOffset());
+            }
+            onEnded.accept(true);
+          },
           onFailure);
     }
   }

@@ -34,6 +34,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StreamRestorer {
   private static final int MAX_CONCURRENT_READS = 32;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  /** Leaves most of the API's timeout for the restore itself. */
+  private static final int MAX_POLL_COUNT = 40;
 
   /**
    * The outcome of a restore.
@@ -82,7 +86,7 @@ public final class StreamRestorer {
                 CommandResult.Status.OVERLOADED,
                 "the object store is unusable; see `onelog health`");
           } else {
-            client.listAllKeys(BackupKeys.SHARDS_PREFIX, request::readHeads, request::failRequest);
+            request.awaitLastBackups(MAX_POLL_COUNT);
           }
         });
   }
@@ -100,6 +104,21 @@ public final class StreamRestorer {
       this.name = name;
       this.streamId = streamId;
       this.callback = callback;
+    }
+
+    /** The shards of a stream that has just been deleted still write to its directory. */
+    void awaitLastBackups(int remainingPollCount) {
+      if (metadata.getMetadata().getSealedStreams().stream()
+          .filter(stream -> stream.name().equals(name) && (streamId < 0 || stream.id() == streamId))
+          .noneMatch(StreamInfo::awaitsLastBackups)) {
+        client.listAllKeys(BackupKeys.SHARDS_PREFIX, this::readHeads, this::failRequest);
+      } else if (remainingPollCount > 0) {
+        loop.schedule(POLL_INTERVAL, () -> awaitLastBackups(remainingPollCount - 1));
+      } else {
+        fail(
+            CommandResult.Status.OVERLOADED,
+            "the deleted stream '" + name + "' is still writing its last backups; retry later");
+      }
     }
 
     void readHeads(List<String> keys) {

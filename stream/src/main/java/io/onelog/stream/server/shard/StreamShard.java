@@ -233,6 +233,7 @@ final class StreamShard
   public void onLeadershipAcquired() {
     deferredChanges.applyTo(state);
     if (context.view().getMetadata().isStreamDeleted(replica.getShardId().streamId())
+        && !context.view().getMetadata().awaitsLastBackup(replica.getShardId())
         && replica.isAvailableForRemovals()) {
       replica.appendState(SealChange.encodeChange());
       state.apply(SealChange.encodeChange());
