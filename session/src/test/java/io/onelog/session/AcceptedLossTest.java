@@ -6,8 +6,10 @@ import io.onelog.core.ShardId;
 import io.onelog.session.testing.Device;
 import io.onelog.session.testing.InMemoryShard;
 import io.onelog.session.testing.SessionCluster;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,6 +42,59 @@ class AcceptedLossTest {
     device.connect(0);
     cluster.settle();
     assertThat(device.payloads).containsExactly("first", "first", "second");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldDeliverMessageWithHeldPacketIdAfterItsFirstConnectionFails(boolean losesGateway) {
+    Device device = loseOpenExchanges(1);
+    device.connect(0);
+    device.isUnreachable = true;
+    cluster.publish(TOPIC, 2, "new");
+    cluster.runForSeconds(1);
+    if (losesGateway) {
+      cluster.restartGateway(0);
+      cluster.failOver(cluster.getSessionShard("d1"), 0);
+    } else {
+      device.dropConnection();
+    }
+
+    device.isUnreachable = false;
+    device.connect(1);
+    cluster.runForSeconds(2);
+
+    assertThat(device.payloads).containsExactly("new");
+  }
+
+  @Test
+  void shouldDeliverMessagesWithHeldPacketIdsOnceIfLeaderChangesAtEachInstant() {
+    Device device = loseOpenExchanges(40);
+    device.connect(0);
+    List<String> expected = new ArrayList<>();
+
+    for (int delayMicros = 0; delayMicros < 20_000; delayMicros += 500) {
+      for (int count = 0; count < 31; count++) {
+        expected.add("new" + expected.size());
+        cluster.publish(TOPIC, 2, expected.getLast());
+      }
+      cluster.getSimulator().runFor(Duration.ofNanos(delayMicros * 1000L));
+      cluster.failOver(cluster.getSessionShard("d1"), 0);
+      cluster.runForSeconds(2);
+    }
+
+    assertThat(device.payloads).isEqualTo(expected);
+  }
+
+  /** Returns an offline device that holds the packet ids of {@code count} lost deliveries. */
+  private Device loseOpenExchanges(int count) {
+    cluster.activateNewestVersion();
+    Device device = new Device(cluster, "d1").connect(0).subscribe(TOPIC, 2);
+    device.disconnect();
+    InMemoryShard shard = cluster.getSessionShard("d1");
+    cluster.acceptLoss(shard, shard.getEntryCount());
+    cluster.runForSeconds(1);
+    IntStream.rangeClosed(1, count).forEach(device::holdPacketId);
+    return device;
   }
 
   @Test

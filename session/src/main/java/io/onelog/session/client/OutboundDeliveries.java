@@ -19,6 +19,7 @@ import java.util.Queue;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntHashSet;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,9 @@ final class OutboundDeliveries {
 
   private record Exchange(long sequence, Step step) {}
 
+  /** A {@link SessionEvent.ReleasePacketIds} whose {@code packetIds} still lack their PUBCOMP. */
+  private record PendingRelease(IntHashSet packetIds, long endSequence) {}
+
   private static final long[] NO_SEQUENCES = {};
   private static final long NO_SEQUENCE = -1;
 
@@ -75,6 +79,8 @@ final class OutboundDeliveries {
   /** The events that have arrived meanwhile. Null instead of empty. */
   private @Nullable Queue<SessionEvent> deferredEvents;
 
+  private @Nullable PendingRelease pendingRelease;
+
   /** The QoS 0 delivery that the listener is being given, and may still discard. */
   private long qos0Sequence = NO_SEQUENCE;
 
@@ -91,7 +97,10 @@ final class OutboundDeliveries {
   }
 
   boolean isIdle() {
-    return exchangesByPacketId == null && withheldSequences == null && failures == null;
+    return exchangesByPacketId == null
+        && withheldSequences == null
+        && failures == null
+        && pendingRelease == null;
   }
 
   boolean hasOpenExchange() {
@@ -101,6 +110,7 @@ final class OutboundDeliveries {
   /** Sends the position and the unanswered PUBRECs on a new channel. */
   void replayPosition(ConnectOptions options) {
     deferredEvents = null;
+    pendingRelease = null;
     if (failures != null) {
       // The leader decides again on the entries that it has yet to pass.
       failures.keySet().removeIf(this::isUnsent);
@@ -200,6 +210,17 @@ final class OutboundDeliveries {
     receiver.onRelease(packetId);
   }
 
+  void releasePacketIds(SessionEvent.ReleasePacketIds release, SessionListener receiver) {
+    IntHashSet packetIds = new IntHashSet();
+    for (long sequence : release.sequences()) {
+      packetIds.add(PacketIds.toPacketId(sequence));
+    }
+    pendingRelease = new PendingRelease(packetIds, release.endSequence());
+    for (long sequence : release.sequences()) {
+      receiver.onRelease(PacketIds.toPacketId(sequence));
+    }
+  }
+
   void handleWithhold(SessionEvent.Withhold withhold) {
     if (withheldSequences == null) {
       withheldSequences = new TreeSet<>();
@@ -232,6 +253,11 @@ final class OutboundDeliveries {
 
   void handlePubComp(int packetId) {
     endExchange(packetId, Step.PUBCOMP);
+    PendingRelease release = pendingRelease;
+    if (release != null && release.packetIds().remove(packetId) && release.packetIds().isEmpty()) {
+      pendingRelease = null;
+      channel.sendRequest(new SessionRequest.ConfirmPacketIds(connectionId, release.endSequence()));
+    }
   }
 
   /** Ends an exchange whose PUBLISH was not written. */

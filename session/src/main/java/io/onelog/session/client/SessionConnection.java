@@ -375,6 +375,8 @@ final class SessionConnection implements SessionHandle {
       case SessionEvent.ForgetFailure forget ->
           getOrCreateDeliveries().forgetFailure(forget.sequence());
       case SessionEvent.Withhold withhold -> getOrCreateDeliveries().handleWithhold(withhold);
+      case SessionEvent.ReleasePacketIds release ->
+          getOrCreateDeliveries().releasePacketIds(release, receiver);
       case SessionEvent.Release release ->
           getOrCreateDeliveries().handleRelease(release.sequence(), receiver);
       case SessionEvent.Connected connected -> {

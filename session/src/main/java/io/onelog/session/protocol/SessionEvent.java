@@ -2,6 +2,7 @@ package io.onelog.session.protocol;
 
 import static io.onelog.core.codec.ClusterVersion.V3;
 import static io.onelog.core.codec.ClusterVersion.V4;
+import static io.onelog.core.codec.ClusterVersion.V5;
 
 import io.onelog.core.codec.Since;
 import io.onelog.core.codec.TypeId;
@@ -80,6 +81,15 @@ public sealed interface SessionEvent {
    */
   @TypeId(60)
   record Withhold(long connectionId, long sequence, boolean isWithheld) implements SessionEvent {}
+
+  /**
+   * Asks for a PUBREL of the packet ids of {@code sequences}, which no connection has been sent.
+   * {@link SessionRequest.ConfirmPacketIds} returns {@code endSequence} after their PUBCOMPs.
+   */
+  @Since(V5)
+  @TypeId(2827)
+  record ReleasePacketIds(long connectionId, long[] sequences, long endSequence)
+      implements SessionEvent {}
 
   /** The leader has dropped an entry, and has yet to commit that. {@link ForgetFailure} follows. */
   @Since(V3)

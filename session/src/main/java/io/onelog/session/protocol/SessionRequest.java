@@ -2,6 +2,7 @@ package io.onelog.session.protocol;
 
 import static io.onelog.core.codec.ClusterVersion.V3;
 import static io.onelog.core.codec.ClusterVersion.V4;
+import static io.onelog.core.codec.ClusterVersion.V5;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.Since;
@@ -107,6 +108,11 @@ public sealed interface SessionRequest {
    */
   @TypeId(7)
   record MarkReceived(long connectionId, long sequence) implements SessionRequest {}
+
+  /** Answers {@link SessionEvent.ReleasePacketIds}. It is not repeated on another channel. */
+  @Since(V5)
+  @TypeId(2828)
+  record ConfirmPacketIds(long connectionId, long endSequence) implements SessionRequest {}
 
   /** Reports the end of a delivery. */
   @TypeId(8)

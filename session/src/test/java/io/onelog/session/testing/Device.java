@@ -55,6 +55,9 @@ public final class Device {
   /** How long its authentication has taken after that. */
   public Duration authenticationTime = Duration.ZERO;
 
+  /** Whether PUBLISH and PUBREL are lost on their way, as on a broken connection. */
+  public boolean isUnreachable;
+
   public boolean isGatewayPaused;
   public boolean isConnectBlocked;
   public boolean hasPendingPublishes;
@@ -96,6 +99,11 @@ public final class Device {
             login);
     handle = cluster.getGateway(gatewayIndex).client.connect(options, connection);
     connection.ownHandle = handle;
+  }
+
+  /** Takes each QoS 2 PUBLISH with {@code packetId} for a resend, until a PUBREL releases it. */
+  public void holdPacketId(int packetId) {
+    heldPacketIds.add(packetId);
   }
 
   public Cancellable reportQueuedConnect(int gatewayIndex) {
@@ -207,7 +215,7 @@ public final class Device {
 
     @Override
     public void onDeliver(Delivery delivery) {
-      if (connection != this) {
+      if (connection != this || isUnreachable) {
         return;
       }
       if (delivery.message().payload().length > maxPayloadBytes) {
@@ -227,7 +235,7 @@ public final class Device {
 
     @Override
     public void onRelease(int packetId) {
-      if (connection != this) {
+      if (connection != this || isUnreachable) {
         return;
       }
       releases.add(packetId);

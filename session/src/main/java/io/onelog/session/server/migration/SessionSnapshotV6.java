@@ -108,7 +108,8 @@ public final class SessionSnapshotV6 {
               .map(cursor -> cursor.toCurrent(connect.sessionId(), filters, deferredStarts))
               .toList(),
           replacedOptions,
-          lastUnsubscribe);
+          lastUnsubscribe,
+          null);
     }
   }
 

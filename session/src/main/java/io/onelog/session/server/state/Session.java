@@ -1,6 +1,8 @@
 package io.onelog.session.server.state;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.ClusterVersion;
+import io.onelog.core.codec.Since;
 import io.onelog.security.Principal;
 import io.onelog.session.SharedFilter;
 import io.onelog.session.Subscription;
@@ -51,6 +53,7 @@ public final class Session {
    */
   private long latestEndSequence;
 
+  private long unconfirmedSequence = Long.MAX_VALUE;
   private long retainedCallNumber;
   private @Nullable Will will;
 
@@ -146,6 +149,24 @@ public final class Session {
 
   void limitLatestConnection(long endSequence) {
     latestEndSequence = Math.min(latestEndSequence, endSequence);
+  }
+
+  /**
+   * Returns the inbox sequence from which the device may hold the packet ids of lost deliveries,
+   * and has been sent no QoS 2 entry. It is {@link Long#MAX_VALUE} if the session has seen no loss.
+   */
+  public long getUnconfirmedSequence() {
+    return unconfirmedSequence;
+  }
+
+  void invalidatePacketIds() {
+    unconfirmedSequence =
+        Math.min(
+            unconfirmedSequence, Math.max(earlierEndSequence, getLatestConnectionEndSequence()));
+  }
+
+  void confirmPacketIds(long endSequence) {
+    unconfirmedSequence = Math.max(unconfirmedSequence, endSequence);
   }
 
   /**
@@ -421,7 +442,8 @@ public final class Session {
         willReserveBytes,
         backlog == null ? List.of() : CursorImage.listImages(backlog, subscriptions),
         replacedOptions,
-        lastUnsubscribe);
+        lastUnsubscribe,
+        unconfirmedSequence == Long.MAX_VALUE ? null : unconfirmedSequence);
   }
 
   static Session restoreImage(Image image) {
@@ -435,6 +457,8 @@ public final class Session {
 
     session.earlierEndSequence = image.earlierEndSequence();
     session.latestEndSequence = image.latestEndSequence();
+    session.unconfirmedSequence =
+        Objects.requireNonNullElse(image.unconfirmedSequence(), Long.MAX_VALUE);
     session.retainedCallNumber = image.retainedCallNumber();
     image.subscriptions().forEach(session::addSubscription);
     for (int index = 0; index < image.queuePositions().length; index++) {
@@ -471,5 +495,6 @@ public final class Session {
       int willReserveBytes,
       List<CursorImage> cursors,
       Map<Integer, ReplacedOptions> replacedOptions,
-      SessionOperation.@Nullable RecordUnsubscribe lastUnsubscribe) {}
+      SessionOperation.@Nullable RecordUnsubscribe lastUnsubscribe,
+      @Since(ClusterVersion.V5) @Nullable Long unconfirmedSequence) {}
 }

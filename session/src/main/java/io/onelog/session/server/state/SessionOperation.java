@@ -2,6 +2,7 @@ package io.onelog.session.server.state;
 
 import static io.onelog.core.codec.ClusterVersion.V3;
 import static io.onelog.core.codec.ClusterVersion.V4;
+import static io.onelog.core.codec.ClusterVersion.V5;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.ClusterVersion;
@@ -254,6 +255,16 @@ public sealed interface SessionOperation {
   @Since(V4)
   @TypeId(2500)
   record LimitRestoredConnections() implements SessionOperation {}
+
+  /** After a loss, a device may hold the packet id of any sequence that it has yet to be sent. */
+  @Since(V5)
+  @TypeId(2829)
+  record InvalidatePacketIds() implements SessionOperation {}
+
+  /** Raises {@link Session#getUnconfirmedSequence} to {@code endSequence}. */
+  @Since(V5)
+  @TypeId(2830)
+  record ConfirmPacketIds(long sessionId, long endSequence) implements SessionOperation {}
 
   /** Replaces the options of a subscription for the records from the shard's cursors on. */
   @TypeId(41)

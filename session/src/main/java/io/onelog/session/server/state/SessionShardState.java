@@ -246,6 +246,10 @@ public final class SessionShardState {
           sessions.forEach(
               each ->
                   prepareChange(each).limitLatestConnection(each.getLatestConnectionEndSequence()));
+      case SessionOperation.InvalidatePacketIds _ ->
+          sessions.forEach(each -> prepareChange(each).invalidatePacketIds());
+      case SessionOperation.ConfirmPacketIds confirm ->
+          getSession(confirm.sessionId()).confirmPacketIds(confirm.endSequence());
       case SessionOperation.DropBacklog drop ->
           dropBacklog(getSession(drop.sessionId()), drop.streamId());
       case SessionOperation.DropCursors drop -> cursorsByStreamId.remove(drop.streamId());

@@ -53,6 +53,7 @@ public final class Dispatcher {
   private final InboxPolicy policy;
   private final PayloadReader payloads;
   private final EntryWithholder withholder;
+  private final PacketIdConfirmer packetIds;
   private final QueueReader queues;
   private final BudgetedJob resumeJob;
   private final SequencedSet<GatewayChannel> resumedChannels = new LinkedHashSet<>();
@@ -90,6 +91,7 @@ public final class Dispatcher {
     completer = new DeliveryCompleter(log, outcomes, onEntryCompleted);
     payloads = new PayloadReader(context, completer, cache, this::dispatchInbox);
     withholder = new EntryWithholder(context, this::dispatchInbox);
+    packetIds = new PacketIdConfirmer(log, this::dispatchInbox);
     resumeJob = new BudgetedJob(context.loop(), this::resumeNextConnection);
     queues =
         new QueueReader(
@@ -272,6 +274,10 @@ public final class Dispatcher {
     }
   }
 
+  public void handlePacketIdConfirmation(Receiver receiver, long endSequence) {
+    packetIds.handleConfirmation(receiver, endSequence);
+  }
+
   /** Adds an entry that a gateway drops to the expired count of {@code session}. */
   public void countExpiredEntry(Session session) {
     log.bufferOperation(new SessionOperation.CountExpiredEntry(session.getSessionId()));
@@ -359,7 +365,8 @@ public final class Dispatcher {
           .sendEvent(new SessionEvent.Release(receiver.getConnectionId(), sequence));
       return true;
     }
-    if (!receiver.hasRoomFor(entry.options().qos())) {
+    if (!receiver.hasRoomFor(entry.options().qos())
+        || (entry.options().qos() == 2 && !packetIds.checkOrConfirmPacketId(receiver, sequence))) {
       return false;
     }
     if (!expiries.checkOrLogDefault(entry)) {
@@ -490,12 +497,11 @@ public final class Dispatcher {
                 options.qos() == 2 && !started && mayHoldLostPacketIds(receiver.session)));
   }
 
-  /**
-   * After a loss or a restore, an inbox repeats sequences. A device that still holds the packet id
-   * of a lost one, which can be any, would discard the new message as a resend (MQTT-4.3.3-10).
-   */
+  /** Stands in for the {@link PacketIdConfirmer} if the last loss preceded cluster version 5. */
   private boolean mayHoldLostPacketIds(Session session) {
-    return session.getSessionId() < minIdSinceLoss && versionGate.isActive(ClusterVersion.V4);
+    return session.getSessionId() < minIdSinceLoss
+        && session.getUnconfirmedSequence() == Long.MAX_VALUE
+        && versionGate.isActive(ClusterVersion.V4);
   }
 
   /** Returns whether the Receive Maximum or the inbox may soon hold back deliveries. */

@@ -32,6 +32,9 @@ public final class Receiver extends InboxOwner {
 
   boolean readingPayloads;
 
+  /** Whether the {@link PacketIdConfirmer} awaits the gateway's answer or its commit. */
+  boolean isConfirmingPacketIds;
+
   /** Null unless a rule has denied an entry since the last one that a retry sent. */
   @Nullable WithheldEntries withheld;
 

@@ -28,6 +28,9 @@ final class LossRecorder {
     if (isStateFromBackup && replica.getVersionGate().isActive(ClusterVersion.V4)) {
       log.appendOperation(new SessionOperation.LimitRestoredConnections());
     }
+    if (replica.getVersionGate().isActive(ClusterVersion.V5)) {
+      log.appendOperation(new SessionOperation.InvalidatePacketIds());
+    }
     log.appendOperation(
         new SessionOperation.SkipIds(ConnectionEpochs.getNextEpoch(floor, state.getShardIndex())));
   }

@@ -482,6 +482,9 @@ public final class ShardLeader implements ShareTransport.Leader {
           dispatcher.handleComplete(receivers.getReceiver(attachment), complete.sequence());
       case SessionRequest.MarkReceived received ->
           dispatcher.handleReceived(receivers.getReceiver(attachment), received.sequence());
+      case SessionRequest.ConfirmPacketIds confirm ->
+          dispatcher.handlePacketIdConfirmation(
+              receivers.getReceiver(attachment), confirm.endSequence());
       case SessionRequest.ReportFailure report ->
           dispatcher.handleFailure(receivers.getReceiver(attachment), report.failure());
       case SessionRequest.SetWritable change ->
