@@ -199,9 +199,10 @@ public final class ShardCollector {
       return key.compareTo(afterKey) > 0 && key.compareTo(lastKey) <= 0;
     }
 
+    /** A first range without records ends at the manifest's base offset. */
     private boolean mayListKeyOfPage(RemoteRange manifest) {
       return directory.getFirstKey(manifest.entries().endOffset() + 1).compareTo(afterKey) > 0
-          && directory.getFirstKey(manifest.entries().baseOffset() + 1).compareTo(lastKey) <= 0;
+          && directory.getFirstKey(manifest.entries().baseOffset()).compareTo(lastKey) <= 0;
     }
 
     private void readManifest(
