@@ -31,7 +31,8 @@ public interface SessionClient {
 
   /**
    * Sends the queued reports of lost connections, whose wills a stopping gateway would otherwise
-   * leave to be canceled. Returns whether the shards have committed all of them.
+   * leave to be canceled. Returns whether the shards have committed the end of every connection,
+   * whatever its reason.
    */
   boolean flushEndReports();
 }

@@ -225,6 +225,22 @@ class OverloadTest {
   }
 
   @Test
+  void shouldAwaitReportOfNormalDisconnectThroughFailoverBeforeStop() {
+    devices.subList(1, DEVICE_COUNT).forEach(Device::disconnect);
+    shard.setCommitsHeld(true);
+    devices.getFirst().disconnect();
+    assertThat(cluster.getGateway(0).flushEndReports()).isFalse();
+
+    cluster.failOver(shard, 0);
+    shard.setCommitsHeld(false);
+    cluster.runUntil(() -> cluster.getGateway(0).flushEndReports());
+    cluster.restartGateway(0);
+    cluster.runForSeconds(60);
+
+    assertThat(wills).isEmpty();
+  }
+
+  @Test
   void shouldWidenWindowAgainOnceCommitsStaySlow() {
     SessionCluster defaultCluster = new SessionCluster(1, SessionConfig.DEFAULT);
     defaultCluster.activateNewestVersion();

@@ -247,9 +247,9 @@ final class ClientChannel {
     endReports.addRequest(connection, loop.getMonotonicNanos());
   }
 
-  /** Sends all queued end reports, and returns whether all are answered. */
+  /** Sends all queued end reports, and returns whether the end of every connection is answered. */
   boolean flushEndReports() {
-    return endReports.flushRequests();
+    return endReports.flushRequests() && connections.isEmpty();
   }
 
   /**
