@@ -13,14 +13,17 @@ import static io.onelog.metadata.access.AccessOperation.READ;
 import static io.onelog.metadata.access.AccessOperation.WRITE;
 import static io.onelog.metadata.access.Resource.CLUSTER;
 import static io.onelog.metadata.access.Resource.STREAM;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.apache.kafka.common.protocol.Errors.NONE;
 import static org.apache.kafka.common.protocol.Errors.TOPIC_AUTHORIZATION_FAILED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.onelog.core.net.RateLimit;
 import io.onelog.kafka.KafkaConfig;
 import io.onelog.kafka.admin.TopicHandler;
 import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.cluster.TopicDefaults;
+import io.onelog.kafka.protocol.ConnectionLimits;
 import io.onelog.kafka.testing.KafkaCluster;
 import io.onelog.kafka.testing.Requests;
 import io.onelog.kafka.testing.WireClient;
@@ -31,6 +34,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
@@ -305,6 +309,38 @@ class AuthorizationTest {
 
     assertThat(Requests.getResult(sendProduce(client, 1).awaitResponse()).baseOffset())
         .isEqualTo(expectedOffset);
+  }
+
+  @Test
+  void shouldStoreBatchesWithoutAcknowledgmentThatWaitForQuotaInFullMemory() {
+    ConnectionLimits limits =
+        new ConnectionLimits(
+            64,
+            64 << 10,
+            1_000,
+            4,
+            1 << 10,
+            136 << 10,
+            new RateLimit(1_000, 100, Long.MAX_VALUE),
+            Duration.ofMinutes(10));
+    SecuredCluster small = new SecuredCluster(KafkaConfig.DEFAULT.withConnections(limits));
+    small.addRules(STREAM, TOPIC, WRITE);
+    small.updateUser(user -> user.withQuota(new User.Quota(10_000, 0)));
+    int batchCount = 8;
+    List<WireClient> producers =
+        Stream.generate(() -> small.logIn(USER)).limit(batchCount).toList();
+    for (WireClient producer : producers) {
+      producer.send(
+          Requests.createProduce(0, createBatch("x".repeat(30_000))).setAcks((short) 0),
+          Requests.PRODUCE_VERSION);
+      small.cluster.runFor(Duration.ofMillis(100));
+    }
+    small.cluster.runFor(Duration.ofSeconds(40));
+
+    long endOffset =
+        Requests.getResult(sendProduce(small.logIn("admin"), 1).awaitResponse()).baseOffset();
+
+    expectFailure("full-memory-drops-acks-0", () -> assertThat(endOffset).isEqualTo(batchCount));
   }
 
   private static WireClient.Call<ProduceResponseData> sendProduce(
