@@ -8,7 +8,7 @@
 
 **Fix.** From cluster version 5 the seal lists the unsaved shards. Such a shard reports its end offset as before, so a successor of the same name does not wait. It keeps its records and its state, also through a change of leader,
 finishes its uploads, writes one more backup, and reports that. A cluster without a store reports it at once. `StreamRestorer` waits for 4 s for those reports and then fails retriably, because the shards still write to the directory that it would read.
-A restore now lacks no committed record.
+A restore now has every record. A transaction whose marker had not reached the shard is still aborted.
 
 Making the deletion wait for a backup was rejected on paper: a deletion would fail while the store is down, and the writes between the backup and the deletion would still be lost.
 

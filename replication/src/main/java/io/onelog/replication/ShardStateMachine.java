@@ -97,6 +97,11 @@ public interface ShardStateMachine {
     return false;
   }
 
+  /** Returns the cluster time at which the oldest transaction without a marker began, or 0. */
+  default long getOpenTransactionStartMillis() {
+    return 0;
+  }
+
   /** The replica was removed. On a leader, {@link #onLeadershipLost} has run. */
   void close();
 }

@@ -1,14 +1,18 @@
 package io.onelog.simulation;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
+import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.NodeRole;
 import io.onelog.simulation.client.kafka.ScriptedTransactions;
 import io.onelog.simulation.client.mqtt.ScriptedDevice;
 import io.onelog.simulation.cluster.ClusterShape;
 import io.onelog.simulation.cluster.SimulatedCluster;
 import io.onelog.simulation.cluster.SimulatedNode;
+import io.onelog.stream.protocol.TransactionCheck;
+import io.onelog.testkit.SimulatedHost;
 import io.onelog.tiering.layout.BackupKeys;
 import io.onelog.tiering.restore.RestorePlanner;
 import java.time.Duration;
@@ -79,6 +83,53 @@ class CutRestoreTest extends RestoreFixture {
       assertThat(successor.readCommittedValues(0)).isEqualTo(expected);
       assertThat(successor.getProducerId()).isNotEqualTo(job.getProducerId());
     }
+  }
+
+  @Test
+  void shouldRestoreTransactionThatWasAcknowledgedBeforeReportedTime() {
+    // The first producer has the coordinators created.
+    new ScriptedTransactions(cluster, kafka, OUTPUT, "first").restartProducer();
+    int leaderId = cluster.getMetadata().getLeaderId(cluster.getShardId(PARTITION));
+    String transactionalId =
+        IntStream.range(0, 100)
+            .mapToObj(number -> "job" + number)
+            .filter(id -> getCoordinatorId(id) != leaderId)
+            .findFirst()
+            .orElseThrow();
+    waitForBackups();
+    ScriptedTransactions job = new ScriptedTransactions(cluster, kafka, PARTITION, transactionalId);
+    job.appendRecord("key", "acknowledged");
+    scenario
+        .simulator
+        .getNetwork()
+        .blockLink(
+            ClusterShape.getHostName(getCoordinatorId(transactionalId)),
+            ClusterShape.getHostName(leaderId));
+    job.endTransaction(true);
+    long commitMillis = SimulatedHost.toTrueTimeMillis(scenario.simulator.getNowNanos());
+    RestoredCluster restored;
+    RestorePlanner.Report report;
+    do {
+      scenario.simulator.runFor(Duration.ofMillis(100));
+      restored = new RestoredCluster(cluster);
+      restored.selection = RestorePlanner.Selection.LATEST;
+      report = restored.prepareVoters(false);
+    } while (report.latestTimeMillis() <= commitMillis);
+
+    restored.startNodes();
+    restored.waitForPreferredLeaders();
+    List<String> values =
+        new ScriptedTransactions(restored.cluster, restored.kafka, PARTITION, "reader")
+            .readCommittedValues(0);
+
+    assertThat(report.plan().point().timeMillis() < commitMillis || values.contains("acknowledged"))
+        .isTrue();
+  }
+
+  private int getCoordinatorId(String transactionalId) {
+    ClusterMetadata metadata = cluster.getMetadata();
+    return metadata.getLeaderId(
+        requireNonNull(TransactionCheck.findCoordinatorShard(metadata, transactionalId)));
   }
 
   @Test

@@ -99,6 +99,17 @@ public final class LeaderUploads implements UploadableLog {
   }
 
   @Override
+  public long flushEntries() {
+    leaderState.flushStateMachine();
+    return storedLog.getLastIndex();
+  }
+
+  @Override
+  public long getOpenTransactionStartMillis() {
+    return log.getStateMachine().getOpenTransactionStartMillis();
+  }
+
+  @Override
   public long getFirstLocalIndex() {
     return storedLog.getFirstIndex();
   }

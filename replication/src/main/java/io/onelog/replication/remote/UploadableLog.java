@@ -39,6 +39,12 @@ public interface UploadableLog {
 
   long getCommitOffset();
 
+  /** Appends what the state machine has applied, and returns the index of the last entry. */
+  long flushEntries();
+
+  /** See {@link io.onelog.replication.ShardStateMachine#getOpenTransactionStartMillis}. */
+  long getOpenTransactionStartMillis();
+
   /** Returns the first entry on this node's disk. */
   long getFirstLocalIndex();
 

@@ -46,10 +46,26 @@ public sealed interface BackupObject {
    *
    * @param timeMillis the backup has everything that was committed at this cluster time
    * @param stream without its shards, of which there are {@code shardCount}
+   * @param openSinceMillis the start of the oldest transaction that was open then, or 0
    */
   @TypeId(1854)
-  record ShardHead(long timeMillis, StreamInfo stream, int shardCount, LogExtent log)
-      implements BackupObject {}
+  record ShardHead(
+      long timeMillis,
+      StreamInfo stream,
+      int shardCount,
+      LogExtent log,
+      @Since(ClusterVersion.V5) long openSinceMillis)
+      implements BackupObject {
+    /**
+     * Returns the time up to which a restore without the coordinators has everything. It aborts
+     * open transactions, whose commit may have been acknowledged before their marker arrived.
+     */
+    public long getCompleteTimeMillis() {
+      return openSinceMillis == 0
+          ? timeMillis
+          : Math.min(timeMillis, openSinceMillis - CLOCK_ERROR_MILLIS);
+    }
+  }
 
   /**
    * The entries in a shard's backup.

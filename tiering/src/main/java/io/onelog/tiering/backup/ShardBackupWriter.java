@@ -65,10 +65,13 @@ public final class ShardBackupWriter {
   /** Whether this leadership's keys are known to follow all others of the shard. */
   private boolean isHistoryLatest;
 
-  /** The commit index that the next backup must reach, or 0 until {@link #prepareBackup}. */
+  /** The index that the next backup must reach, or 0 until {@link #prepareBackup}. */
   private long requiredIndex;
 
   private long requiredAtMillis;
+
+  /** As of {@link #requiredIndex}. */
+  private long openSinceMillis;
 
   /** As it was before {@link #requiredIndex} was read. */
   private @Nullable StreamInfo stream;
@@ -131,7 +134,11 @@ public final class ShardBackupWriter {
   public boolean prepareBackup(StreamInfo currentStream) {
     if (requiredIndex == 0) {
       stream = currentStream;
-      requiredIndex = log.getCommitIndex();
+      requiredIndex = log.flushEntries();
+      openSinceMillis =
+          client.getActiveVersion().isAtLeast(ClusterVersion.V5)
+              ? log.getOpenTransactionStartMillis()
+              : 0;
       requiredAtMillis = BackupObject.readBackupTime(loop.getClock());
     }
     if (log.getSnapshotIndex() < requiredIndex) {
@@ -248,7 +255,8 @@ public final class ShardBackupWriter {
               timeMillis,
               stream.withShards(List.of()).withSeal(null),
               stream.getShardCount(),
-              extent),
+              extent,
+              openSinceMillis),
           () -> {
             Backup written =
                 new Backup(

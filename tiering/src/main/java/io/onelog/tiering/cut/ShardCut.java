@@ -173,7 +173,8 @@ public final class ShardCut {
             base.timeMillis(),
             requireNonNull(stream).withShards(List.of()),
             requireNonNull(stream).getShardCount(),
-            base.extent());
+            base.extent(),
+            0);
     long cutIndex = lastIndex;
     long cutEndOffset = endOffset;
     boolean isLocalCut = isLocal;

@@ -37,7 +37,8 @@ public final class RestorePlanner {
    * What the cluster will be restored to.
    *
    * @param shardsWithoutBackup the shards that start empty, as {@code STREAM/INDEX}
-   * @param latestTimeMillis the time that {@link Selection#LATEST} would restore
+   * @param latestTimeMillis the time of the oldest backup that {@link Selection#LATEST} would
+   *     restore
    * @param latestShardTimes the time of each shard's latest backup, by {@code STREAM/INDEX}
    */
   public record Report(
@@ -120,7 +121,7 @@ public final class RestorePlanner {
         }
         heads.put(index, restored.head());
         if (restored.cut() == null || restored.cut().isLocal()) {
-          timeMillis = Math.min(timeMillis, restored.head().timeMillis());
+          timeMillis = Math.min(timeMillis, restored.head().getCompleteTimeMillis());
         }
         // The source has used the offsets and epochs of both.
         for (HeadSearch.Result head :

@@ -74,7 +74,7 @@ final class StreamBackups {
 
   long getTimeMillis() {
     return selectBackups().values().stream()
-        .mapToLong(backup -> backup.head().timeMillis())
+        .mapToLong(backup -> backup.head().getCompleteTimeMillis())
         .min()
         .orElseThrow();
   }

@@ -23,6 +23,7 @@ import io.onelog.stream.server.retained.RetainedRemover;
 import io.onelog.stream.server.retained.RetainedSource;
 import io.onelog.stream.server.retained.RetainedTable;
 import io.onelog.stream.server.state.RecordTimes;
+import io.onelog.stream.server.transaction.OpenTransaction;
 import io.onelog.stream.server.transaction.TransactionReader;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
@@ -359,6 +360,12 @@ final class StreamShard
   @Override
   public RecordSource isolateRecords(RecordSource records, ReadIsolation isolation) {
     return transactionReader.isolateRecords(records, isolation);
+  }
+
+  @Override
+  public long getOpenTransactionStartMillis() {
+    OpenTransaction oldest = state.getTransactions().findOldestOpenTransaction();
+    return oldest == null ? 0 : oldest.startTimeMillis();
   }
 
   @Override
