@@ -16,5 +16,5 @@ Merely skipping a session with a held CONNECT was rejected on paper. The overdue
 **Cost.** If the device does not return, its delayed will and its expiry count from the end of its last CONNECT, as if that had been accepted. No format changes.
 
 **Tests.** Four in `WillReservationTest`, which all failed before.
-On six real nodes, with the three replicas of the will's stream paused for 20 s and an expiry of 10 s, 20 of 20 sessions lost their command before the fix, and none after it.
+On six real nodes, with the three replicas of the will's stream paused for 20 s and an expiry of 10 s, 20 of 20 sessions lost their command before the fix, and none after it, also with a pause of 45 s, which exceeds the CONNECT timeout.
 A first script paused only two of them and showed nothing, because the shard got a new replica within seconds.

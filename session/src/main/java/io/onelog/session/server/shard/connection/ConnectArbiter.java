@@ -170,7 +170,8 @@ public final class ConnectArbiter {
 
   /** Returns the age of the oldest held request of {@code clientId}, or 0 if there is none. */
   long getHeldAgeMs(String clientId) {
-    return hasHeldConnect(clientId) ? getAgeMs(heldByClientId.get(clientId).getFirst()) : 0;
+    List<HeldConnect> held = heldByClientId.getOrDefault(clientId, List.of());
+    return held.isEmpty() ? 0 : getAgeMs(held.getFirst());
   }
 
   public void handleAnnouncement(
