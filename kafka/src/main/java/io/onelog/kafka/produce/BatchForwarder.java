@@ -241,8 +241,13 @@ final class BatchForwarder implements PeerListener {
   }
 
   private void sendBatch(ShardQueue queue, Write write) {
-    // The client may have aborted this transaction, and begun the next one in the same epoch.
-    if (write.batch().transaction() != null && write.isClientClosed().getAsBoolean()) {
+    // The client may have aborted this transaction, and begun the next one in the same epoch. Or it
+    // may have repeated a waiting batch without a sequence elsewhere, and sent later ones.
+    boolean isUnfenced =
+        write.batch().transaction() != null
+            || (!write.isIdempotent()
+                && loop.getMonotonicNanos() - write.receivedNanos() >= RETRY_INTERVAL.toNanos());
+    if (isUnfenced && write.isClientClosed().getAsBoolean()) {
       completeWrite(
           write,
           ProduceResult.createFailure(

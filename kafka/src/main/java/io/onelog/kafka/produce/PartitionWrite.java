@@ -9,7 +9,9 @@ import io.onelog.kafka.protocol.KafkaConnectionState;
 import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.security.Principal;
+import io.onelog.stream.record.InvalidBatchException;
 import io.onelog.stream.record.ProduceError;
+import io.onelog.stream.record.RecordBatch;
 import io.onelog.stream.server.shard.ProduceCallback;
 import io.onelog.stream.server.shard.ProduceResult;
 import io.onelog.stream.server.shard.ProducedBatch;
@@ -61,12 +63,23 @@ final class PartitionWrite {
     return outcome;
   }
 
+  /** Returns whether the unvalidated batch is from a producer without idempotence. */
+  boolean lacksSequence() {
+    try {
+      return new RecordBatch().wrap(getBytes(), getBytes().position()).getProducerId()
+          == RecordBatch.NO_PRODUCER_ID;
+    } catch (InvalidBatchException _) { // The validation reports it.
+      return false;
+    }
+  }
+
   /** Runs on the shard loop. */
   void appendBatch(
       ShardWriter writer,
       ProducedBatch batch,
       Principal principal,
       KafkaRequest request,
+      boolean expectsResponse,
       Runnable onDone) {
     KafkaConnectionState client = request.getClientState();
 
@@ -81,7 +94,11 @@ final class PartitionWrite {
     if (client.getSite() == null) {
       writer.dispatcher().dispatchBatch(batch, callback);
     } else {
-      writer.forwarder().forwardBatch(batch, principal, request::isClosed, callback);
+      // A producer with acks=0 may close at once, and repeats nothing.
+      boolean isDiscardable = expectsResponse || batch.transaction() != null;
+      writer
+          .forwarder()
+          .forwardBatch(batch, principal, () -> isDiscardable && request.isClosed(), callback);
     }
   }
 

@@ -27,6 +27,7 @@ final class PendingBatches {
 
   private final ProduceContext context;
   private final KafkaRequest request;
+  private final boolean expectsResponse;
   private final @Nullable TransactionalWrite transaction;
   private final List<PartitionWrite> writes;
   private final CompletionCounter completion;
@@ -45,12 +46,14 @@ final class PendingBatches {
   PendingBatches(
       ProduceContext context,
       KafkaRequest request,
+      boolean expectsResponse,
       @Nullable TransactionalWrite transaction,
       List<PartitionWrite> writes,
       CompletionCounter completion,
       Runnable onForwarded) {
     this.context = context;
     this.request = request;
+    this.expectsResponse = expectsResponse;
     this.transaction = transaction;
     this.writes = writes;
     this.completion = completion;
@@ -121,7 +124,7 @@ final class PendingBatches {
         write.getShardId(),
         (writer, onDone) -> {
           context.queuedBytes().addAndGet(-sizeBytes);
-          write.appendBatch(writer, batch, principal, request, onDone);
+          write.appendBatch(writer, batch, principal, request, expectsResponse, onDone);
         });
   }
 

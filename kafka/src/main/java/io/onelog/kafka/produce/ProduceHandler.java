@@ -12,6 +12,7 @@ import io.onelog.kafka.cluster.Broker;
 import io.onelog.kafka.cluster.ShardAccess;
 import io.onelog.kafka.cluster.ShardTasks;
 import io.onelog.kafka.cluster.SiteAffinity;
+import io.onelog.kafka.protocol.AbandonedRequestCheck;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.CompletionCounter;
 import io.onelog.kafka.protocol.ErrorCounter;
@@ -143,12 +144,15 @@ final class ProduceHandler {
             }
           };
       PendingBatches batches =
-          new PendingBatches(context, request, transaction, writes, completion, onForwarded);
-      if (transaction != null && !transaction.addsShard() && acks != 0) {
-        request
-            .getClientState()
-            .getAbandonedRequestCheck()
-            .admitTransactionalWrite(request, batches::processBatches);
+          new PendingBatches(
+              context, request, acks != 0, transaction, writes, completion, onForwarded);
+      AbandonedRequestCheck check = request.getClientState().getAbandonedRequestCheck();
+      boolean isUnfenced =
+          transaction == null
+              ? check.followsSilence() && writes.stream().anyMatch(PartitionWrite::lacksSequence)
+              : !transaction.addsShard();
+      if (isUnfenced && acks != 0) {
+        check.admitUnfencedWrite(request, batches::processBatches);
       } else {
         batches.processBatches();
       }

@@ -2,6 +2,8 @@ package io.onelog.kafka.protocol;
 
 import io.onelog.core.loop.EventLoop;
 import java.time.Duration;
+import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
+import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -38,9 +40,8 @@ public final class AbandonedRequestCheck {
       closeDeadlineNanos = nowNanos + CLOSE_TIMEOUT.toNanos();
     }
     lastRequestNanos = nowNanos;
-    if (body instanceof TxnOffsetCommitRequestData
-        && request.getVersion() < FIRST_FENCED_TXN_OFFSET_COMMIT_VERSION) {
-      admitTransactionalWrite(request, dispatcher);
+    if (isUnfencedTransactionRequest(body, request.getVersion())) {
+      admitUnfencedWrite(request, dispatcher);
       return;
     }
     if (nowNanos >= closeDeadlineNanos || !isDestructive(body)) {
@@ -64,13 +65,13 @@ public final class AbandonedRequestCheck {
 
   /**
    * Runs {@code dispatcher}, possibly after a round trip, unless the client has closed the
-   * connection. It may then have aborted the transaction of {@code request}, which is the latest to
-   * have been admitted, and begun the next one in the same epoch.
+   * connection. It may then have repeated {@code request}, which is the latest to have been
+   * admitted, and sent later ones, and no epoch or sequence would tell.
    */
-  public void admitTransactionalWrite(KafkaRequest request, Runnable dispatcher) {
+  public void admitUnfencedWrite(KafkaRequest request, Runnable dispatcher) {
     KafkaConnection connection = request.getConnection();
     if (connection.isAbandoned()) {
-      request.closeConnection(KafkaCloseReason.ABANDONED_REQUEST, "a write of a transaction");
+      request.closeConnection(KafkaCloseReason.ABANDONED_REQUEST, "an unfenced write");
     } else if (followsSilence && connection.hasOneStartedRequest()) {
       Runnable suspensionEnd = request.suspendConnection();
       request.addMemoryBytes(request.getFrameBytes());
@@ -79,8 +80,7 @@ public final class AbandonedRequestCheck {
           isAbandoned -> {
             request.addMemoryBytes(-request.getFrameBytes());
             if (isAbandoned) {
-              request.closeConnection(
-                  KafkaCloseReason.ABANDONED_REQUEST, "a write of a transaction");
+              request.closeConnection(KafkaCloseReason.ABANDONED_REQUEST, "an unfenced write");
             } else {
               dispatcher.run();
             }
@@ -89,6 +89,19 @@ public final class AbandonedRequestCheck {
     } else {
       dispatcher.run();
     }
+  }
+
+  /** Returns whether the latest request may have been sent before a timeout of its client. */
+  public boolean followsSilence() {
+    return followsSilence;
+  }
+
+  /** Returns whether a late {@code body} would join or begin a later transaction of its epoch. */
+  public static boolean isUnfencedTransactionRequest(ApiMessage body, int version) {
+    return body instanceof AddPartitionsToTxnRequestData
+        || body instanceof AddOffsetsToTxnRequestData
+        || (body instanceof TxnOffsetCommitRequestData
+            && version < FIRST_FENCED_TXN_OFFSET_COMMIT_VERSION);
   }
 
   /** Returns whether a late or repeated execution of {@code body} can do harm. */

@@ -123,6 +123,11 @@ public final class KafkaRequest {
     return getConnection().suspendReading();
   }
 
+  /** Returns whether the client is connected to another node. */
+  public boolean isForwarded() {
+    return !(origin instanceof KafkaConnection);
+  }
+
   /** Returns whether the connection has been closed, on any loop. */
   public boolean isClosed() {
     return origin.isClosed();

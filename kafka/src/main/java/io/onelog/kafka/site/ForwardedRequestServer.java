@@ -102,7 +102,8 @@ public final class ForwardedRequestServer implements PeerListener {
     Runnable handler = () -> registry.handleForwardedRequest(client.request, body);
     if (message.targetId() != cluster.getNodeId()) {
       relayRequest(client, body, message.targetId());
-    } else if (AbandonedRequestCheck.isDestructive(body)) {
+    } else if (AbandonedRequestCheck.isDestructive(body)
+        || AbandonedRequestCheck.isUnfencedTransactionRequest(body, message.apiVersion())) {
       // This process may have been paused, long after the client has given up.
       client.checkAbandoned(
           isAbandoned -> {

@@ -231,6 +231,9 @@ public final class RequestForwarder implements PeerListener {
                     attemptId, isAbandoned || !attemptsById.containsKey(attemptId)));
     if (attempt == null) {
       reporter.accept(true);
+    } else if (attempt.api() == ApiKeys.TXN_OFFSET_COMMIT && !attempt.request().isForwarded()) {
+      // Its admission has probed the client if that was needed.
+      attempt.request().checkClosed(loop, reporter);
     } else {
       attempt.request().checkAbandoned(loop, reporter);
     }

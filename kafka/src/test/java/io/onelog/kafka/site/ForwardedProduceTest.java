@@ -30,6 +30,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A producer writes through a node that does not lead its partition. */
@@ -112,6 +113,39 @@ class ForwardedProduceTest {
     assertThat(result.currentLeader().leaderId()).isIn(ShardInfo.NO_NODE, entryId);
     assertThat(countForwardedBatches()).isEqualTo(1);
     assertThat(produce(client, 0, createBatch("b")).baseOffset()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, -1, false", "false, 1, false", "true, 0, true"})
+  void shouldDiscardLateBatchWithoutSequenceThatItsClientHasRepeated(
+      boolean usesSitePort, short acks, boolean isStored) {
+    WireClient abandoned =
+        usesSitePort ? cluster.connectInSite(entryId) : cluster.connect(leaderId);
+    cluster.runFor(Duration.ofSeconds(2));
+    produce(client, 0, createBatch("first", "second"));
+
+    abandoned.send(createProduce(0, createBatch("first")).setAcks(acks), PRODUCE_VERSION);
+    abandoned.closeGracefully();
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(getValues(fetch(client, 0))).hasSize(isStored ? 3 : 2);
+  }
+
+  @Test
+  void shouldDiscardBatchWithoutSequenceWhoseClientClosesWhileItAwaitsLeader() {
+    int voterId = (leaderId + 2) % KafkaCluster.NODE_COUNT;
+    cluster.getProcess(voterId).pause();
+    cluster.crashNode(leaderId);
+    cluster.runFor(Duration.ofMillis(2));
+
+    client.send(createProduce(0, createBatch("abandoned")), PRODUCE_VERSION);
+    cluster.runFor(Duration.ofMillis(50));
+    client.closeGracefully();
+    cluster.runFor(Duration.ofMillis(50));
+    cluster.getProcess(voterId).resume();
+    cluster.runFor(Duration.ofSeconds(6));
+
+    assertThat(getValues(fetch(cluster.connectToLeader(0), 0))).isEmpty();
   }
 
   @Test

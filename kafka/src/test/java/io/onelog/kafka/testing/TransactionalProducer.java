@@ -108,8 +108,8 @@ public final class TransactionalProducer {
     return Errors.forCode(errorCode);
   }
 
-  /** Returns the error of each partition. */
-  public List<Errors> addPartitions(String topicName, Integer... partitions) {
+  public AddPartitionsToTxnRequestData createAddPartitions(
+      String topicName, Integer... partitions) {
     AddPartitionsToTxnRequestData request =
         new AddPartitionsToTxnRequestData()
             .setV3AndBelowTransactionalId(transactionalId)
@@ -118,7 +118,13 @@ public final class TransactionalProducer {
     request
         .v3AndBelowTopics()
         .add(new AddPartitionsToTxnTopic().setName(topicName).setPartitions(List.of(partitions)));
-    AddPartitionsToTxnResponseData response = connection.call(request, 3);
+    return request;
+  }
+
+  /** Returns the error of each partition. */
+  public List<Errors> addPartitions(String topicName, Integer... partitions) {
+    AddPartitionsToTxnResponseData response =
+        connection.call(createAddPartitions(topicName, partitions), 3);
     return response.resultsByTopicV3AndBelow().find(topicName).resultsByPartition().stream()
         .map(result -> Errors.forCode(result.partitionErrorCode()))
         .toList();
@@ -161,15 +167,16 @@ public final class TransactionalProducer {
     assertThat(produceValue(partition, value)).isEqualTo(Errors.NONE);
   }
 
+  public AddOffsetsToTxnRequestData createAddGroup() {
+    return new AddOffsetsToTxnRequestData()
+        .setTransactionalId(transactionalId)
+        .setProducerId(producerId)
+        .setProducerEpoch(epoch)
+        .setGroupId(GroupClient.GROUP_ID);
+  }
+
   public Errors addGroup() {
-    AddOffsetsToTxnResponseData response =
-        connection.call(
-            new AddOffsetsToTxnRequestData()
-                .setTransactionalId(transactionalId)
-                .setProducerId(producerId)
-                .setProducerEpoch(epoch)
-                .setGroupId(GroupClient.GROUP_ID),
-            3);
+    AddOffsetsToTxnResponseData response = connection.call(createAddGroup(), 3);
     return Errors.forCode(response.errorCode());
   }
 

@@ -135,6 +135,20 @@ class SameEpochTransactionTest {
     assertThat(producer.fetchOffset(true).committedOffset()).isEqualTo(5);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldBeginNoTransactionForClosedConnection(boolean addsGroup) {
+    WireClient abandoned = connectAndIdle(producer.findCoordinatorId());
+
+    var _ =
+        abandoned.send(
+            addsGroup ? producer.createAddGroup() : producer.createAddPartitions(TOPIC, 0), 3);
+    abandoned.closeGracefully();
+    cluster.runFor(SILENCE);
+
+    assertThat(producer.describeId().transactionState()).isEqualTo("Empty");
+  }
+
   @Test
   void shouldStageOffsetsOfOpenConnectionAfterAbortOnlyIfClientRepeatsThem() {
     WireClient client = connectAndIdle(GroupClient.findCoordinator(cluster, 0));

@@ -107,6 +107,35 @@ class TransactionFailoverTest {
   }
 
   @Test
+  void shouldNotStageForwardedOffsetsThatOutlastPauseOfGroupCoordinator() {
+    KafkaCluster cluster = KafkaCluster.createWithSites(false);
+    int pausedId = GroupClient.findCoordinator(cluster, 0);
+    WireClient client = cluster.connectInSite((pausedId + 1) % KafkaCluster.NODE_COUNT);
+    TransactionalProducer.start(cluster, 0, false);
+    TransactionalProducer producer =
+        IntStream.range(0, 100)
+            .mapToObj(number -> new TransactionalProducer(cluster, "job" + number, false, client))
+            .filter(candidate -> candidate.findCoordinatorId() != pausedId)
+            .findFirst()
+            .orElseThrow();
+    assertThat(producer.initProducer(TIMEOUT_MS)).isEqualTo(Errors.NONE);
+    assertThat(producer.addGroup()).isEqualTo(Errors.NONE);
+    cluster.getProcess(pausedId).pause();
+    assertThat(producer.commitOffsets(client, producer.createOffsetCommit(100)))
+        .isEqualTo(Errors.NONE);
+    assertThat(producer.endTransaction(false)).isEqualTo(Errors.NONE);
+    cluster.runFor(Duration.ofSeconds(2));
+    assertThat(producer.addGroup()).isEqualTo(Errors.NONE);
+
+    cluster.getProcess(pausedId).resume();
+    cluster.runFor(Duration.ofSeconds(3));
+    assertThat(producer.endTransaction(true)).isEqualTo(Errors.NONE);
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(producer.fetchOffset(true).committedOffset()).isEqualTo(-1);
+  }
+
+  @Test
   void shouldNotAcknowledgeCommitThatIsOnOneDisk() {
     KafkaCluster cluster = KafkaCluster.createWithSeparateController();
     TransactionalProducer producer = TransactionalProducer.start(cluster, 0, true);
