@@ -42,6 +42,7 @@ final class HttpConnection implements ConnectionAdmission.Connection {
   private final RequestDispatcher dispatcher;
   private final ConnectionTimeouts timeouts;
   private final HttpRequestReader reader;
+  private final ClientProbe probe = new ClientProbe();
   private @Nullable SslHandler tlsHandler;
 
   HttpConnection(
@@ -68,7 +69,10 @@ final class HttpConnection implements ConnectionAdmission.Connection {
     channel
         .pipeline()
         .addLast(
-            new BoundedRequestDecoder(config.maxHeaderBytes()), new HttpResponseEncoder(), reader);
+            probe,
+            new BoundedRequestDecoder(config.maxHeaderBytes()),
+            new HttpResponseEncoder(),
+            reader);
   }
 
   @Override
@@ -171,6 +175,11 @@ final class HttpConnection implements ConnectionAdmission.Connection {
         finishRequest(body);
       }
       return body.toByteArray();
+    }
+
+    @Override
+    public boolean isAbandoned() {
+      return reader.pollEndOfInput() && !probe.isClientReading();
     }
 
     @Override

@@ -22,6 +22,12 @@ interface HttpExchange {
   /** Blocks until the body has arrived. Call it at most once, with the checked Content-Length. */
   byte[] readBody(int bodyBytes) throws IOException;
 
+  /**
+   * Blocks, and returns whether the client has closed its socket. Call it at most once, after
+   * {@link #readBody}.
+   */
+  boolean isAbandoned();
+
   /** Closes the connection, which ends {@link #readBody}. Thread-safe. */
   void abort();
 }

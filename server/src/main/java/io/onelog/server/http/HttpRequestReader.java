@@ -17,6 +17,7 @@ import java.io.OutputStream;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +41,8 @@ final class HttpRequestReader extends SimpleChannelInboundHandler<HttpObject> {
   /** Each item is an {@link HttpRequest}, a part of a body as {@code byte[]}, or a marker. */
   private final BlockingQueue<Object> items = new LinkedBlockingQueue<>();
 
+  private volatile boolean hasInputEnded;
+
   HttpRequestReader(Channel channel) {
     this.channel = channel;
   }
@@ -55,6 +58,16 @@ final class HttpRequestReader extends SimpleChannelInboundHandler<HttpObject> {
       output.write(part);
     }
     pipelineSlots.release();
+  }
+
+  /** Reads the socket once more, and returns whether the client has ended its output. */
+  boolean pollEndOfInput() {
+    if (!hasInputEnded) {
+      // The loop serves its sockets between the read request and a later timer.
+      channel.eventLoop().submit(() -> channel.read()).awaitUninterruptibly();
+      channel.eventLoop().schedule(() -> {}, 1, TimeUnit.MILLISECONDS).awaitUninterruptibly();
+    }
+    return hasInputEnded;
   }
 
   private Object takeItem() throws IOException {
@@ -92,18 +105,21 @@ final class HttpRequestReader extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof ChannelInputShutdownEvent || event instanceof SslCloseCompletionEvent) {
+      hasInputEnded = true;
       items.add(Marker.END_OF_INPUT);
     }
   }
 
   @Override
   public void channelUnregistered(ChannelHandlerContext context) {
+    hasInputEnded = true;
     items.add(Marker.END_OF_INPUT);
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     LOGGER.debug("Cannot read from HTTP client {}: {}", channel.remoteAddress(), cause.getClass());
+    hasInputEnded = true;
     channel.config().setAutoRead(false);
     items.add(Marker.END_OF_INPUT);
   }

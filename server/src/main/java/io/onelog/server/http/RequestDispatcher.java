@@ -104,6 +104,10 @@ final class RequestDispatcher {
         String origin = routes.findRedirectOrigin(route);
         if (origin == null) {
           responseRoom = route.isBudgeted() ? reserveResponse(caller, route, exchange) : null;
+          // After a pause or a partition, the client may long since have made later changes.
+          if (!route.method().equals("GET") && exchange.isAbandoned()) {
+            throw new IOException("the client has closed its connection");
+          }
           response =
               callHandler(
                   route,

@@ -47,6 +47,11 @@ class CertificateLoginTest {
     }
 
     @Override
+    public boolean isAbandoned() {
+      return false;
+    }
+
+    @Override
     public void abort() {}
   }
 

@@ -55,6 +55,7 @@ class HttpApiTest {
   }
 
   private final CompletableFuture<String> blockedResult = new CompletableFuture<>();
+  private final CompletableFuture<String> change = new CompletableFuture<>();
   private HostPort address;
   private HttpApi api;
 
@@ -79,6 +80,28 @@ class HttpApiTest {
                 GET + "HEAD /echo/second HTTP/1.1\r\n\r\nGET /missing HTTP/1.1\r\n\r\n" + GET))
         .containsSubsequence("200 OK", "first", "200 OK", "404 Not Found", "200 OK", "first")
         .doesNotContain("second");
+  }
+
+  @Test
+  void shouldDiscardChangeWhoseClientHasClosedItsSocket() throws IOException {
+    connectClient("DELETE /change HTTP/1.1\r\n\r\n").close();
+
+    blockedResult.complete("admin");
+
+    assertThat(change).failsWithin(SHORT_TIMEOUT.multipliedBy(2));
+  }
+
+  @Test
+  void shouldApplyChangesWhoseClientHasOnlyEndedItsOutput() throws IOException {
+    try (Socket client = connectClient("DELETE /change HTTP/1.1\r\n\r\n".repeat(2))) {
+      client.shutdownOutput();
+
+      blockedResult.complete("admin");
+
+      assertThat(new String(client.getInputStream().readAllBytes(), UTF_8))
+          .startsWith("HTTP/1.1 200 OK")
+          .containsSubsequence("true\nHTTP/1.1 200 OK", "false");
+    }
   }
 
   @Test
@@ -247,12 +270,16 @@ class HttpApiTest {
     routes.addUnloggedRoute(
         "POST", "/echo", Permission.NONE, request -> request.readBody(Document.class));
     routes.addUnloggedRoute("POST", "/upload", Permission.AUTHENTICATED, _ -> "");
+    routes.addUnloggedRoute(
+        "DELETE", "/change", Permission.AUTHENTICATED, _ -> change.complete(""));
     return new HttpApi(
         new ListenerAddress(address, address),
         config,
         new HttpApi.Security(
             null,
-            credentials -> new NamedCaller(String.valueOf(credentials.userName())),
+            credentials ->
+                new NamedCaller(
+                    credentials.userName() == null ? blockedResult.join() : credentials.userName()),
             new Logins(config, System::nanoTime)),
         routes,
         new SimpleMeterRegistry());
