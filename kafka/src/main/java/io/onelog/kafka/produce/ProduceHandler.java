@@ -152,7 +152,9 @@ final class ProduceHandler {
               ? check.followsSilence() && writes.stream().anyMatch(PartitionWrite::lacksSequence)
               : !transaction.addsShard();
       if (isUnfenced && acks != 0) {
-        check.admitUnfencedWrite(request, batches::processBatches);
+        // A site port forwards a late batch even if the shard has another leader by now.
+        boolean mayProbe = transaction != null || request.getClientState().getSite() != null;
+        check.admitUnfencedWrite(request, mayProbe, batches::processBatches);
       } else {
         batches.processBatches();
       }

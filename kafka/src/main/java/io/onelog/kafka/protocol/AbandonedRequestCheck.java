@@ -41,7 +41,7 @@ public final class AbandonedRequestCheck {
     }
     lastRequestNanos = nowNanos;
     if (isUnfencedTransactionRequest(body, request.getVersion())) {
-      admitUnfencedWrite(request, dispatcher);
+      admitUnfencedWrite(request, true, dispatcher);
       return;
     }
     if (nowNanos >= closeDeadlineNanos || !isDestructive(body)) {
@@ -67,12 +67,14 @@ public final class AbandonedRequestCheck {
    * Runs {@code dispatcher}, possibly after a round trip, unless the client has closed the
    * connection. It may then have repeated {@code request}, which is the latest to have been
    * admitted, and sent later ones, and no epoch or sequence would tell.
+   *
+   * @param mayProbe false to consider only a close that has arrived
    */
-  public void admitUnfencedWrite(KafkaRequest request, Runnable dispatcher) {
+  public void admitUnfencedWrite(KafkaRequest request, boolean mayProbe, Runnable dispatcher) {
     KafkaConnection connection = request.getConnection();
     if (connection.isAbandoned()) {
       request.closeConnection(KafkaCloseReason.ABANDONED_REQUEST, "an unfenced write");
-    } else if (followsSilence && connection.hasOneStartedRequest()) {
+    } else if (mayProbe && followsSilence && connection.hasOneStartedRequest()) {
       Runnable suspensionEnd = request.suspendConnection();
       request.addMemoryBytes(request.getFrameBytes());
       request.checkAbandoned(
