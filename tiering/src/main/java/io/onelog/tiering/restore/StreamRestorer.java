@@ -1,10 +1,12 @@
 package io.onelog.tiering.restore;
 
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.OffsetGap;
+import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.StreamKind;
 import io.onelog.tiering.access.StoreClient;
 import io.onelog.tiering.backup.BackupObject;
@@ -32,6 +34,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StreamRestorer {
   private static final int MAX_CONCURRENT_READS = 32;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  /** Leaves most of the API's timeout for the restore itself. */
+  private static final int MAX_POLL_COUNT = 40;
 
   /**
    * The outcome of a restore.
@@ -80,7 +86,7 @@ public final class StreamRestorer {
                 CommandResult.Status.OVERLOADED,
                 "the object store is unusable; see `onelog health`");
           } else {
-            client.listAllKeys(BackupKeys.SHARDS_PREFIX, request::readHeads, request::failRequest);
+            request.awaitLastBackups(MAX_POLL_COUNT);
           }
         });
   }
@@ -98,6 +104,21 @@ public final class StreamRestorer {
       this.name = name;
       this.streamId = streamId;
       this.callback = callback;
+    }
+
+    /** The shards of a stream that has just been deleted still write to its directory. */
+    void awaitLastBackups(int remainingPollCount) {
+      if (metadata.getMetadata().getSealedStreams().stream()
+          .filter(stream -> stream.name().equals(name) && (streamId < 0 || stream.id() == streamId))
+          .noneMatch(StreamInfo::awaitsLastBackups)) {
+        client.listAllKeys(BackupKeys.SHARDS_PREFIX, this::readHeads, this::failRequest);
+      } else if (remainingPollCount > 0) {
+        loop.schedule(POLL_INTERVAL, () -> awaitLastBackups(remainingPollCount - 1));
+      } else {
+        fail(
+            CommandResult.Status.OVERLOADED,
+            "the deleted stream '" + name + "' is still writing its last backups; retry later");
+      }
     }
 
     void readHeads(List<String> keys) {
@@ -207,10 +228,18 @@ public final class StreamRestorer {
                       .min()
                       .orElseThrow());
       List<Integer> indexes = IntStream.range(0, latest.shardCount()).boxed().toList();
+      StreamInfo stream = UnsavedHandoffs.markAsPending(latest.stream(), headsByIndex::get);
+      ClusterVersion requiredVersion = UnsavedHandoffs.findRequiredVersion(stream);
+      if (!metadata.getMetadata().getMembership().upgrade().isActive(requiredVersion)) {
+        fail(
+            CommandResult.Status.VERSION_INACTIVE,
+            "some backups of stream '%s' predate a split, and their retained messages can be restored only in cluster version %d; finalize the upgrade first"
+                .formatted(name, requiredVersion.getNumber()));
+        return;
+      }
       metadata.submit(
           new Command.RestoreStream(
-              UnsavedHandoffs.markAsPending(
-                  metadata.getMetadata(), latest.stream(), headsByIndex::get),
+              stream,
               candidate.listLogGenerations(),
               heads.stream().mapToInt(head -> head.log().getLastEpoch()).max().orElseThrow(),
               firstOffset),
