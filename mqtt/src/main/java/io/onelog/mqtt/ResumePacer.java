@@ -28,10 +28,17 @@ final class ResumePacer {
   /** The factor on the interval for each window that is not backlogged. */
   private static final double DECAY = 0.9;
 
+  /** A window whose publishes all took at most this long shows that the backlog has drained. */
+  private static final long DRAINED_LATENCY_NANOS = MAX_LATENCY_NANOS / 2;
+
+  /** The factor for such a window. */
+  private static final double DRAINED_DECAY = 0.5;
+
   private long pacingEndNanos = Long.MIN_VALUE;
   private long windowStartNanos;
   private int slowCount;
   private int fastCount;
+  private long maxLatencyNanos;
   private long intervalNanos;
   private long nextTurnNanos = Long.MIN_VALUE;
 
@@ -44,6 +51,7 @@ final class ResumePacer {
 
   void recordLatency(long nowNanos, long latencyNanos) {
     endWindowIfDue(nowNanos);
+    maxLatencyNanos = Math.max(maxLatencyNanos, latencyNanos);
     if (latencyNanos > MAX_LATENCY_NANOS) {
       slowCount++;
     } else {
@@ -71,10 +79,13 @@ final class ResumePacer {
     } else if (slowCount > fastCount) {
       intervalNanos = Math.clamp(2 * intervalNanos, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
     } else {
-      intervalNanos = (long) (intervalNanos * Math.pow(DECAY, windowCount));
+      boolean isDrained = fastCount > 0 && maxLatencyNanos <= DRAINED_LATENCY_NANOS;
+      double decay = isDrained ? DRAINED_DECAY : DECAY;
+      intervalNanos = (long) (intervalNanos * Math.pow(decay, windowCount));
     }
     windowStartNanos = nowNanos;
     slowCount = 0;
     fastCount = 0;
+    maxLatencyNanos = 0;
   }
 }

@@ -40,6 +40,12 @@ final class AdmissionQueue {
    */
   private static final Duration BATCH_PERIOD = Duration.ofMillis(50);
 
+  /**
+   * A heartbeat that has queued for longer shows a congestion, whatever the base round trips say.
+   * They may have been measured in it.
+   */
+  private static final Duration MAX_HEARTBEAT_DELAY = Duration.ofMillis(100);
+
   private static final class Admission {
     final long dueNanos;
     final long admittedAtNanos;
@@ -52,7 +58,7 @@ final class AdmissionQueue {
   }
 
   private final EventLoop loop;
-  private final AdmissionWindow window;
+  private final AdmissionWindow window = new AdmissionWindow();
   private final BooleanSupplier isChannelOpen;
   private final Consumer<SessionConnection> requestSender;
   private final SequencedMap<SessionConnection, Admission> admissions = new LinkedHashMap<>();
@@ -62,10 +68,12 @@ final class AdmissionQueue {
 
   private final AdaptiveLifoQueue<SessionConnection> waiting = new AdaptiveLifoQueue<>();
   private final AlignedTimer batchTimer;
-  private long minRoundTripNanos = Long.MAX_VALUE;
+  private final BaseRoundTrip commitRoundTrip = new BaseRoundTrip();
 
-  /** The least round trip since {@link #endMeasurement}. */
-  private long recentRoundTripNanos = Long.MAX_VALUE;
+  /** That of the answer that a connect waits for a takeover, which follows no commit. */
+  private final BaseRoundTrip holdRoundTrip = new BaseRoundTrip();
+
+  private boolean isHeartbeatLate;
 
   /** Whether nothing was pending at the last {@link #checkProgress}, or an answer has followed. */
   private boolean hasProgressed = true;
@@ -73,15 +81,15 @@ final class AdmissionQueue {
   private boolean isStalled;
 
   AdmissionQueue(
-      EventLoop loop,
-      AdmissionWindow window,
-      BooleanSupplier isChannelOpen,
-      Consumer<SessionConnection> requestSender) {
+      EventLoop loop, BooleanSupplier isChannelOpen, Consumer<SessionConnection> requestSender) {
     this.loop = loop;
-    this.window = window;
     this.isChannelOpen = isChannelOpen;
     this.requestSender = requestSender;
     batchTimer = new AlignedTimer(loop, BATCH_PERIOD, this::admitBatch);
+  }
+
+  void setWindowBounds(AdmissionWindow.Bounds bounds) {
+    window.setBounds(bounds);
   }
 
   int getWaitingCount() {
@@ -150,14 +158,15 @@ final class AdmissionQueue {
   }
 
   /**
-   * If {@code isLeaderPrompt}, nothing queues in front of the leader, so the recent round trips
-   * show what a commit takes now. That can rise, as with slower disks or the loss of a near site.
+   * Takes the queuing delay of a heartbeat, which waits for the leader's loop but for no commit. If
+   * that is short and the window is at its floor, the recent round trips show what a commit takes
+   * now. That can rise, as with slower disks or the loss of a near site.
    */
-  void endMeasurement(boolean isLeaderPrompt) {
-    if (isLeaderPrompt && recentRoundTripNanos != Long.MAX_VALUE) {
-      minRoundTripNanos = recentRoundTripNanos;
-    }
-    recentRoundTripNanos = Long.MAX_VALUE;
+  void recordHeartbeatDelay(long queueNanos) {
+    isHeartbeatLate = queueNanos > MAX_HEARTBEAT_DELAY.toNanos();
+    boolean mayRise = queueNanos <= AdmissionWindow.MAX_QUEUE_NANOS && window.isAtFloor();
+    commitRoundTrip.endInterval(mayRise);
+    holdRoundTrip.endInterval(mayRise);
   }
 
   void cancelWaitingRequest(SessionConnection connection) {
@@ -177,7 +186,7 @@ final class AdmissionQueue {
     Admission admission = admissions.get(connection);
     if (admission != null && !admission.isHeld) {
       admission.isHeld = true;
-      recordAnswer(admission);
+      recordAnswer(admission, awaitsStream ? commitRoundTrip : holdRoundTrip);
     }
     if (admission != null && awaitsStream) {
       loop.schedule(MAX_HELD_TIME, () -> moveOutOfWindow(connection, admission));
@@ -206,32 +215,26 @@ final class AdmissionQueue {
     hasProgressed |= admission != null && isCommitted;
     isStalled &= !hasProgressed;
     if (admission != null && !admission.isHeld && isCommitted) {
-      recentRoundTripNanos =
-          Math.min(recentRoundTripNanos, loop.getMonotonicNanos() - admission.admittedAtNanos);
-      minRoundTripNanos = Math.min(minRoundTripNanos, recentRoundTripNanos);
-      recordAnswer(admission);
+      recordAnswer(admission, commitRoundTrip);
     }
   }
 
   void onLeaderChanged() {
-    minRoundTripNanos = Long.MAX_VALUE;
-    recentRoundTripNanos = Long.MAX_VALUE;
+    commitRoundTrip.reset();
+    holdRoundTrip.reset();
   }
 
-  private void recordAnswer(Admission admission) {
+  private void recordAnswer(Admission admission, BaseRoundTrip base) {
     long nowNanos = loop.getMonotonicNanos();
-    long roundTripNanos = nowNanos - admission.admittedAtNanos;
-    long baseNanos = minRoundTripNanos == Long.MAX_VALUE ? 0 : minRoundTripNanos;
-    // A request may wait for the commit in progress, which is no queue even if commits are slow.
-    long commitWaitNanos = Math.max(0, baseNanos - AdmissionWindow.MAX_QUEUE_NANOS);
+    long queueNanos = base.recordRoundTrip(nowNanos - admission.admittedAtNanos);
     window.recordAnswer(
-        admission.admittedAtNanos, roundTripNanos - baseNanos - commitWaitNanos, nowNanos);
+        admission.admittedAtNanos, isHeartbeatLate ? Long.MAX_VALUE : queueNanos, nowNanos);
   }
 
   private boolean canAdmit() {
     return isChannelOpen.getAsBoolean()
         && (window.hasCapacity(admissions.size())
-            || (admissions.size() < window.getMaxSize()
+            || (admissions.size() < window.getMaxBlockedCount()
                 && hasBlockedTooLong(admissions.lastEntry().getValue())));
   }
 

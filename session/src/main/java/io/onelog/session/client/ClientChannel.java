@@ -79,8 +79,6 @@ final class ClientChannel {
       int shardIndex,
       EventLoop loop,
       SessionConfig config,
-      AdmissionWindow connectWindow,
-      AdmissionWindow endWindow,
       RequestSender sender,
       VersionGate versionGate,
       Counter staleConnects,
@@ -93,8 +91,8 @@ final class ClientChannel {
     pendingAttachments =
         new PendingAttachments(
             loop, config.timeouts().heartbeatInterval(), this::sendRequest, this::confirmOwnership);
-    connects = new AdmissionQueue(loop, connectWindow, this::isOpen, this::sendConnect);
-    endReports = new AdmissionQueue(loop, endWindow, this::isOpen, this::sendEndReport);
+    connects = new AdmissionQueue(loop, this::isOpen, this::sendConnect);
+    endReports = new AdmissionQueue(loop, this::isOpen, this::sendEndReport);
     waitingConnects =
         new WaitingConnectReporter(
             connects::findOldestDueNanos,
@@ -252,13 +250,14 @@ final class ClientChannel {
     return endReports.flushRequests();
   }
 
-  /**
-   * Takes the queuing delay of a heartbeat, which waits for the leader's loop but for no commit.
-   */
   void recordHeartbeatDelay(long queueNanos) {
-    boolean isLeaderPrompt = queueNanos <= AdmissionWindow.MAX_QUEUE_NANOS;
-    connects.endMeasurement(isLeaderPrompt);
-    endReports.endMeasurement(isLeaderPrompt);
+    connects.recordHeartbeatDelay(queueNanos);
+    endReports.recordHeartbeatDelay(queueNanos);
+  }
+
+  void setWindowBounds(AdmissionWindow.Bounds connectBounds, AdmissionWindow.Bounds endBounds) {
+    connects.setWindowBounds(connectBounds);
+    endReports.setWindowBounds(endBounds);
   }
 
   /** Call it once per heartbeat interval. */

@@ -30,7 +30,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,12 +37,6 @@ import org.jspecify.annotations.Nullable;
  * and replaces the channel when the leader changes, resets it or falls silent.
  */
 public final class GatewaySessionClient implements SessionClient {
-  /**
-   * A backlog of readings keeps the connect window at its floor, and a device gets no command until
-   * it has resumed. The floors of all gateways together leave resumes about a third of the cluster.
-   */
-  private static final int MIN_CONNECT_WINDOW_DIVISOR = 32;
-
   private final EventLoop loop;
   private final SessionConfig config;
   private final Messenger messenger;
@@ -56,8 +49,6 @@ public final class GatewaySessionClient implements SessionClient {
   private final Counter channelResets;
   private final Counter staleConnects;
   private final Counter expiredDeliveries;
-  private final AdmissionWindow connectWindow = new AdmissionWindow();
-  private final AdmissionWindow endWindow = new AdmissionWindow();
   private final CongestionDetector congestion = new CongestionDetector();
   private long lastConnectionId;
   private boolean reopenScheduled;
@@ -146,14 +137,15 @@ public final class GatewaySessionClient implements SessionClient {
     // use.
     StreamInfo sessionStream = metadata.getSessionStream();
     if (sessionStream != null) {
-      int maxWindowSize =
-          config.limits().computeConnectWindow(metadata.getLiveNodes(NodeRole.GATEWAY).size());
-      connectWindow.setBounds(
-          Math.ceilDiv(maxWindowSize, MIN_CONNECT_WINDOW_DIVISOR),
-          maxWindowSize,
-          sessionStream.getShardCount());
-      endWindow.setBounds(1, maxWindowSize, sessionStream.getShardCount());
-      IntStream.range(0, sessionStream.getShardCount()).forEach(this::getChannel);
+      int shardCount = sessionStream.getShardCount();
+      AdmissionWindow.Bounds bounds =
+          AdmissionWindow.Bounds.createForConnects(
+              config.limits().maxConnectsInFlight(),
+              metadata.getLiveNodes(NodeRole.GATEWAY).size(),
+              shardCount);
+      for (int index = 0; index < shardCount; index++) {
+        getChannel(index).setWindowBounds(bounds, bounds.withoutFloor());
+      }
     }
     channels.forEach(this::followLeader);
   }
@@ -170,15 +162,7 @@ public final class GatewaySessionClient implements SessionClient {
     if (channel == null) {
       channel =
           new ClientChannel(
-              shardIndex,
-              loop,
-              config,
-              connectWindow,
-              endWindow,
-              sender,
-              versionGate,
-              staleConnects,
-              expiredDeliveries);
+              shardIndex, loop, config, sender, versionGate, staleConnects, expiredDeliveries);
       channels.put(shardIndex, channel);
       followLeader(shardIndex, channel);
     }
