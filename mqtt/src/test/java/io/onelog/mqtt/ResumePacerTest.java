@@ -34,6 +34,22 @@ class ResumePacerTest {
     assertThat(countAdmissionsInLastSecond(4, 0)).isEqualTo(OFFERED_PER_SECOND);
   }
 
+  @Test
+  void shouldEndPacingWithinSecondOfLastSlowPublish() {
+    pacer.recordClientClose(nowNanos, CLIENT_TIMEOUT.toNanos());
+    countAdmissionsInLastSecond(2, 100);
+
+    assertThat(countAdmissionsInLastSecond(2, 0)).isEqualTo(OFFERED_PER_SECOND);
+  }
+
+  @Test
+  void shouldRelaxPacingSlowlyWhileSomePublishesAreSlow() {
+    pacer.recordClientClose(nowNanos, CLIENT_TIMEOUT.toNanos());
+    countAdmissionsInLastSecond(2, 100);
+
+    assertThat(countAdmissionsInLastSecond(2, 10)).isBetween(100, OFFERED_PER_SECOND / 2);
+  }
+
   /** Offers a connect and completes a publish in every millisecond. */
   private int countAdmissionsInLastSecond(int seconds, int slowPercent) {
     int admittedCount = 0;

@@ -150,6 +150,9 @@ final class AdmissionQueue {
     boolean wasStalled = isStalled;
     isStalled = !hasProgressed;
     hasProgressed = waiting.isEmpty() && admissions.isEmpty();
+    if (hasProgressed) {
+      window.recordIdleness();
+    }
     if (isStalled && !wasStalled) {
       Stream.concat(admissions.keySet().stream(), waiting.listRequests().stream())
           .toList()

@@ -115,12 +115,17 @@ final class AdmissionWindow {
     } else if (wasExhausted) {
       setSize(size + Math.ceilDiv(size, GROWTH_DIVISOR));
     } else {
-      setSize(Math.max(bounds.initialSize(), size / 2));
+      recordIdleness();
     }
     changedAtNanos = nowNanos;
     fastCount = 0;
     slowCount = 0;
     wasExhausted = false;
+  }
+
+  /** Moves the size of a window that is not in use toward the initial one. */
+  void recordIdleness() {
+    setSize(Math.max(bounds.initialSize(), size / 2));
   }
 
   private void setSize(int newSize) {
