@@ -1,6 +1,7 @@
 package io.onelog.mqtt;
 
 import java.time.Duration;
+import java.util.function.Consumer;
 
 /**
  * Paces connects while this gateway's publishes wait and its devices time out. A device that
@@ -34,6 +35,10 @@ final class ResumePacer {
   /** The factor for such a window. */
   private static final double DRAINED_DECAY = 0.5;
 
+  /** Spans the gaps between the results of a backlog. */
+  private static final Duration THROTTLE_DURATION = Duration.ofMillis(500);
+
+  private final Consumer<Duration> endReportThrottle;
   private long pacingEndNanos = Long.MIN_VALUE;
   private long windowStartNanos;
   private int slowCount;
@@ -41,6 +46,14 @@ final class ResumePacer {
   private long maxLatencyNanos;
   private long intervalNanos;
   private long nextTurnNanos = Long.MIN_VALUE;
+
+  /**
+   * A backlog also calls {@code endReportThrottle}: the wills of the lost connections would delay
+   * it, and no device can resume before it has drained.
+   */
+  ResumePacer(Consumer<Duration> endReportThrottle) {
+    this.endReportThrottle = endReportThrottle;
+  }
 
   /** Records that a client has closed its socket after waiting {@code waitNanos} for a reply. */
   void recordClientClose(long nowNanos, long waitNanos) {
@@ -78,6 +91,7 @@ final class ResumePacer {
       intervalNanos = 0;
     } else if (slowCount > fastCount) {
       intervalNanos = Math.clamp(2 * intervalNanos, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
+      endReportThrottle.accept(THROTTLE_DURATION);
     } else {
       boolean isDrained = fastCount > 0 && maxLatencyNanos <= DRAINED_LATENCY_NANOS;
       double decay = isDrained ? DRAINED_DECAY : DECAY;

@@ -5,6 +5,7 @@ import io.onelog.session.ConnectOptions;
 import io.onelog.session.SessionClient;
 import io.onelog.session.SessionHandle;
 import io.onelog.session.SessionListener;
+import java.time.Duration;
 import java.util.List;
 
 /** Records connects and announcements. */
@@ -33,4 +34,7 @@ record FakeSessionClient(
   public boolean flushEndReports() {
     return true;
   }
+
+  @Override
+  public void throttleEndReports(Duration duration) {}
 }

@@ -3,13 +3,16 @@ package io.onelog.mqtt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ResumePacerTest {
   private static final int OFFERED_PER_SECOND = 1000;
   private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(3);
 
-  private final ResumePacer pacer = new ResumePacer();
+  private final List<Duration> throttles = new ArrayList<>();
+  private final ResumePacer pacer = new ResumePacer(throttles::add);
   private long nowNanos;
 
   @Test
@@ -17,6 +20,7 @@ class ResumePacerTest {
     pacer.recordClientClose(nowNanos, Duration.ofMillis(100).toNanos());
 
     assertThat(countAdmissionsInLastSecond(2, 100)).isEqualTo(OFFERED_PER_SECOND);
+    assertThat(throttles).isEmpty();
   }
 
   @Test
@@ -24,6 +28,7 @@ class ResumePacerTest {
     pacer.recordClientClose(nowNanos, CLIENT_TIMEOUT.toNanos());
 
     assertThat(countAdmissionsInLastSecond(2, 40)).isEqualTo(OFFERED_PER_SECOND);
+    assertThat(throttles).isEmpty();
   }
 
   @Test
@@ -31,6 +36,7 @@ class ResumePacerTest {
     pacer.recordClientClose(nowNanos, CLIENT_TIMEOUT.toNanos());
 
     assertThat(countAdmissionsInLastSecond(2, 100)).isEqualTo(50);
+    assertThat(throttles).isNotEmpty();
     assertThat(countAdmissionsInLastSecond(4, 0)).isEqualTo(OFFERED_PER_SECOND);
   }
 

@@ -1,6 +1,7 @@
 package io.onelog.session;
 
 import io.onelog.core.loop.Cancellable;
+import java.time.Duration;
 
 /**
  * Attaches device connections to their sessions. Failover of a session shard shows only as a delay:
@@ -34,4 +35,10 @@ public interface SessionClient {
    * leave to be canceled. Returns whether the shards have committed all of them.
    */
   boolean flushEndReports();
+
+  /**
+   * Slows the reports of lost connections to one per shard and second, for {@code duration}. A
+   * report that a shard needs is still sent at once.
+   */
+  void throttleEndReports(Duration duration);
 }

@@ -46,6 +46,8 @@ final class AdmissionQueue {
    */
   private static final Duration MAX_HEARTBEAT_DELAY = Duration.ofMillis(100);
 
+  private static final Duration THROTTLED_INTERVAL = Duration.ofSeconds(1);
+
   private static final class Admission {
     final long dueNanos;
     final long admittedAtNanos;
@@ -74,6 +76,8 @@ final class AdmissionQueue {
   private final BaseRoundTrip holdRoundTrip = new BaseRoundTrip();
 
   private boolean isHeartbeatLate;
+  private long throttleEndNanos = Long.MIN_VALUE;
+  private long nextThrottledTurnNanos = Long.MIN_VALUE;
 
   /** Whether nothing was pending at the last {@link #checkProgress}, or an answer has followed. */
   private boolean hasProgressed = true;
@@ -121,7 +125,7 @@ final class AdmissionQueue {
     if (isStalled) {
       reportBlocked(connection);
     }
-    if (waiting.isEmpty() && !window.isCongested(loop.getCycleNanos()) && canAdmit()) {
+    if (waiting.isEmpty() && !window.isCongested(loop.getCycleNanos()) && tryTakeTurn()) {
       admitRequest(connection, dueNanos);
       return false;
     }
@@ -170,6 +174,11 @@ final class AdmissionQueue {
     boolean mayRise = queueNanos <= AdmissionWindow.MAX_QUEUE_NANOS && window.isAtFloor();
     commitRoundTrip.endInterval(mayRise);
     holdRoundTrip.endInterval(mayRise);
+  }
+
+  /** Admits one request per {@link #THROTTLED_INTERVAL}, for {@code duration}. */
+  void throttleRequests(Duration duration) {
+    throttleEndNanos = loop.getCycleNanos() + duration.toNanos();
   }
 
   void cancelWaitingRequest(SessionConnection connection) {
@@ -234,6 +243,15 @@ final class AdmissionQueue {
         admission.admittedAtNanos, isHeartbeatLate ? Long.MAX_VALUE : queueNanos, nowNanos);
   }
 
+  private boolean tryTakeTurn() {
+    long nowNanos = loop.getCycleNanos();
+    if (nowNanos < Math.min(throttleEndNanos, nextThrottledTurnNanos) || !canAdmit()) {
+      return false;
+    }
+    nextThrottledTurnNanos = nowNanos + THROTTLED_INTERVAL.toNanos();
+    return true;
+  }
+
   private boolean canAdmit() {
     return isChannelOpen.getAsBoolean()
         && (window.hasCapacity(admissions.size())
@@ -252,7 +270,7 @@ final class AdmissionQueue {
   }
 
   private void admitBatch() {
-    while (!waiting.isEmpty() && canAdmit()) {
+    while (!waiting.isEmpty() && tryTakeTurn()) {
       expediteRequest(waiting.selectRequest(loop.getMonotonicNanos()));
     }
     scheduleAdmission();

@@ -14,6 +14,7 @@ import io.onelog.session.protocol.SessionFrameBatcher;
 import io.onelog.session.protocol.SessionRequest;
 import io.onelog.session.protocol.ShardFrame;
 import io.onelog.transport.Endpoint;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -248,6 +249,10 @@ final class ClientChannel {
   /** Sends all queued end reports, and returns whether all are answered. */
   boolean flushEndReports() {
     return endReports.flushRequests();
+  }
+
+  void throttleEndReports(Duration duration) {
+    endReports.throttleRequests(duration);
   }
 
   void recordHeartbeatDelay(long queueNanos) {

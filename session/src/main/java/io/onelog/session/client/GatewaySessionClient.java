@@ -26,6 +26,7 @@ import io.onelog.session.protocol.ShardFrame;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import io.onelog.transport.PeerListener;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -130,6 +131,11 @@ public final class GatewaySessionClient implements SessionClient {
       isComplete &= channel.flushEndReports();
     }
     return isComplete;
+  }
+
+  @Override
+  public void throttleEndReports(Duration duration) {
+    channels.values().forEach(channel -> channel.throttleEndReports(duration));
   }
 
   private void onMetadataChanged(ClusterMetadata metadata) {
