@@ -48,6 +48,13 @@ public interface EventLoop {
   default void prepareForBurst() {}
 
   /**
+   * Makes a loop that polls its sockets on a timer do so when {@link #getMonotonicNanos} modulo
+   * {@code periodNanos} is {@code phaseNanos}, and no less often than before. A {@code periodNanos}
+   * of 0 ends that.
+   */
+  default void alignPolls(long periodNanos, long phaseNanos) {}
+
+  /**
    * Runs {@code task}, in submission order, after the loop has served its sockets and timers again.
    * The task starts with some budget left, but not necessarily all of it.
    */

@@ -103,7 +103,7 @@ public final class RoundClock {
   }
 
   /** Advances the round time to {@code peerRoundTime}, if it is behind. */
-  void observeRoundTime(long nowNanos, long peerRoundTime) {
+  public void observeRoundTime(long nowNanos, long peerRoundTime) {
     long offset = roundTimeOffset.get();
     if (peerRoundTime - (nowNanos + offset) > 0) {
       roundTimeOffset.compareAndSet(offset, peerRoundTime - nowNanos);
@@ -114,11 +114,11 @@ public final class RoundClock {
     return Math.floorDiv(roundTime, intervalNanos);
   }
 
-  long getMaxDeferredRoundCount() {
+  public long getMaxDeferredRoundCount() {
     return maxDeferredRoundCount;
   }
 
-  long getIntervalNanos() {
+  public long getIntervalNanos() {
     return intervalNanos;
   }
 }

@@ -1,6 +1,7 @@
 package io.onelog.stream.client;
 
 import static io.onelog.core.codec.ClusterVersion.V4;
+import static io.onelog.core.codec.ClusterVersion.V5;
 
 import io.onelog.core.Environment;
 import io.onelog.core.codec.Since;
@@ -12,6 +13,7 @@ import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
+import io.onelog.stream.protocol.PhaseProbe;
 import io.onelog.stream.protocol.RelayConfig;
 import io.onelog.stream.protocol.RelayProbe;
 import io.onelog.stream.protocol.RelayRequest;
@@ -54,6 +56,7 @@ final class RelayClient {
   private final MetadataView view;
   private final BatchingDelays delays;
   private final InFlightLimit inFlightLimit;
+  private final SendSchedule sendSchedule;
   private final WriteFrameBatcher frames;
   private final Consumer<Frame> failureListener;
   private final int nodeId;
@@ -82,6 +85,7 @@ final class RelayClient {
       MetadataView view,
       BatchingDelays delays,
       InFlightLimit inFlightLimit,
+      SendSchedule sendSchedule,
       int frameBytes,
       Consumer<Frame> failureListener) {
     this.loop = environment.loop();
@@ -91,6 +95,7 @@ final class RelayClient {
     this.view = view;
     this.delays = delays;
     this.inFlightLimit = inFlightLimit;
+    this.sendSchedule = sendSchedule;
     this.failureListener = failureListener;
     nodeId = messenger.getLocalEndpoint().nodeId();
     frames = new WriteFrameBatcher(messenger, this::createRequest, frameBytes);
@@ -143,9 +148,17 @@ final class RelayClient {
     return isSparse && relayFrame != null ? 2 * config.maxResultDelay().toNanos() : 0;
   }
 
+  /** Returns how long this gateway's batches may wait in a relay, or 0 if they go directly. */
+  long getMaxForwardDelayNanos() {
+    return isSparse && relayFrame != null
+        ? RelayRequest.computeForwardDelayNanos(delays.getFlushDelayNanos())
+        : 0;
+  }
+
   /** Ends a round of sends. */
   void sendFrames(long nowNanos) {
     frames.sendAll();
+    probePhase();
     windowRoundCount++;
     if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
       isSparse = meetsLimits(nowNanos - windowStartNanos, isSparse);
@@ -155,6 +168,16 @@ final class RelayClient {
       windowBytes = 0;
       isChoiceStale |= relayFrame == null || !exclusionEndsByNodeId.isEmpty();
       probeNextSite();
+    }
+  }
+
+  @Since(V5)
+  private void probePhase() {
+    if (isSparse && relayFrame != null && versionGate.isActive(V5)) {
+      PhaseProbe probe = sendSchedule.createProbeIfDue();
+      if (probe != null) {
+        messenger.send(relayFrame.getPeer(), probe);
+      }
     }
   }
 

@@ -10,12 +10,12 @@ import io.onelog.core.Stage;
 import io.onelog.core.StageSampler;
 import io.onelog.core.codec.VersionGate;
 import io.onelog.core.codec.WireReader;
-import io.onelog.core.loop.CoalescingTimer;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.NodeRole;
 import io.onelog.stream.protocol.ChannelHeader;
+import io.onelog.stream.protocol.PhaseProbe;
 import io.onelog.stream.protocol.RelayConfig;
 import io.onelog.stream.protocol.RelayProbe;
 import io.onelog.stream.protocol.RelayResponse;
@@ -27,7 +27,6 @@ import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import io.onelog.transport.PeerListener;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,7 +55,7 @@ public final class WriteDispatcher {
   private final int nodeId;
 
   private final WriteFrameBatcher frames;
-  private final CoalescingTimer sendTimer;
+  private final SendSchedule sendSchedule;
   private final Long2ObjectHashMap<Writer> writers = new Long2ObjectHashMap<>();
   private final ArrayDeque<Channel> sendQueue = new ArrayDeque<>();
   private final Writer publishWriter;
@@ -91,10 +90,12 @@ public final class WriteDispatcher {
             view,
             delays,
             inFlightLimit,
+            sendSchedule,
             config.frameBytes(),
             frame -> copyChannels().forEach(channel -> channel.onRelayFailed(frame)));
     relay = client;
     messenger.register(RelayProbe.class, client::onProbeReturned);
+    messenger.register(PhaseProbe.Reply.class, (_, reply) -> sendSchedule.recordReply(reply));
     messenger.register(
         RelayResponse.class,
         (sender, response) -> {
@@ -125,7 +126,7 @@ public final class WriteDispatcher {
             messenger,
             items -> new WriteRequest(items, delays.getFlushDelayNanos()),
             config.frameBytes());
-    sendTimer = new CoalescingTimer(loop, Duration.ZERO, this::sendQueuedChannels);
+    sendSchedule = new SendSchedule(loop, this::sendQueuedChannels);
     long incarnation = view.getMetadata().getIncarnation(nodeId);
     publishWriter = new Writer(this, ChannelHeader.getEndpointWriterId(endpoint), incarnation);
     writers.put(publishWriter.getId(), publishWriter);
@@ -213,7 +214,7 @@ public final class WriteDispatcher {
 
   void enqueueForSend(Channel channel) {
     sendQueue.add(channel);
-    sendTimer.request();
+    sendSchedule.requestSend();
   }
 
   void countResend(ResendReason reason) {
@@ -234,19 +235,21 @@ public final class WriteDispatcher {
       sendQueue.remove().send(metadata, nowNanos);
     }
     frames.sendAll();
+    long maxIntervalNanos = config.maxBatchInterval().toNanos();
     if (relay != null) {
       relay.sendFrames(nowNanos);
       inFlightLimit.setBatchingDelay(relay.getMaxDelayNanos());
       inFlightLimit.setSparse(relay.isSparse());
       inFlightLimit.recordSubmissions(publishWriter.getSubmittedBytes(), nowNanos);
+      sendSchedule.updateAlignment(
+          Math.min(maxIntervalNanos, relay.getMaxForwardDelayNanos()),
+          inFlightLimit.getMeanRoundTripNanos());
     }
-    long maxIntervalNanos = config.maxBatchInterval().toNanos();
     // A storm makes the polls frequent, but a relay forwards only once per round.
-    sendTimer.setMinInterval(
-        Duration.ofNanos(
-            relay != null && relay.isSparse()
-                ? Math.min(maxIntervalNanos, delays.getFlushDelayNanos())
-                : delays.getSendIntervalNanos(maxIntervalNanos)));
+    sendSchedule.setMinInterval(
+        relay != null && relay.isSparse()
+            ? Math.min(maxIntervalNanos, delays.getFlushDelayNanos())
+            : delays.getSendIntervalNanos(maxIntervalNanos));
     scheduleProgressCheck();
   }
 

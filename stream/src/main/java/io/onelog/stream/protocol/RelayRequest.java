@@ -17,4 +17,9 @@ import java.nio.ByteBuffer;
 @Since(V4)
 @TypeId(2450)
 public record RelayRequest(ByteBuffer addressedBatches, long maxDelayNanos)
-    implements GatewayMessage {}
+    implements GatewayMessage {
+  /** Returns the part of {@code maxDelayNanos} that a request may spend in a relay. */
+  public static long computeForwardDelayNanos(long maxDelayNanos) {
+    return maxDelayNanos / 2;
+  }
+}

@@ -125,6 +125,11 @@ public final class NativeEventLoop implements EventLoop {
   }
 
   @Override
+  public void alignPolls(long periodNanos, long phaseNanos) {
+    pacer.alignPolls(periodNanos, phaseNanos);
+  }
+
+  @Override
   public WorkBudget getWorkBudget() {
     return workBudget;
   }

@@ -30,6 +30,8 @@ final class PollPacer {
   private long nextPollNanos;
   private long windowStartNanos;
   private long windowEventCount;
+  private long alignedPeriodNanos;
+  private long alignedPhaseNanos;
 
   /** A zero {@code maxInterval} disables the timer. */
   PollPacer(Duration minInterval, Duration maxInterval) {
@@ -51,6 +53,12 @@ final class PollPacer {
     return nextPollNanos;
   }
 
+  /** See {@link io.onelog.core.loop.EventLoop#alignPolls}. It applies after the next poll. */
+  void alignPolls(long periodNanos, long phaseNanos) {
+    alignedPeriodNanos = periodNanos;
+    alignedPhaseNanos = periodNanos == 0 ? 0 : phaseNanos;
+  }
+
   void recordPoll(long nowNanos, int eventCount, int socketCount) {
     windowEventCount += eventCount;
     long elapsedNanos = nowNanos - windowStartNanos;
@@ -61,8 +69,19 @@ final class PollPacer {
       windowEventCount = 0;
     }
     if (isPollingOnTimer()) {
-      nextPollNanos = nowNanos - nowNanos % intervalNanos + intervalNanos;
+      nextPollNanos = findNextPollNanos(nowNanos);
     }
+  }
+
+  /** An interval that does not divide the period is cut short at the period's end. */
+  private long findNextPollNanos(long nowNanos) {
+    long periodNanos =
+        alignedPeriodNanos == 0
+            ? intervalNanos
+            : alignedPeriodNanos * Math.max(1, intervalNanos / alignedPeriodNanos);
+    long elapsedNanos = Math.floorMod(nowNanos - alignedPhaseNanos, periodNanos);
+    return nowNanos
+        + Math.min(intervalNanos - elapsedNanos % intervalNanos, periodNanos - elapsedNanos);
   }
 
   private long computeIntervalNanos(long nanosPerEvent, int socketCount) {

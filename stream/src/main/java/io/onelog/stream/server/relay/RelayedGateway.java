@@ -9,8 +9,9 @@ import io.onelog.stream.protocol.RelayResponse;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import org.agrona.collections.IntArrayList;
-import org.agrona.collections.LongArrayList;
 
 /**
  * The next response of a {@link WriteRelay} to one gateway loop, and the requests that await
@@ -23,12 +24,26 @@ final class RelayedGateway {
 
   private static final int MAX_OPEN_REQUEST_COUNT = 8;
 
+  /** A request is nearly answered when its number of open shards has fallen by this factor. */
+  private static final int SHARDS_PER_STRAGGLER = 4;
+
+  private static final class OpenRequest {
+    final int stragglerCount;
+    long shardMask;
+
+    OpenRequest(long shardMask) {
+      this.shardMask = shardMask;
+      stragglerCount = Long.bitCount(shardMask) / SHARDS_PER_STRAGGLER;
+    }
+  }
+
   private final Endpoint endpoint;
-  private final LongArrayList openRequests = new LongArrayList();
+  private final List<OpenRequest> openRequests = new ArrayList<>();
   private final IntArrayList failedLeaderIds = new IntArrayList();
   private final WireWriter results = new WireWriter();
 
   private long holdStartNanos = NOT_HOLDING;
+  private long nearlyAnsweredNanos = NOT_HOLDING;
   private long lastRequestNanos;
   private boolean isDelayTolerant;
   private boolean isResponseDue;
@@ -45,23 +60,26 @@ final class RelayedGateway {
     lastRequestNanos = nowNanos;
     isDelayTolerant = toleratesDelay;
     if (openRequests.size() == MAX_OPEN_REQUEST_COUNT) {
-      openRequests.removeAt(0);
+      openRequests.removeFirst();
     }
     if (shardMask != 0) {
-      openRequests.addLong(shardMask);
+      openRequests.add(new OpenRequest(shardMask));
     }
   }
 
   /** Returns whether the results so far should wait for those of other shards. */
-  boolean addResult(long shardBit, ByteBuffer source, int index, int length) {
+  boolean addResult(long shardBit, ByteBuffer source, int index, int length, long nowNanos) {
     results.writeRaw(source, index, length);
     for (int position = 0; position < openRequests.size(); position++) {
-      long mask = openRequests.getLong(position);
-      if (mask == shardBit) {
-        openRequests.removeAt(position);
+      OpenRequest request = openRequests.get(position);
+      if (request.shardMask == shardBit) {
+        openRequests.remove(position);
         return false;
-      } else if ((mask & shardBit) != 0) {
-        openRequests.setLong(position, mask & ~shardBit);
+      } else if ((request.shardMask & shardBit) != 0) {
+        request.shardMask &= ~shardBit;
+        if (Long.bitCount(request.shardMask) == request.stragglerCount) {
+          nearlyAnsweredNanos = Math.min(nearlyAnsweredNanos, nowNanos);
+        }
         break;
       }
     }
@@ -77,7 +95,7 @@ final class RelayedGateway {
   /** Stops waiting for the oldest request, whose remaining results are late or lost. */
   void abandonOldestRequest() {
     if (!openRequests.isEmpty()) {
-      openRequests.removeAt(0);
+      openRequests.removeFirst();
     }
   }
 
@@ -93,6 +111,11 @@ final class RelayedGateway {
     return holdStartNanos;
   }
 
+  /** Returns since when the unsent results nearly answer a request, or {@link #NOT_HOLDING}. */
+  long getNearlyAnsweredNanos() {
+    return nearlyAnsweredNanos;
+  }
+
   void startHolding(long nowNanos) {
     holdStartNanos = Math.min(holdStartNanos, nowNanos);
   }
@@ -106,6 +129,7 @@ final class RelayedGateway {
     results.clear();
     failedLeaderIds.clear();
     holdStartNanos = NOT_HOLDING;
+    nearlyAnsweredNanos = NOT_HOLDING;
     isResponseDue = false;
   }
 }

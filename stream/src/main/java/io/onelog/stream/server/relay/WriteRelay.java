@@ -1,6 +1,7 @@
 package io.onelog.stream.server.relay;
 
 import static io.onelog.core.codec.ClusterVersion.V4;
+import static io.onelog.core.codec.ClusterVersion.V5;
 import static io.onelog.stream.server.relay.RelayedGateway.NOT_HOLDING;
 
 import io.micrometer.core.instrument.Counter;
@@ -13,6 +14,7 @@ import io.onelog.core.loop.EventLoop;
 import io.onelog.replication.round.DeadlineTimer;
 import io.onelog.replication.round.RoundClock;
 import io.onelog.stream.protocol.ChannelHeader;
+import io.onelog.stream.protocol.PhaseProbe;
 import io.onelog.stream.protocol.RelayConfig;
 import io.onelog.stream.protocol.RelayProbe;
 import io.onelog.stream.protocol.RelayRequest;
@@ -42,8 +44,10 @@ import org.agrona.collections.Long2ObjectHashMap;
 public final class WriteRelay {
   private static final int FRAME_BYTES = 64 << 10;
 
-  /** A request whose delay is less than this multiple of the relay's does not wait in it. */
-  private static final int MIN_DELAY_RATIO = 2;
+  private static final int FORWARDS_PER_PROBE = 2;
+
+  /** How long a request that is nearly answered waits for its slowest shards. */
+  private static final long STRAGGLER_DELAY_NANOS = Duration.ofMillis(1).toNanos();
 
   /** The results of a gateway that has sent nothing for this long are dropped. It resends. */
   private static final Duration GATEWAY_RETENTION = Duration.ofSeconds(60);
@@ -52,7 +56,7 @@ public final class WriteRelay {
   private final VersionGate versionGate;
   private final RelayConfig config;
   private final Messenger messenger;
-  private final RoundClock roundClock;
+  private final ForwardSchedule schedule;
   private final WriteFrameBatcher requests;
   private final DeadlineTimer forwardTimer;
   private final DeadlineTimer holdTimer;
@@ -66,6 +70,12 @@ public final class WriteRelay {
   /** The least delay of the batches in {@link #requests}. */
   private long maxDelayNanos = Long.MAX_VALUE;
 
+  private long forwardDueNanos = DeadlineTimer.NEVER;
+  private int forwardCount;
+
+  /** The remote leader of the latest batch, so that probes sample the leaders by their traffic. */
+  private int probedLeaderId = ShardBatch.NO_LEADER;
+
   /** {@code messenger} is that of {@link Endpoint#ofRelay}. */
   public WriteRelay(
       Environment environment, RelayConfig config, Messenger messenger, RoundClock roundClock) {
@@ -73,7 +83,7 @@ public final class WriteRelay {
     this.versionGate = environment.getVersionGate();
     this.config = config;
     this.messenger = messenger;
-    this.roundClock = roundClock;
+    schedule = new ForwardSchedule(roundClock, config.forwardAdvance());
     requests =
         new WriteFrameBatcher(
             messenger, items -> new WriteRequest(items, maxDelayNanos), FRAME_BYTES);
@@ -85,6 +95,10 @@ public final class WriteRelay {
   public void start() {
     messenger.register(RelayRequest.class, this::onRequest);
     messenger.register(RelayProbe.class, this::onProbe);
+    messenger.register(PhaseProbe.class, this::onPhaseProbe);
+    messenger.register(
+        PhaseProbe.Reply.class,
+        (sender, reply) -> schedule.recordReply(sender.nodeId(), reply, loop.getMonotonicNanos()));
     messenger.register(WriteResponse.class, (_, response) -> onResponse(response));
     messenger.addListener(
         new PeerListener() {
@@ -99,6 +113,14 @@ public final class WriteRelay {
   private void onProbe(Endpoint sender, RelayProbe probe) {
     if (versionGate.isActive(V4)) {
       messenger.send(sender, probe);
+    }
+  }
+
+  @Since(V5)
+  private void onPhaseProbe(Endpoint sender, PhaseProbe probe) {
+    if (versionGate.isActive(V5)) {
+      messenger.send(
+          sender, schedule.answerProbe(probe, sender.isRelay(), loop.getMonotonicNanos()));
     }
   }
 
@@ -128,6 +150,9 @@ public final class WriteRelay {
             .writeRaw(request.addressedBatches(), batch.getStartPosition(), batch.getSizeBytes());
         shardMask |= RelayedGateway.computeShardBit(batch);
         batchCount++;
+        if (leaderId != messenger.getLocalEndpoint().nodeId()) {
+          probedLeaderId = leaderId;
+        }
       } else {
         gateway.addFailedLeader(leaderId);
         requestResponse(gateway);
@@ -135,10 +160,11 @@ public final class WriteRelay {
     }
     batch.releaseInput();
     forwardedBatches.increment(batchCount);
-    long toleratedNanos = request.maxDelayNanos() / MIN_DELAY_RATIO;
+    long toleratedNanos = RelayRequest.computeForwardDelayNanos(request.maxDelayNanos());
     long nowNanos = loop.getCycleNanos();
     gateway.addRequest(shardMask, toleratedNanos >= config.maxResultDelay().toNanos(), nowNanos);
-    forwardTimer.scheduleBy(findForwardTime(nowNanos, toleratedNanos));
+    forwardDueNanos = Math.min(forwardDueNanos, schedule.findForwardTime(nowNanos, toleratedNanos));
+    forwardTimer.scheduleBy(forwardDueNanos);
   }
 
   private boolean isReachable(int nodeId) {
@@ -146,19 +172,23 @@ public final class WriteRelay {
         || (messenger.isConnected(nodeId) && !messenger.isSilent(nodeId));
   }
 
-  private long findForwardTime(long nowNanos, long toleratedNanos) {
-    long advanceNanos = config.forwardAdvance().toNanos();
-    return toleratedNanos <= advanceNanos
-        ? nowNanos
-        : roundClock.findPacedRoundStart(
-                nowNanos + advanceNanos, roundClock.countRoundsWithin(toleratedNanos))
-            - advanceNanos;
-  }
-
   private void forwardBatches() {
     forwardTimer.reset();
     requests.sendAll();
+    probeLeaderIfDue();
     maxDelayNanos = Long.MAX_VALUE;
+    forwardDueNanos = DeadlineTimer.NEVER;
+  }
+
+  @Since(V5)
+  private void probeLeaderIfDue() {
+    forwardCount = (forwardCount + 1) % FORWARDS_PER_PROBE;
+    if (forwardCount == 0 && probedLeaderId != ShardBatch.NO_LEADER && versionGate.isActive(V5)) {
+      messenger.send(
+          Endpoint.ofRelay(probedLeaderId),
+          new PhaseProbe(forwardDueNanos, loop.getMonotonicNanos()));
+    }
+    probedLeaderId = ShardBatch.NO_LEADER;
   }
 
   private void onResponse(WriteResponse response) {
@@ -172,13 +202,20 @@ public final class WriteRelay {
         continue;
       }
       long shardBit = RelayedGateway.computeShardBit(result);
-      if (gateway.addResult(shardBit, bytes, start, bytes.position() - start)
+      if (gateway.addResult(shardBit, bytes, start, bytes.position() - start, loop.getCycleNanos())
           && result.isCommitted()) {
         gateway.startHolding(loop.getCycleNanos());
-        holdTimer.scheduleBy(gateway.getHoldStartNanos() + config.maxResultDelay().toNanos());
+        scheduleRelease(gateway);
       } else {
         requestResponse(gateway);
       }
+    }
+  }
+
+  private void scheduleRelease(RelayedGateway gateway) {
+    holdTimer.scheduleBy(gateway.getHoldStartNanos() + config.maxResultDelay().toNanos());
+    if (gateway.getNearlyAnsweredNanos() != NOT_HOLDING) {
+      holdTimer.scheduleBy(gateway.getNearlyAnsweredNanos() + STRAGGLER_DELAY_NANOS);
     }
   }
 
@@ -186,14 +223,17 @@ public final class WriteRelay {
   private void releaseHeldResults() {
     holdTimer.reset();
     long delayNanos = config.maxResultDelay().toNanos();
-    long latestStartNanos = loop.getMonotonicNanos() - delayNanos + delayNanos / 4;
+    long nowNanos = loop.getMonotonicNanos();
+    long latestStartNanos = nowNanos - delayNanos + delayNanos / 4;
     for (RelayedGateway gateway : gatewaysByWriterId.values()) {
       long startNanos = gateway.getHoldStartNanos();
       if (startNanos <= latestStartNanos) {
         gateway.abandonOldestRequest();
         requestResponse(gateway);
+      } else if (gateway.getNearlyAnsweredNanos() <= nowNanos - STRAGGLER_DELAY_NANOS / 2) {
+        requestResponse(gateway);
       } else if (startNanos != NOT_HOLDING) {
-        holdTimer.scheduleBy(startNanos + delayNanos);
+        scheduleRelease(gateway);
       }
     }
   }
