@@ -75,10 +75,7 @@ final class PollPacer {
 
   /** An interval that does not divide the period is cut short at the period's end. */
   private long findNextPollNanos(long nowNanos) {
-    long periodNanos =
-        alignedPeriodNanos == 0
-            ? intervalNanos
-            : alignedPeriodNanos * Math.max(1, intervalNanos / alignedPeriodNanos);
+    long periodNanos = alignedPeriodNanos == 0 ? intervalNanos : alignedPeriodNanos;
     long elapsedNanos = Math.floorMod(nowNanos - alignedPhaseNanos, periodNanos);
     return nowNanos
         + Math.min(intervalNanos - elapsedNanos % intervalNanos, periodNanos - elapsedNanos);
