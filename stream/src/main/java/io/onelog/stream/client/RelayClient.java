@@ -148,11 +148,14 @@ final class RelayClient {
     return isSparse && relayFrame != null ? 2 * config.maxResultDelay().toNanos() : 0;
   }
 
-  /** Returns how long this gateway's batches may wait in a relay, or 0 if they go directly. */
-  long getMaxForwardDelayNanos() {
-    return isSparse && relayFrame != null
-        ? RelayRequest.computeForwardDelayNanos(delays.getFlushDelayNanos())
-        : 0;
+  /** Aligns the sends with the relay, unless they go directly or cannot wait for its period. */
+  void alignSends(long maxIntervalNanos) {
+    long maxPeriodNanos =
+        isSparse && relayFrame != null
+            ? Math.min(maxIntervalNanos, delays.getFlushDelayNanos() / RelayRequest.STAGE_COUNT)
+            : 0;
+    sendSchedule.updateAlignment(
+        config.minPeriod().toNanos(), maxPeriodNanos, inFlightLimit.getMeanRoundTripNanos());
   }
 
   /** Ends a round of sends. */
@@ -292,7 +295,10 @@ final class RelayClient {
       sendProbe(relay);
       probeTimeout = loop.schedule(Duration.ofNanos(silenceNanos / 2), () -> excludeRelay(relay));
     }
-    return new RelayRequest(addressedBatches, delays.getFlushDelayNanos());
+    long periodNanos = sendSchedule.getPeriodNanos();
+    return new RelayRequest(
+        addressedBatches,
+        periodNanos == 0 ? delays.getFlushDelayNanos() : RelayRequest.STAGE_COUNT * periodNanos);
   }
 
   private void stopWaiting() {

@@ -23,7 +23,10 @@ final class SendSchedule {
   /** A request within this fraction of the period after a poll is taken to come from that poll. */
   private static final int POLL_WINDOW_DIVISOR = 4;
 
-  /** With a longer round trip, the network may be congested, and half of the frames are saved. */
+  /**
+   * The period is half, once or twice the relay's: the shortest of which a round trip takes at most
+   * this many. A network that the frames congest therefore gets fewer.
+   */
   private static final int MAX_PERIODS_PER_ROUND_TRIP = 8;
 
   private final EventLoop loop;
@@ -72,12 +75,20 @@ final class SendSchedule {
   }
 
   /** Aligns the schedule if the relay's period is known and at most {@code maxPeriodNanos}. */
-  void updateAlignment(long maxPeriodNanos, long roundTripNanos) {
+  void updateAlignment(long minPeriodNanos, long maxPeriodNanos, long roundTripNanos) {
     periodNanos = estimator.getPeriodNanos() <= maxPeriodNanos ? estimator.getPeriodNanos() : 0;
-    if (roundTripNanos > MAX_PERIODS_PER_ROUND_TRIP * periodNanos) {
+    long expectedNanos = Math.max(minPeriodNanos, roundTripNanos / MAX_PERIODS_PER_ROUND_TRIP);
+    if (expectedNanos > periodNanos) {
       periodNanos *= 2;
+    } else if (expectedNanos <= periodNanos / 2) {
+      periodNanos /= 2;
     }
     loop.alignPolls(periodNanos, estimator.getPhaseNanos());
+  }
+
+  /** Returns 0 unless the schedule is aligned. */
+  long getPeriodNanos() {
+    return periodNanos;
   }
 
   /** Counts a send to the relay, and returns the probe that must follow it, if any. */

@@ -241,9 +241,7 @@ public final class WriteDispatcher {
       inFlightLimit.setBatchingDelay(relay.getMaxDelayNanos());
       inFlightLimit.setSparse(relay.isSparse());
       inFlightLimit.recordSubmissions(publishWriter.getSubmittedBytes(), nowNanos);
-      sendSchedule.updateAlignment(
-          Math.min(maxIntervalNanos, relay.getMaxForwardDelayNanos()),
-          inFlightLimit.getMeanRoundTripNanos());
+      relay.alignSends(maxIntervalNanos);
     }
     // A storm makes the polls frequent, but a relay forwards only once per round.
     sendSchedule.setMinInterval(

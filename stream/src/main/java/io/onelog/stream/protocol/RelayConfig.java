@@ -11,7 +11,10 @@ import java.time.Duration;
  * @param maxBytesPerSecondPerNode the rate per storage node from which direct frames are so large
  *     that they cost less than a relay's copies. With 0, a relay only replaces a cut link.
  * @param silenceTimeout how long a relay may leave requests unanswered before another one is used
- * @param forwardAdvance how long before the leaders' commit round a relay forwards its batches
+ * @param minPeriod the least time between two of a gateway's frames to its relay. With 10 ms,
+ *     acknowledgments take longer, and gateways and storage nodes have half as many frames.
+ * @param forwardAdvance how long before the leaders' commit round a relay forwards its batches,
+ *     until it has measured the delay
  * @param maxResultDelay how long a relay may hold results to complete the answer to a request
  */
 public record RelayConfig(
@@ -19,6 +22,7 @@ public record RelayConfig(
     int minBatchesPerRound,
     int maxBytesPerSecondPerNode,
     Duration silenceTimeout,
+    Duration minPeriod,
     Duration forwardAdvance,
     Duration maxResultDelay) {
 
@@ -28,6 +32,7 @@ public record RelayConfig(
           3,
           512 << 10,
           Duration.ofMillis(100),
+          Duration.ofMillis(5),
           Duration.ofMillis(3),
           Duration.ofMillis(10));
 }

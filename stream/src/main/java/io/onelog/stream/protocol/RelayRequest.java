@@ -18,8 +18,6 @@ import java.nio.ByteBuffer;
 @TypeId(2450)
 public record RelayRequest(ByteBuffer addressedBatches, long maxDelayNanos)
     implements GatewayMessage {
-  /** Returns the part of {@code maxDelayNanos} that a request may spend in a relay. */
-  public static long computeForwardDelayNanos(long maxDelayNanos) {
-    return maxDelayNanos / 2;
-  }
+  /** The relay and the leader each get an equal part of {@code maxDelayNanos}. */
+  public static final int STAGE_COUNT = 2;
 }

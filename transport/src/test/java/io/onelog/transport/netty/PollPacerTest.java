@@ -28,6 +28,22 @@ class PollPacerTest {
     assertThat(pacer.getNextPollNanos()).isEqualTo(STEP_NANOS + expectedMicros * 1000);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "2400, 3000, 13000, 23000", // in place of 16 ms
+    "9000, 3000, 9000, 13000", // and in place of 6 ms
+  })
+  void shouldPollAtTheAlignedPhaseAndNoLessOften(
+      int eventsPerSecond, long firstMicros, long secondMicros, long thirdMicros) {
+    pacer.alignPolls(10_000_000, 3_000_000);
+    pacer.recordPoll(STEP_NANOS, eventsPerSecond * 240 / 1000, 18_000);
+
+    for (long expectedMicros : new long[] {firstMicros, secondMicros, thirdMicros}) {
+      assertThat(pacer.getNextPollNanos()).isEqualTo(STEP_NANOS + expectedMicros * 1000);
+      pacer.recordPoll(pacer.getNextPollNanos(), 0, 18_000);
+    }
+  }
+
   @Test
   void shouldHalveALongIntervalThatIsSlightlyTooLong() {
     PollPacer slow = new PollPacer(Duration.ofNanos(500_000), Duration.ofMillis(32));

@@ -15,7 +15,7 @@ import org.agrona.collections.Long2LongHashMap;
  * the network's delay from the round time. See journal/3440-aligned-publish-path.md.
  */
 final class ForwardSchedule {
-  private static final int AVERAGED_PROBE_COUNT = 256;
+  private static final int AVERAGED_PROBE_COUNT = 128;
 
   /**
    * How much shorter than half a round trip a reply's way may be. If nodes overestimated it, they

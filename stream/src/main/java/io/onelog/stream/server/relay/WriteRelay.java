@@ -44,7 +44,7 @@ import org.agrona.collections.Long2ObjectHashMap;
 public final class WriteRelay {
   private static final int FRAME_BYTES = 64 << 10;
 
-  private static final int FORWARDS_PER_PROBE = 2;
+  private static final int FORWARDS_PER_PROBE = 4;
 
   /** How long a request that is nearly answered waits for its slowest shards. */
   private static final long STRAGGLER_DELAY_NANOS = Duration.ofMillis(1).toNanos();
@@ -135,7 +135,8 @@ public final class WriteRelay {
       gateway = new RelayedGateway(sender);
       gatewaysByWriterId.put(writerId, gateway);
     }
-    maxDelayNanos = Math.min(maxDelayNanos, request.maxDelayNanos());
+    long toleratedNanos = request.maxDelayNanos() / RelayRequest.STAGE_COUNT;
+    maxDelayNanos = Math.min(maxDelayNanos, toleratedNanos);
     long shardMask = 0;
     int batchCount = 0;
     batch.wrap(request.addressedBatches());
@@ -160,9 +161,9 @@ public final class WriteRelay {
     }
     batch.releaseInput();
     forwardedBatches.increment(batchCount);
-    long toleratedNanos = RelayRequest.computeForwardDelayNanos(request.maxDelayNanos());
     long nowNanos = loop.getCycleNanos();
-    gateway.addRequest(shardMask, toleratedNanos >= config.maxResultDelay().toNanos(), nowNanos);
+    gateway.addRequest(
+        shardMask, request.maxDelayNanos() >= config.maxResultDelay().toNanos(), nowNanos);
     forwardDueNanos = Math.min(forwardDueNanos, schedule.findForwardTime(nowNanos, toleratedNanos));
     forwardTimer.scheduleBy(forwardDueNanos);
   }
