@@ -1,10 +1,13 @@
 package io.onelog.simulation;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Timer;
 import io.onelog.core.ShardId;
+import io.onelog.core.Stage;
 import io.onelog.simulation.client.mqtt.ScriptedDevice;
 import io.onelog.simulation.cluster.ClusterShape;
 import io.onelog.simulation.cluster.SimulatedNode;
@@ -108,6 +111,44 @@ class WriteRelayTest {
     assertThat(findRelayId()).isEqualTo(nearestId);
   }
 
+  /**
+   * In simulated time, the hops and the commit of a publish to a remote leader take about 26 ms.
+   * Timers with unrelated phases would add about 10 ms.
+   */
+  @Test
+  void shouldHardlyWaitInRelayOrLeaderIfDevicesPublishRarely() {
+    ClusterShape shape = createShape(true, 3);
+    shape.tuning().put("replication.group_commit_interval", "1250us");
+    shape.tuning().put("replication.max_flush_deferral", "10ms");
+    restartWith(shape);
+    scenario.simulator.getNetwork().setDelay(Duration.ZERO, Duration.ofNanos(300_000));
+    Duration hostDelay = Duration.ofNanos(2_500_000);
+    IntStream.range(0, 3)
+        .mapToObj(ClusterShape::getHostName)
+        .forEach(host -> scenario.simulator.getNetwork().setHostDelay(host, hostDelay));
+    List<ScriptedDevice> meters =
+        IntStream.range(0, 150)
+            .mapToObj(number -> scenario.resumeSession(GATEWAY_ID, CLIENT_ID + number))
+            .toList();
+    publishInTurn(meters, 3000);
+    Timer roundTrips =
+        getNode(GATEWAY_ID)
+            .getProcess()
+            .getEnvironment()
+            .metrics()
+            .get("onelog.stage")
+            .tag("stage", Stage.PUBLISH_ROUND_TRIP.getLabel())
+            .timer();
+    long startCount = roundTrips.count();
+    double startMillis = roundTrips.totalTime(MILLISECONDS);
+
+    publishInTurn(meters, 3000);
+
+    assertThat(
+            (roundTrips.totalTime(MILLISECONDS) - startMillis) / (roundTrips.count() - startCount))
+        .isLessThan(29);
+  }
+
   @Test
   void shouldNotStorePublishThatRelayHoldsWhileRestartedGatewayConfirmsRevocation() {
     assertHeldPublishIsRefused(SimulatedNode::start);
@@ -160,6 +201,14 @@ class WriteRelayTest {
     for (long step = 0; step < duration.toMillis() / 50; step++) {
       publishTo((int) (step % 3));
       scenario.simulator.runFor(Duration.ofMillis(50));
+    }
+  }
+
+  private void publishInTurn(List<ScriptedDevice> meters, int publishCount) {
+    List<String> topics = IntStream.range(0, 3).mapToObj(this::findTopic).toList();
+    for (int index = 0; index < publishCount; index++) {
+      meters.get(index % meters.size()).publishWithoutWaiting(topics.get(index % 3), "reading");
+      scenario.simulator.runFor(Duration.ofNanos(2_900_000));
     }
   }
 
