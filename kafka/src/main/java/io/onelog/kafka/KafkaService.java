@@ -33,6 +33,7 @@ import io.onelog.kafka.protocol.ConnectionAcceptor;
 import io.onelog.kafka.protocol.ErrorCounter;
 import io.onelog.kafka.protocol.MainLoopApis;
 import io.onelog.kafka.protocol.NodeConnections;
+import io.onelog.kafka.site.FetchBalancer;
 import io.onelog.kafka.site.FetchRouter;
 import io.onelog.kafka.site.ForwardedRequestServer;
 import io.onelog.kafka.site.RequestForwarder;
@@ -88,6 +89,7 @@ public final class KafkaService {
   private final Map<String, Integer> sitePorts;
   private final ClusterView cluster;
   private final @Nullable SiteRouter siteRouter;
+  private final @Nullable FetchBalancer fetchBalancer;
   private final Guards guards;
   private final QuotaTracker quotas;
   private final MainLoopApis mainLoopApis;
@@ -175,6 +177,7 @@ public final class KafkaService {
     if (siteRouter != null) {
       registry.setRouter(siteRouter);
     }
+    fetchBalancer = siteRouter == null ? null : new FetchBalancer(environment, cluster);
     SitePortAnnouncer announcer =
         new SitePortAnnouncer(environment.getVersionGate(), metadata, sitePorts);
 
@@ -185,6 +188,9 @@ public final class KafkaService {
               cluster.checkControllerContact();
               coordinator.checkTimeouts();
               announcer.announcePorts();
+              if (fetchBalancer != null) {
+                fetchBalancer.updateOffload();
+              }
             });
   }
 
@@ -205,8 +211,9 @@ public final class KafkaService {
     TopicDirectory directory = new TopicDirectory(loopView);
     ApiRegistry registry = new ApiRegistry(mainLoopApis);
     SiteAffinity affinity = new SiteAffinity(directory, nodeId, cluster::wasIsolated);
-    if (siteRouter != null) {
-      registry.setRouter(new FetchRouter(directory, affinity, siteRouter));
+    if (siteRouter != null && fetchBalancer != null) {
+      registry.setRouter(
+          new FetchRouter(environment.loop(), directory, affinity, siteRouter, fetchBalancer));
     }
     BooleanSupplier hasBatchesUnderOlderAccess =
         produceService.registerApis(environment, directory, affinity, registry);

@@ -277,6 +277,11 @@ public sealed interface Command {
   @TypeId(1500)
   record SetKafkaSitePorts(Map<String, Integer> ports) implements Command {}
 
+  /** Replaces the sender's {@link NodeInfo#fetchOffload}. */
+  @Since(ClusterVersion.V5)
+  @TypeId(2817)
+  record SetFetchOffload(FetchOffload offload) implements Command {}
+
   /** Changes users or access rules. The result's value is their new version. */
   @TypeId(160)
   record ChangeAccess(AccessChange change) implements Command {}

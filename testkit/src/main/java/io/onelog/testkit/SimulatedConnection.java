@@ -150,6 +150,11 @@ final class SimulatedConnection implements Connection {
   }
 
   @Override
+  public boolean hasOutputInFlight() {
+    return !inTransit.isEmpty();
+  }
+
+  @Override
   public boolean hasUnacknowledgedOutput() {
     return getQueuedBytes() > 0 || !inTransit.isEmpty() || peer.closed;
   }

@@ -83,6 +83,14 @@ public interface Connection {
     return getQueuedBytes() > 0;
   }
 
+  /**
+   * Returns whether more than a few small packets are sent and not yet acknowledged. That is false
+   * while a peer that does not read holds the output back. It may cost a system call.
+   */
+  default boolean hasOutputInFlight() {
+    return false;
+  }
+
   /** Returns null if the state is unknown. It may cost a system call. */
   default @Nullable OutputState pollOutputState() {
     return null;

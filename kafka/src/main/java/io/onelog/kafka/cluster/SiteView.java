@@ -2,10 +2,12 @@ package io.onelog.kafka.cluster;
 
 import io.onelog.core.ShardId;
 import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.FetchOffload;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -58,11 +60,21 @@ public final class SiteView {
         : new Broker(nodeId, broker.host(), port, broker.rack());
   }
 
-  /**
-   * Returns the serving node that stands in for {@code leaderId}, preferably one with a replica, or
-   * {@link ShardInfo#NO_NODE}.
-   */
+  public List<Integer> getServingIds() {
+    return Collections.unmodifiableList(servingIds);
+  }
+
+  /** Returns the serving node that stands in for {@code leaderId}, or {@link ShardInfo#NO_NODE}. */
   public int selectLeaderId(ShardId shardId, ShardInfo shard, int leaderId) {
+    int defaultId = selectDefaultLeaderId(shardId, shard, leaderId);
+    // The target reads from the leader, so a leader would gain nothing by an offload.
+    NodeInfo node = defaultId == leaderId ? null : image.getNode(defaultId);
+    Integer targetId = node == null ? null : node.getFetchOffload().targetIds().get(shardId);
+    return targetId != null && isServing(targetId) ? targetId : defaultId;
+  }
+
+  /** As {@link #selectLeaderId} without any {@link FetchOffload}. It prefers a replica's node. */
+  public int selectDefaultLeaderId(ShardId shardId, ShardInfo shard, int leaderId) {
     if (leaderId == ShardInfo.NO_NODE || isServing(leaderId)) {
       return leaderId;
     }

@@ -65,7 +65,7 @@ final class ForwardedBatchReceiver {
   private void receiveBatch(Endpoint sender, ForwardedBatch message) {
     int sizeBytes =
         message.bytes().remaining() + TransactionalWrite.measureIdBytes(message.transaction());
-    if (!heldBytes.tryAddBatch(sizeBytes)) {
+    if (!heldBytes.tryAddBatch(message.shardId(), sizeBytes)) {
       sendResult(sender, message, heldBytes.createRefusal());
       return;
     }
@@ -114,7 +114,7 @@ final class ForwardedBatchReceiver {
 
   /** {@code batch} is null if this node does not know the shard. */
   private void appendBatch(Arrival arrival, @Nullable ProducedBatch batch) {
-    heldBytes.removeBatch(arrival.sizeBytes());
+    heldBytes.removeBatch(arrival.message().shardId(), arrival.sizeBytes());
     Endpoint sender = arrival.sender();
     ForwardedBatch message = arrival.message();
     if (batch == null) {

@@ -1,16 +1,27 @@
 package io.onelog.kafka.produce;
 
+import io.onelog.core.ShardId;
 import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.server.shard.ProduceResult;
 import io.onelog.stream.server.shard.ProducedBatch;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Bounds the batches that wait on a node for their shards or for other nodes. Thread-safe. */
+/**
+ * Bounds the batches that wait on a node for their shards or for other nodes. The more a shard
+ * holds, the more it must leave free, so unavailable shards do not block the others. Thread-safe,
+ * if each shard is used by one loop.
+ */
 final class HeldBytes {
   /** The memory that a waiting batch takes besides its bytes, rounded up. */
   private static final int BATCH_OVERHEAD_BYTES = 256;
 
+  /** A shard that holds more than this multiple of the free bytes gets no more. */
+  private static final int MAX_SHARD_BYTES_PER_FREE_BYTE = 3;
+
   private final long maxBytes;
+  private final Map<ShardId, Long> bytesByShard = new ConcurrentHashMap<>();
   private final AtomicLong usedBytes = new AtomicLong();
 
   HeldBytes(long maxBytes) {
@@ -18,29 +29,35 @@ final class HeldBytes {
   }
 
   boolean tryAddBatch(ProducedBatch batch) {
-    return tryAddBatch(measureBatch(batch));
+    return tryAddBatch(batch.shardId(), measureBatch(batch));
   }
 
-  boolean tryAddBatch(long sizeBytes) {
-    if (usedBytes.addAndGet(sizeBytes + BATCH_OVERHEAD_BYTES) > maxBytes) {
-      removeBatch(sizeBytes);
+  boolean tryAddBatch(ShardId shardId, long sizeBytes) {
+    long addedBytes = sizeBytes + BATCH_OVERHEAD_BYTES;
+    long freeBytes = maxBytes - usedBytes.addAndGet(addedBytes);
+    long previousShardBytes = bytesByShard.merge(shardId, addedBytes, Long::sum) - addedBytes;
+    if (previousShardBytes > MAX_SHARD_BYTES_PER_FREE_BYTE * freeBytes) {
+      removeBatch(shardId, sizeBytes);
       return false;
     }
     return true;
   }
 
   void removeBatch(ProducedBatch batch) {
-    removeBatch(measureBatch(batch));
+    removeBatch(batch.shardId(), measureBatch(batch));
   }
 
-  void removeBatch(long sizeBytes) {
-    usedBytes.addAndGet(-sizeBytes - BATCH_OVERHEAD_BYTES);
+  void removeBatch(ShardId shardId, long sizeBytes) {
+    long removedBytes = sizeBytes + BATCH_OVERHEAD_BYTES;
+    usedBytes.addAndGet(-removedBytes);
+    bytesByShard.computeIfPresent(
+        shardId, (_, bytes) -> bytes == removedBytes ? null : bytes - removedBytes);
   }
 
   ProduceResult createRefusal() {
     return ProduceResult.createFailure(
         ProduceError.NOT_ENOUGH_REPLICAS,
-        "the batches that wait for their shards exceed maxHeldBytes=" + maxBytes);
+        "the batches that wait for their shards exceed their share of maxHeldBytes=" + maxBytes);
   }
 
   /** A converted batch keeps its original too. */

@@ -272,6 +272,11 @@ final class KafkaConnection implements ConnectionHandler, RequestOrigin {
     return reservation.tryReserve(batchBytes, nowNanos);
   }
 
+  @Override
+  public boolean hasOutputInFlight() {
+    return !closed && socket.hasOutputInFlight();
+  }
+
   /** Charges the memory that this connection holds now to the node's budget. */
   void measureMemory() {
     if (transientBytes == 0) {

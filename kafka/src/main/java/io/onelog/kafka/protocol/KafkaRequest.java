@@ -65,6 +65,10 @@ public final class KafkaRequest {
     return requireNonNullElse(otherLoop, origin.getLoop());
   }
 
+  public RequestOrigin getOrigin() {
+    return origin;
+  }
+
   public short getVersion() {
     return header.requestApiVersion();
   }

@@ -36,6 +36,11 @@ public interface RequestOrigin {
     return true;
   }
 
+  /** See {@link io.onelog.core.net.Connection#hasOutputInFlight}. */
+  default boolean hasOutputInFlight() {
+    return false;
+  }
+
   /** Called after a request has been completed. */
   void writeCompletedResponses();
 

@@ -33,8 +33,22 @@ final class FetchParts {
     return copy;
   }
 
+  static boolean hasPartition(
+      FetchRequestData body, BiPredicate<FetchTopic, FetchPartition> condition) {
+    return body.topics().stream()
+        .anyMatch(
+            topic -> topic.partitions().stream().anyMatch(query -> condition.test(topic, query)));
+  }
+
   static int countPartitions(FetchRequestData body) {
     return body.topics().stream().mapToInt(topic -> topic.partitions().size()).sum();
+  }
+
+  /**
+   * Divides {@code maxBytes} among the parts of {@code whole} in proportion to their partitions.
+   */
+  static int computeShareBytes(FetchRequestData part, FetchRequestData whole, int maxBytes) {
+    return (int) ((long) maxBytes * countPartitions(part) / countPartitions(whole));
   }
 
   static FetchResponseData createRefusal(FetchRequestData body) {

@@ -44,11 +44,17 @@ public final class RequestForwarder implements PeerListener {
 
   private static final int SHARED_FETCH_BYTES = 16 << 20;
 
+  /** A fetch may exceed its equal share while it takes only a fraction of what is left of this. */
+  private static final int SPARE_FETCH_BYTES = 48 << 20;
+
+  private static final int SPARE_FETCH_DIVISOR = 8;
+
   private record Attempt(
       KafkaRequest request,
       ApiKeys api,
       int nodeId,
       long incarnation,
+      int fetchBytes,
       Consumer<@Nullable AbstractResponse> callback) {
     Lane getLane() {
       return ForwardedRequest.getLane(api.id);
@@ -63,6 +69,7 @@ public final class RequestForwarder implements PeerListener {
   private final Map<ApiKeys, Counter> counters = new EnumMap<>(ApiKeys.class);
   private long nextAttemptId;
   private int fetchCount;
+  private long requestedFetchBytes;
 
   public RequestForwarder(Environment environment, ClusterView cluster) {
     this.environment = environment;
@@ -111,17 +118,20 @@ public final class RequestForwarder implements PeerListener {
       int nodeId,
       Consumer<@Nullable AbstractResponse> callback) {
     ApiKeys api = ApiKeys.forId(body.apiKey());
-    if (body instanceof FetchRequestData fetch) {
-      fetch.setMaxBytes(
-          Math.min(fetch.maxBytes(), Math.min(MAX_FETCH_BYTES, SHARED_FETCH_BYTES / ++fetchCount)));
-    }
+    int fetchBytes = body instanceof FetchRequestData fetch ? limitFetch(fetch) : 0;
     counters
         .computeIfAbsent(
             api, _ -> environment.metrics().counter("onelog.kafka.forwarded", "api", api.name))
         .increment();
     long attemptId = nextAttemptId++;
     Attempt attempt =
-        new Attempt(request, api, nodeId, cluster.getMetadata().getIncarnation(nodeId), callback);
+        new Attempt(
+            request,
+            api,
+            nodeId,
+            cluster.getMetadata().getIncarnation(nodeId),
+            fetchBytes,
+            callback);
     attemptsById.put(attemptId, attempt);
     messenger.send(
         Endpoint.ofNode(nodeId),
@@ -137,6 +147,17 @@ public final class RequestForwarder implements PeerListener {
             api.id,
             request.getVersion(),
             MessageUtil.toByteBufferAccessor(body, request.getVersion()).buffer()));
+  }
+
+  /** Counts {@code fetch}, lowers its {@code maxBytes} to its share, and returns that. */
+  private int limitFetch(FetchRequestData fetch) {
+    long shareBytes =
+        Math.max(
+            SHARED_FETCH_BYTES / ++fetchCount,
+            (SPARE_FETCH_BYTES - requestedFetchBytes) / SPARE_FETCH_DIVISOR);
+    fetch.setMaxBytes(Math.clamp(fetch.maxBytes(), 0, (int) Math.min(MAX_FETCH_BYTES, shareBytes)));
+    requestedFetchBytes += fetch.maxBytes();
+    return fetch.maxBytes();
   }
 
   @Override
@@ -191,6 +212,7 @@ public final class RequestForwarder implements PeerListener {
     Attempt attempt = attemptsById.remove(attemptId);
     if (attempt != null && attempt.api() == ApiKeys.FETCH) {
       fetchCount--;
+      requestedFetchBytes -= attempt.fetchBytes();
     }
     return attempt;
   }

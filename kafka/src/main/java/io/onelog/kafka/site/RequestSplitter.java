@@ -97,7 +97,8 @@ final class RequestSplitter {
       ApiMessage part = copyItems(body, itemNodeId -> itemNodeId == nodeId);
       if (part instanceof FetchRequestData fetch && nodeIds.size() > 1) {
         fetch
-            .setMaxBytes(fetch.maxBytes() / nodeIds.size())
+            .setMaxBytes(
+                FetchParts.computeShareBytes(fetch, (FetchRequestData) body, fetch.maxBytes()))
             .setMaxWaitMs(Math.min(fetch.maxWaitMs(), MAX_PARTIAL_FETCH_WAIT_MS));
       }
       parts.put(nodeId, part);

@@ -225,6 +225,7 @@ public final class ControllerStateMachine {
       case Command.MembershipCommand change -> MembershipRules.applyCommand(state, nodeId, change);
       case Command.RegisterNode register -> NodeRules.registerNode(state, batch.bootId(), register);
       case Command.SetKafkaSitePorts set -> NodeRules.setKafkaSitePorts(state, nodeId, set.ports());
+      case Command.SetFetchOffload set -> NodeRules.setFetchOffload(state, nodeId, set.offload());
       case Command.ChangeIsr change -> ShardRules.changeIsrs(state, nodeId, change);
       case Command.ReportDamagedReplicas report -> ShardRules.reportDamage(state, nodeId, report);
       case Command.ReportUnreadableReplica report ->

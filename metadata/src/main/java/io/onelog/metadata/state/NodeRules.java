@@ -7,6 +7,7 @@ import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.CommandResult.Status;
+import io.onelog.metadata.FetchOffload;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.VoterSet;
@@ -68,6 +69,12 @@ public final class NodeRules {
     state.putNode(
         new NodeInfo(
             node.descriptor().withKafkaSitePorts(ports), node.incarnation(), node.alive()));
+    return CommandResult.OK;
+  }
+
+  static CommandResult setFetchOffload(ControllerState state, int nodeId, FetchOffload offload) {
+    NodeInfo node = requireNonNull(state.getNode(nodeId));
+    state.putNode(new NodeInfo(node.descriptor(), node.incarnation(), node.alive(), offload));
     return CommandResult.OK;
   }
 

@@ -103,12 +103,20 @@ final class InputProbe {
 
   /** {@code info} is a {@code struct tcp_info}. */
   static boolean hasBacklog(MemorySegment info) {
-    long inFlightBytes =
+    return getInFlightBytes(info) + info.get(JAVA_INT, NOTSENT_BYTES_OFFSET) >= MIN_BACKLOG_BYTES;
+  }
+
+  static boolean hasOutputInFlight(int descriptor) {
+    MemorySegment info = readTcpInfo(descriptor);
+    return info != null && getInFlightBytes(info) >= MIN_BACKLOG_BYTES;
+  }
+
+  private static long getInFlightBytes(MemorySegment info) {
+    return Math.max(
+        0,
         info.get(JAVA_LONG, BYTES_SENT_OFFSET)
             - info.get(JAVA_LONG, BYTES_RETRANS_OFFSET)
-            - info.get(JAVA_LONG, BYTES_ACKED_OFFSET);
-    return Math.max(0, inFlightBytes) + info.get(JAVA_INT, NOTSENT_BYTES_OFFSET)
-        >= MIN_BACKLOG_BYTES;
+            - info.get(JAVA_LONG, BYTES_ACKED_OFFSET));
   }
 
   static @Nullable OutputState readOutputState(int descriptor, boolean hasQueuedBytes) {

@@ -353,6 +353,11 @@ final class SocketConnection extends SocketHandle implements Connection {
   }
 
   @Override
+  public boolean hasOutputInFlight() {
+    return socket.isOpen() && InputProbe.hasOutputInFlight(socket.intValue());
+  }
+
+  @Override
   public boolean hasUnacknowledgedOutput() {
     return getQueuedBytes() > 0
         || (socket.isOpen() && InputProbe.hasUnacknowledgedOutput(socket.intValue()));

@@ -286,6 +286,11 @@ final class TlsConnection implements Connection, ConnectionHandler {
   }
 
   @Override
+  public boolean hasOutputInFlight() {
+    return socket.hasOutputInFlight();
+  }
+
+  @Override
   public boolean hasUnacknowledgedOutput() {
     return getQueuedBytes() > 0 || socket.hasUnacknowledgedOutput();
   }
