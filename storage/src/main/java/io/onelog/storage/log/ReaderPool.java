@@ -52,7 +52,7 @@ final class ReaderPool {
     pacer =
         switch (ioClass) {
           case REDELIVERY -> null;
-          case CATCH_UP -> latency.createPacer(1);
+          case CATCH_UP -> latency.createPacer(HISTORICAL_FLOOR_FACTOR);
           case HISTORICAL -> latency.createPacer(HISTORICAL_FLOOR_FACTOR);
         };
     String name = ioClass.name().toLowerCase(Locale.ROOT);
