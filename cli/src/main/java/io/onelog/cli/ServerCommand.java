@@ -8,6 +8,7 @@ import io.onelog.server.StartupChecks;
 import io.onelog.server.config.NodeConfig;
 import io.onelog.server.config.NodeConfigReader;
 import io.onelog.server.config.NodeResources;
+import io.onelog.server.process.HeapPrefaulter;
 import io.onelog.server.process.Server;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -41,6 +42,7 @@ final class ServerCommand implements Callable<Integer> {
       CompilerThreads.lowerPriority();
     }
     LogConfigurator.configureNodeLog(config.log());
+    HeapPrefaulter.startIfEnabled();
     OwnerOnlyFiles.restrictNewFiles();
     if (config.dataDirectory() != null) {
       OwnerOnlyFiles.restrictExistingFiles(config.dataDirectory());

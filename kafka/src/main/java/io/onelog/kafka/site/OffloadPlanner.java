@@ -24,8 +24,14 @@ import java.util.TreeMap;
  * congests all nodes alike, and then none finds a target.
  */
 final class OffloadPlanner {
-  /** From this time per response on, the node is congested until it is below half of it. */
-  static final Duration CONGESTED_TRANSFER_TIME = Duration.ofMillis(100);
+  /** From this time per response on, the node gives shards away. */
+  private static final Duration OFFLOAD_TRANSFER_TIME = Duration.ofMillis(150);
+
+  /** From this time on it accepts none, so shards move only to a node that is twice as fast. */
+  private static final Duration CONGESTED_TRANSFER_TIME = Duration.ofMillis(70);
+
+  /** Below this time the congestion ends, and shards may return. */
+  private static final Duration IDLE_TRANSFER_TIME = Duration.ofMillis(50);
 
   /** How long the transfer time must stay beyond a threshold. It covers two reports. */
   private static final Duration CONFIRMATION_TIME = Duration.ofMillis(1_500);
@@ -53,6 +59,9 @@ final class OffloadPlanner {
   /** The last time at which the transfer time was too long to take shards back. */
   private long busyNanos;
 
+  /** The last time at which it was too short to give shards away. */
+  private long belowOffloadNanos;
+
   private long stepNanos;
   private long returnDelayNanos = MIN_RETURN_DELAY.toNanos();
   private boolean wasLastStepReturn;
@@ -62,6 +71,7 @@ final class OffloadPlanner {
     this.nodeId = nodeId;
     this.consistentNanos = nowNanos;
     this.busyNanos = nowNanos;
+    this.belowOffloadNanos = nowNanos;
     this.stepNanos = nowNanos;
   }
 
@@ -84,7 +94,7 @@ final class OffloadPlanner {
     } else if (!node.getFetchOffload().isCongested()) {
       stepNanos = nowNanos - STEP_INTERVAL.minus(CONFIRMATION_TIME).toNanos();
     } else if (nowNanos - stepNanos >= STEP_INTERVAL.toNanos()
-        && transferNanos >= CONGESTED_TRANSFER_TIME.toNanos()
+        && nowNanos - belowOffloadNanos >= CONFIRMATION_TIME.toNanos()
         && offloadShards(site, bytesByShard, targetIds)) {
       if (wasLastStepReturn) {
         returnDelayNanos = Math.min(2 * returnDelayNanos, MAX_RETURN_DELAY.toNanos());
@@ -96,7 +106,10 @@ final class OffloadPlanner {
   }
 
   private void updateCongestion(long nowNanos, long transferNanos) {
-    boolean isBusy = transferNanos >= CONGESTED_TRANSFER_TIME.toNanos() / 2;
+    boolean isBusy = transferNanos >= IDLE_TRANSFER_TIME.toNanos();
+    if (transferNanos < OFFLOAD_TRANSFER_TIME.toNanos()) {
+      belowOffloadNanos = nowNanos;
+    }
     if (isBusy) {
       busyNanos = nowNanos;
     }

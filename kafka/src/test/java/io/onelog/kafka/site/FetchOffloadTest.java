@@ -57,7 +57,7 @@ class FetchOffloadTest {
 
   @Test
   void shouldOffloadWhileResponsesAreSlowAndReturnAfterwards() {
-    setClientDelay(Duration.ofMillis(150));
+    setClientDelay(Duration.ofMillis(200));
     fetchUntil(() -> listLeaderIds().contains(neighborId));
     int partition = listLeaderIds().indexOf(neighborId);
 

@@ -69,6 +69,14 @@ class OffloadPlannerTest {
   }
 
   @Test
+  void shouldMoveNothingToNeighborsThatAreLittleFaster() {
+    runFor(Duration.ofMinutes(1), id -> id == 3 ? 160 : 90);
+    runFor(Duration.ofMinutes(1), id -> id == 3 ? 110 : 40);
+
+    assertThat(moveNanos).isEmpty();
+  }
+
+  @Test
   void shouldIgnoreShortCongestion() {
     for (int count = 0; count < 20; count++) {
       runFor(Duration.ofSeconds(1), id -> id == 3 ? SLOW_MS : FAST_MS);
@@ -80,9 +88,9 @@ class OffloadPlannerTest {
 
   @Test
   void shouldSettleWhereNodeIsBusyButNotCongested() {
-    runFor(Duration.ofHours(1), id -> id == 3 ? 8L * listServedShards(3).size() : FAST_MS);
+    runFor(Duration.ofHours(1), id -> id == 3 ? 12L * listServedShards(3).size() : FAST_MS);
 
-    assertThat(listServedShards(3)).hasSizeBetween(7, 12);
+    assertThat(listServedShards(3)).hasSizeBetween(6, 12);
     assertThat(moveNanos).allMatch(nanos -> nanos < Duration.ofMinutes(1).toNanos());
   }
 

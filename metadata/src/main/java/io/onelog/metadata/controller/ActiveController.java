@@ -360,6 +360,12 @@ final class ActiveController {
       reportDecisions(previous.getMembership(), membership);
     }
     for (NodeInfo node : delta.nodes()) {
+      NodeInfo previousNode = previous.getNode(node.id());
+      if (previousNode != null
+          && previousNode.alive() == node.alive()
+          && previousNode.incarnation() == node.incarnation()) {
+        continue;
+      }
       LOG.info(
           "nodeId={} is {} in incarnation={}",
           node.id(),
