@@ -10,7 +10,7 @@ import io.onelog.metadata.Command;
 import io.onelog.metadata.FetchOffload;
 import io.onelog.metadata.NodeInfo;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -27,7 +27,7 @@ public final class FetchBalancer {
   private final Environment environment;
   private final ClusterView cluster;
   private final OffloadPlanner planner;
-  private final Map<EventLoop, TransferMonitor.Report> reportsByLoop = new IdentityHashMap<>();
+  private final Map<EventLoop, TransferMonitor.Report> reportsByLoop = new LinkedHashMap<>();
   private Map<ShardId, Long> bytesByShard = Map.of();
   private volatile long transferNanos;
   private volatile int offloadedShardCount;

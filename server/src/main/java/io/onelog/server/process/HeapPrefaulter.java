@@ -25,7 +25,7 @@ public final class HeapPrefaulter {
   private static final Logger LOG = LoggerFactory.getLogger(HeapPrefaulter.class);
 
   /** The launcher sets it in place of {@code -XX:+AlwaysPreTouch}. */
-  private static final String ENABLING_PROPERTY = "onelog.heap.prefault";
+  private static final String ENABLING_PROPERTY = "io.onelog.prefaultHeap";
 
   private static final Pattern HEAP_RANGE = Pattern.compile("garbage-first heap.*\\[0x(\\w+),");
 
