@@ -30,6 +30,9 @@ final class ReaderPool {
    */
   static final int HISTORICAL_FLOOR_FACTOR = 3;
 
+  /** Scans that keep commits slow must not get more of the link than a replica that is behind. */
+  private static final int CATCH_UP_FLOOR_FACTOR = HISTORICAL_FLOOR_FACTOR;
+
   record Reader(IoExecutor executor, SegmentReader segments) {}
 
   private record Waiter(Executor loop, Consumer<Reader> callback) {}
@@ -52,7 +55,7 @@ final class ReaderPool {
     pacer =
         switch (ioClass) {
           case REDELIVERY -> null;
-          case CATCH_UP -> latency.createPacer(HISTORICAL_FLOOR_FACTOR);
+          case CATCH_UP -> latency.createPacer(CATCH_UP_FLOOR_FACTOR);
           case HISTORICAL -> latency.createPacer(HISTORICAL_FLOOR_FACTOR);
         };
     String name = ioClass.name().toLowerCase(Locale.ROOT);
