@@ -200,6 +200,14 @@ public sealed interface Command {
   @TypeId(2370)
   record ReportRecordEnds(ShardId parent, long handoffOffset, RecordEnds ends) implements Command {}
 
+  /**
+   * Stores the {@link LostOffsets} that the leader of {@code leaderEpoch} will skip before its
+   * first record. It is refused unless the sender still leads in that epoch.
+   */
+  @Since(ClusterVersion.V5)
+  @TypeId(2401)
+  record ReportLostOffsets(ShardId shardId, int leaderEpoch, long endOffset) implements Command {}
+
   /** Adds streams to the {@link ReadIntent} of each session shard index. */
   @TypeId(1151)
   record ExtendReadIntents(Map<Integer, Set<Integer>> streamIdsByShardIndex) implements Command {}

@@ -23,10 +23,13 @@ public record CommittedOffset(
     return new CommittedOffset(offset, leaderEpoch, metadata, newOrigin);
   }
 
+  /** The leader epoch belongs to the client's offset, so another one has none. */
+  public CommittedOffset withOffset(long newOffset) {
+    return newOffset == offset ? this : new CommittedOffset(newOffset, -1, metadata, origin);
+  }
+
   /** A position below {@code baseOffset} is in a deleted stream. A negative one stands for none. */
   public CommittedOffset raiseToBase(long baseOffset) {
-    return offset < 0 || offset >= baseOffset
-        ? this
-        : new CommittedOffset(baseOffset, -1, metadata, origin);
+    return offset < 0 || offset >= baseOffset ? this : withOffset(baseOffset);
   }
 }

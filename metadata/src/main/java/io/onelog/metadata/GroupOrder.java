@@ -30,6 +30,15 @@ public final class GroupOrder {
   }
 
   /**
+   * Identifies one wait of a group. A waiting offset does not: it is given out again once its group
+   * has replaced it.
+   *
+   * @param generation the group's, after whose change members may read the ancestors again
+   * @param origin that of the commit which has stored the waiting offset, or null for a split
+   */
+  public record WaitId(String groupId, int generation, @Nullable CommitOrigin origin) {}
+
+  /**
    * The offsets directly below a child's first record that no group gets. A consumer of the last N
    * records fetches at the end minus N, and must not be taken for a group.
    */
@@ -80,12 +89,25 @@ public final class GroupOrder {
     }
     ShardId shardId = new ShardId(stream.id(), shardIndex);
     GroupInfo group = groups.getGroup(groupId);
-    long storedOffset = group == null ? 0 : group.getFirstUnreadOffset(shardId);
-    if (storedOffset == offset) {
+    if (group != null && group.getFirstUnreadOffset(shardId) == offset) {
       return offset;
     }
-    if (listOwners(groups, stream, shardId, offset).isEmpty()) {
-      return stream.getBaseOffset(shardIndex).offset();
+    return listOwners(groups, stream, shardId, offset).isEmpty()
+        ? stream.getBaseOffset(shardIndex).offset()
+        : selectOwnOffset(groups, stream, shardIndex, groupId, offset);
+  }
+
+  /**
+   * Returns the reserved {@code offset} unless only other groups have it, and otherwise a waiting
+   * offset that only {@code groupId} will have.
+   */
+  public static long selectOwnOffset(
+      GroupDirectory groups, StreamInfo stream, int shardIndex, String groupId, long offset) {
+    ShardId shardId = new ShardId(stream.id(), shardIndex);
+    GroupInfo group = groups.getGroup(groupId);
+    long storedOffset = group == null ? 0 : group.getFirstUnreadOffset(shardId);
+    if (storedOffset == offset || listOwners(groups, stream, shardId, offset).isEmpty()) {
+      return offset;
     }
     // A consumer may be positioned at the earliest offset, so that one is skipped.
     return isReservedOffset(stream, shardIndex, storedOffset)
@@ -156,9 +178,9 @@ public final class GroupOrder {
   }
 
   /**
-   * Returns what a fetch at {@code offset} waits for. Groups share a waiting offset only after
-   * concurrent copies, or a copy that an earlier release has stored. The fetch is then taken for
-   * that of a group with members, and of those the one that waits least.
+   * Returns what a fetch at {@code offset} waits for. Groups share a waiting offset only if it was
+   * stored before cluster version 5. The fetch then waits for all of them that have members. If
+   * none has, the others may be stopped, so it waits for the one that waits least.
    *
    * @param logStartOffsets a lower bound of each ancestor's log start, by shard index
    */
@@ -178,8 +200,21 @@ public final class GroupOrder {
     return owners.stream()
         .filter(group -> group.hasMembers() == hasMembers)
         .map(group -> findGroupWait(group, stream, shardIndex, isReadCommitted, logStartOffsets))
-        .min(Comparator.naturalOrder())
+        .max(hasMembers ? Comparator.<Wait>naturalOrder() : Comparator.<Wait>reverseOrder())
         .orElse(Wait.NONE);
+  }
+
+  /** Returns the waits of the groups that have {@code waitingOffset}. */
+  public static List<WaitId> listWaitIds(
+      GroupDirectory groups, StreamInfo stream, ShardId shardId, long waitingOffset) {
+    return listOwners(groups, stream, shardId, waitingOffset).stream()
+        .map(
+            group ->
+                new WaitId(
+                    group.groupId(),
+                    group.membership().generation(),
+                    requireNonNull(group.offsets().get(shardId)).origin()))
+        .toList();
   }
 
   /**

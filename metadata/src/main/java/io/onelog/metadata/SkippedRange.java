@@ -4,7 +4,10 @@ import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.Since;
 import java.util.List;
 
-/** The offsets of one shard that an {@link OffsetGap} covers. {@code endOffset} is exclusive. */
+/**
+ * The offsets of one shard that an {@link OffsetGap} or {@link LostOffsets} cover. {@code
+ * endOffset} is exclusive.
+ */
 @Since(ClusterVersion.V4)
 public record SkippedRange(long startOffset, long endOffset) {
   /** Returns the offsets of the disjoint {@code ranges} from {@code from} to below {@code end}. */

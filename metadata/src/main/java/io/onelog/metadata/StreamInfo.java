@@ -5,6 +5,7 @@ import io.onelog.core.codec.AddedIn;
 import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.FollowsRemoved;
 import io.onelog.core.codec.Since;
+import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.BiConsumer;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param seal null unless the stream is deleted
  * @param growthSteps see {@link ShardRouting#steps}
  * @param gaps one for each restore, oldest first
+ * @param lostOffsets oldest first
  */
 public record StreamInfo(
     int id,
@@ -37,7 +39,8 @@ public record StreamInfo(
     @AddedIn(formatVersion = 6) @Nullable StreamSeal seal,
     @Since(ClusterVersion.V3) List<GrowthStep> growthSteps,
     @Since(ClusterVersion.V3) @Nullable GrowthRequest growthRequest,
-    @Since(ClusterVersion.V3) List<OffsetGap> gaps) {
+    @Since(ClusterVersion.V3) List<OffsetGap> gaps,
+    @Since(ClusterVersion.V5) List<LostOffsets> lostOffsets) {
 
   /** The id of the internal stream whose shards hold MQTT sessions. Clients never see it. */
   public static final int SESSION_STREAM_ID = 0;
@@ -49,12 +52,13 @@ public record StreamInfo(
   public StreamInfo {
     shards = List.copyOf(shards);
     gaps = List.copyOf(gaps);
+    lostOffsets = List.copyOf(lostOffsets);
     baseOffsets = List.copyOf(baseOffsets);
     growthSteps = List.copyOf(growthSteps);
   }
 
   public StreamInfo(int id, UUID uuid, String name, StreamConfig config, List<ShardInfo> shards) {
-    this(id, uuid, name, config, shards, 0, List.of(), null, List.of(), null, List.of());
+    this(id, uuid, name, config, shards, 0, List.of(), null, List.of(), null, List.of(), List.of());
   }
 
   /** Applies Kafka's rule for topic names. Such a name is also a valid MQTT topic level. */
@@ -124,6 +128,14 @@ public record StreamInfo(
     return new ShardRouting(shards.size(), growthSteps);
   }
 
+  /**
+   * Returns whether a message at {@code offset} is the shard's copy from a split, and no record.
+   */
+  public boolean isInheritedOffset(int shardIndex, long offset) {
+    return offset < getBaseOffset(shardIndex).offset()
+        && getRouting().findParent(shardIndex) != null;
+  }
+
   /** Returns the request that the controller has yet to decide, if there is one. */
   public @Nullable GrowthRequest findOpenGrowthRequest() {
     return growthRequest == null || growthRequest.result() != null ? null : growthRequest;
@@ -152,6 +164,28 @@ public record StreamInfo(
   /** Returns the end of the last {@link OffsetGap}, or 0. */
   public long getGapEndOffset() {
     return gaps.isEmpty() ? 0 : gaps.getLast().endOffset();
+  }
+
+  /** Returns the end of the shard's {@link LostOffsets}, or 0. */
+  public long findLostEndOffset(int shardIndex) {
+    return streamLostOffsets(shardIndex).mapToLong(LostOffsets::endOffset).max().orElse(0);
+  }
+
+  /** Returns the {@link #gaps} and the shard's {@link LostOffsets}, by ascending epoch. */
+  public List<OffsetGap> listShardGaps(int shardIndex) {
+    if (lostOffsets.isEmpty()) {
+      return gaps;
+    }
+    return Stream.concat(
+            gaps.stream(),
+            streamLostOffsets(shardIndex)
+                .map(lost -> new OffsetGap(lost.lastLostEpoch(), lost.endOffset(), false)))
+        .sorted(Comparator.comparingInt(OffsetGap::lastLostEpoch))
+        .toList();
+  }
+
+  private Stream<LostOffsets> streamLostOffsets(int shardIndex) {
+    return lostOffsets.stream().filter(lost -> lost.shardIndex() == shardIndex);
   }
 
   /**
@@ -189,7 +223,8 @@ public record StreamInfo(
         newSeal,
         growthSteps,
         growthRequest,
-        gaps);
+        gaps,
+        lostOffsets);
   }
 
   public StreamInfo withBaseOffsets(List<BaseOffset> newBaseOffsets) {
@@ -204,7 +239,8 @@ public record StreamInfo(
         seal,
         growthSteps,
         growthRequest,
-        gaps);
+        gaps,
+        lostOffsets);
   }
 
   public StreamInfo withConfig(StreamConfig newConfig) {
@@ -219,7 +255,8 @@ public record StreamInfo(
         seal,
         growthSteps,
         growthRequest,
-        gaps);
+        gaps,
+        lostOffsets);
   }
 
   public StreamInfo withShards(List<ShardInfo> newShards) {
@@ -234,7 +271,8 @@ public record StreamInfo(
         seal,
         growthSteps,
         growthRequest,
-        gaps);
+        gaps,
+        lostOffsets);
   }
 
   public StreamInfo withGrowth(List<GrowthStep> newSteps, @Nullable GrowthRequest newRequest) {
@@ -249,7 +287,8 @@ public record StreamInfo(
         seal,
         newSteps,
         newRequest,
-        gaps);
+        gaps,
+        lostOffsets);
   }
 
   public StreamInfo withGap(OffsetGap gap) {
@@ -264,7 +303,24 @@ public record StreamInfo(
         seal,
         growthSteps,
         growthRequest,
-        Stream.concat(gaps.stream(), Stream.of(gap)).toList());
+        Stream.concat(gaps.stream(), Stream.of(gap)).toList(),
+        lostOffsets);
+  }
+
+  public StreamInfo withLostOffsets(LostOffsets added) {
+    return new StreamInfo(
+        id,
+        uuid,
+        name,
+        config,
+        shards,
+        inheritedProducerIdLimit,
+        baseOffsets,
+        seal,
+        growthSteps,
+        growthRequest,
+        gaps,
+        Stream.concat(lostOffsets.stream(), Stream.of(added)).toList());
   }
 
   /** Returns this deleted stream under {@code newId}. It keeps its topic id. */
@@ -280,6 +336,7 @@ public record StreamInfo(
         seal,
         growthSteps,
         null,
-        gaps);
+        gaps,
+        lostOffsets);
   }
 }

@@ -7,8 +7,9 @@ import java.util.List;
 import java.util.function.IntToLongFunction;
 
 /**
- * The offsets of one shard that its stream's {@link OffsetGap}s cover. They are not records, so
- * every count of records that is derived from offsets uses {@link #countRecords}. Immutable.
+ * The offsets of one shard that its stream's {@link OffsetGap}s and {@link
+ * io.onelog.metadata.LostOffsets} cover. They are not records, so every count of records that is
+ * derived from offsets uses {@link #countRecords}. Immutable.
  */
 public final class SkippedOffsets {
   public static final SkippedOffsets NONE = new SkippedOffsets(List.of());

@@ -3,6 +3,7 @@ package io.onelog.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.HostPort;
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.simulation.client.kafka.ScriptedKafkaClient;
 import io.onelog.simulation.client.mqtt.ScriptedDevice;
 import io.onelog.simulation.cluster.ClusterShape;
@@ -31,8 +32,13 @@ final class ScriptedScenario {
   }
 
   ScriptedScenario(ClusterShape shape) {
+    this(shape, ClusterVersion.NEWEST);
+  }
+
+  ScriptedScenario(ClusterShape shape, ClusterVersion version) {
     simulation = new Simulation(simulator, shape, coverage);
     cluster = simulation.getCluster();
+    cluster.getNodes().forEach(node -> node.installBuild(version));
     kafka = new ScriptedKafkaClient(cluster, simulation.getHistory(), coverage);
     cluster.enableAuthenticatingListeners();
     simulation.recover();

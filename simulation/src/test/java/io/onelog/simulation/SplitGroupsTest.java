@@ -1,7 +1,6 @@
 package io.onelog.simulation;
 
 import static io.onelog.simulation.SplitScenario.CHILD;
-import static io.onelog.simulation.SplitScenario.MOVED_TOPIC;
 import static io.onelog.simulation.SplitScenario.PARENT;
 import static io.onelog.simulation.SplitScenario.STREAM_NAME;
 import static io.onelog.testkit.ExpectedFailure.expectFailure;
@@ -9,15 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommittedOffset;
-import io.onelog.metadata.GrowthStep;
-import io.onelog.simulation.client.kafka.ScriptedKafkaClient;
-import io.onelog.simulation.cluster.ClusterShape;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -25,26 +19,14 @@ import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchResponse;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** What consumer groups see of a split whose parent has three records. */
-class SplitGroupsTest {
-  private static final long BASE_OFFSET = GrowthStep.RESERVED_OFFSET_COUNT;
-  private static final int RECORD_COUNT = 3;
+/** What consumer groups see of a split with the default settings. */
+class SplitGroupsTest extends SplitGroupsFixture {
   private static final String OTHER_GROUP_ID = "other";
-  private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(30);
 
-  private final ScriptedScenario scenario = new ScriptedScenario(createShape());
-  private final ScriptedKafkaClient kafka = scenario.kafka;
-
-  @BeforeEach
-  void createParent() {
-    kafka.createTopic(STREAM_NAME, 0, Map.of());
-    scenario.simulation.recover();
-    for (int count = 0; count < RECORD_COUNT; count++) {
-      scenario.publishMessage(MOVED_TOPIC, "old", false);
-    }
+  SplitGroupsTest() {
+    super(Map.of());
   }
 
   @Test
@@ -98,8 +80,8 @@ class SplitGroupsTest {
     kafka.commitOffset(PARENT, 0);
     splitStream();
     long copiedOffset = kafka.readCommittedOffset(CHILD);
-    commitInOtherGroup(CHILD, copiedOffset);
     kafka.deleteGroup();
+    commitInOtherGroup(CHILD, copiedOffset);
 
     kafka.commitOffset(PARENT, 0);
     kafka.commitOffset(CHILD, copiedOffset);
@@ -113,7 +95,7 @@ class SplitGroupsTest {
   }
 
   @Test
-  void shouldNotHoldGroupForStoppedOneWithEqualStoredOffset() {
+  void shouldHoldEachOfTwoGroupsWhoseCommitsHaveEqualWaitingOffset() {
     kafka.commitOffset(PARENT, 0);
     splitStream();
     long waitingOffset = kafka.readCommittedOffset(CHILD);
@@ -121,8 +103,11 @@ class SplitGroupsTest {
     commitInOtherGroup(CHILD, waitingOffset);
 
     kafka.commitOffset(PARENT, RECORD_COUNT);
-
     assertThat(canFetchChild(waitingOffset)).isTrue();
+
+    kafka.commitOffset(PARENT, 0);
+    commitInOtherGroup(PARENT, RECORD_COUNT);
+    assertThat(canFetchChild(waitingOffset)).isFalse();
   }
 
   @Test
@@ -151,28 +136,27 @@ class SplitGroupsTest {
   }
 
   @Test
-  void shouldEndWaitOnlyAfterTimeoutWithoutCommitInParent() {
+  void shouldHoldGroupWithoutCommitInParentForAnyTime() {
     kafka.commitOffset(PARENT, 0);
     splitStream();
     long waitingOffset = kafka.readCommittedOffset(CHILD);
 
-    assertThat(canFetchChildWithin(waitingOffset, Duration.ofSeconds(25))).isFalse();
-    kafka.commitOffset(PARENT, RECORD_COUNT - 1);
-    assertThat(canFetchChildWithin(waitingOffset, Duration.ofSeconds(25))).isFalse();
-    kafka.commitOffset(PARENT, RECORD_COUNT - 1);
-    assertThat(canFetchChildWithin(waitingOffset, Duration.ofSeconds(10))).isTrue();
+    // One fetch in 9 s counts as fetching without a pause.
+    for (int count = 0; count < 70; count++) {
+      assertThat(canFetchChild(waitingOffset)).isFalse();
+      scenario.simulator.runFor(Duration.ofSeconds(8));
+    }
+
+    kafka.commitOffset(PARENT, RECORD_COUNT);
+    assertThat(canFetchChild(waitingOffset)).isTrue();
   }
 
   @Test
-  void shouldNotCountTimeInWhichGroupDoesNotFetch() {
-    kafka.commitOffset(PARENT, 0);
+  void shouldNotPassExpiredWaitForDeletedOffsetToNextReset() {
     splitStream();
-    long waitingOffset = kafka.readCommittedOffset(CHILD);
-    assertThat(canFetchChildWithin(waitingOffset, Duration.ofSeconds(5))).isFalse();
+    kafka.deleteRecords(STREAM_NAME, 1);
 
-    scenario.simulator.runFor(COMMIT_TIMEOUT);
-
-    assertThat(canFetchChildWithin(waitingOffset, Duration.ofSeconds(5))).isFalse();
+    assertSecondResetWaitsAgain();
   }
 
   @Test
@@ -257,13 +241,6 @@ class SplitGroupsTest {
     expectFailure("split-reorders-for-replay", () -> assertThat(canFetch).isFalse());
   }
 
-  private static ClusterShape createShape() {
-    ClusterShape fixed = ClusterShape.createFixedShape();
-    SortedMap<String, String> tuning = new TreeMap<>(fixed.tuning());
-    tuning.put("kafka.fetch.parent_commit_timeout", COMMIT_TIMEOUT.toSeconds() + "s");
-    return new ClusterShape(fixed.nodeRoles(), 1, 1, 0, tuning);
-  }
-
   private void assertChildIsHeldUntilParentIsCommitted() {
     long waitingOffset = kafka.readCommittedOffset(CHILD);
     assertThat(canFetchChild(waitingOffset)).isFalse();
@@ -289,13 +266,7 @@ class SplitGroupsTest {
     assertThat(kafka.sendHeartbeat(joined)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
   }
 
-  private void splitStream() {
-    kafka.addPartitions(STREAM_NAME, 2);
-    scenario.simulation.recover();
-    scenario.publishMessage(MOVED_TOPIC, "new", false);
-  }
-
-  /** Bypasses the Kafka handler, as an earlier release's commit does. */
+  /** Bypasses the Kafka handler, so the offset may equal that of another group. */
   private void commitInOtherGroup(TopicPartition partition, long offset) {
     Command commit =
         new Command.CommitOffsets(
@@ -308,21 +279,5 @@ class SplitGroupsTest {
         .getFirst()
         .submitCommand(commit, result -> assertThat(result.isOk()).isTrue());
     scenario.simulator.runFor(Duration.ofSeconds(1));
-  }
-
-  private boolean canFetchChild(long offset) {
-    return canFetchChildWithin(offset, Duration.ofSeconds(1));
-  }
-
-  private boolean canFetchChildWithin(long offset, Duration timeout) {
-    long deadlineNanos = scenario.simulator.getNowNanos() + timeout.toNanos();
-    scenario.simulator.runFor(Duration.ofMillis(100));
-    while (scenario.simulator.getNowNanos() < deadlineNanos) {
-      if (kafka.canFetchRecord(CHILD, offset, IsolationLevel.READ_UNCOMMITTED)) {
-        return true;
-      }
-      kafka.closeConnections();
-    }
-    return false;
   }
 }

@@ -1,8 +1,8 @@
 package io.onelog.simulation;
 
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.onelog.core.ShardId;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
@@ -99,8 +99,22 @@ class TieringLossTest extends TieringFixture {
         .submitCommand(new Command.DeleteGroup(ScriptedKafkaClient.GROUP_ID), _ -> {});
     runUntil(() -> !listUnreadRecords().isEmpty());
 
-    long recordCount = listUnreadRecords().getFirst().recordCount();
-    expectFailure("lost-offsets-count-as-records", () -> assertThat(recordCount).isEqualTo(2));
+    assertThat(listUnreadRecords().getFirst().recordCount()).isEqualTo(2);
+    ShardId shardId = cluster.getShardId(partition);
+    scenario.getLeader(shardId).getProcess().crash();
+    cluster.getNodes(NodeRole.STORAGE).stream()
+        .filter(node -> !node.isRunning())
+        .forEach(SimulatedNode::start);
+    runUntil(() -> cluster.findHealthProblem() == null);
+    assertThat(kafka.appendRecord(partition, kafka.createRecord("key", "last"))).isEqualTo(101);
+    assertThat(
+            scenario
+                .getLeader(shardId)
+                .getReplica(shardId)
+                .getSkippedOffsets()
+                .countRecords(0, 102))
+        .as("the records that a later leader counts")
+        .isEqualTo(3);
   }
 
   private List<UnreadRecords> listUnreadRecords() {

@@ -13,7 +13,8 @@ import java.time.Duration;
  * @param maxColdFetches the number of requests on this node that read from disk at one time
  * @param maxColdPartitions the number of partitions that one request reads from disk
  * @param parentCommitTimeout how long a group's fetches in a split's child wait while that group
- *     commits no record from before the split
+ *     commits no record from before the split. Zero sets no limit. A limit is for groups that never
+ *     commit, and can give a slow group a key out of order.
  */
 public record FetchConfig(
     Duration minPacingInterval,
@@ -31,5 +32,6 @@ public record FetchConfig(
           8 << 20,
           4,
           8,
-          Duration.ofMinutes(10));
+          // See journal/3532-timeout-reorders-slow-group.md.
+          Duration.ZERO);
 }

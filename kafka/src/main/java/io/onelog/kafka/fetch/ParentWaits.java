@@ -6,16 +6,23 @@ import io.onelog.metadata.GroupOrder;
 import io.onelog.metadata.StreamInfo;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Applies {@link GroupOrder} to the fetches of one shard loop. While a fetch waits, it polls the
  * log start of the child's ancestors, so that no group waits for deleted records. A group that has
- * read a parent and never commits that equals one that has yet to read it, so its wait has a
- * timeout.
+ * read a parent and never commits that equals one that has yet to read it, so it keeps waiting and
+ * is reported, unless {@link FetchConfig#parentCommitTimeout} is set.
  */
 final class ParentWaits {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ParentWaits.class);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+  /** A group that has fetched for this long without progress is reported, once for each child. */
+  private static final long WARNING_DELAY_NANOS = Duration.ofMinutes(1).toNanos();
 
   /** State that no fetch has used for this long is dropped. */
   private static final long IDLE_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
@@ -26,7 +33,7 @@ final class ParentWaits {
    */
   private static final long RESET_TIMEOUT_NANOS = Duration.ofSeconds(20).toNanos();
 
-  private record Position(ShardId shardId, long offset) {}
+  private record WaitKey(ShardId shardId, long offset, List<GroupOrder.WaitId> waitIds) {}
 
   private static final class ResetWait {
     final long startNanos;
@@ -40,6 +47,7 @@ final class ParentWaits {
   private static final class CommitWait {
     long positionSum;
     long checkedNanos;
+    boolean isReported;
 
     /** How long the group has fetched without progress, while it could read its parents. */
     long stalledNanos;
@@ -60,8 +68,8 @@ final class ParentWaits {
   private final LeaderQueries leaderQueries;
   private final FetchWaiters waiters;
   private final Map<ShardId, Ancestor> ancestors = new HashMap<>();
-  private final Map<Position, ResetWait> resetWaits = new HashMap<>();
-  private final Map<Position, CommitWait> commitWaits = new HashMap<>();
+  private final Map<WaitKey, ResetWait> resetWaits = new HashMap<>();
+  private final Map<WaitKey, CommitWait> commitWaits = new HashMap<>();
   private final long commitTimeoutNanos;
   private boolean isPollScheduled;
 
@@ -93,26 +101,34 @@ final class ParentWaits {
             offset,
             isReadCommitted,
             index -> pollLogStartOffset(new ShardId(stream.id(), index)));
-    if (wait != GroupOrder.Wait.OFFSET_RESET) {
-      return wait == GroupOrder.Wait.PARENT_RECORDS
-          && !hasCommitTimedOut(stream, new Position(shardId, offset));
+    if (wait == GroupOrder.Wait.NONE) {
+      return false;
+    }
+    WaitKey key =
+        new WaitKey(
+            shardId,
+            offset,
+            GroupOrder.listWaitIds(cluster.getClient().getGroups(), stream, shardId, offset));
+    if (wait == GroupOrder.Wait.PARENT_RECORDS) {
+      long stalledNanos = measureStall(stream, key);
+      return commitTimeoutNanos == 0 || stalledNanos < commitTimeoutNanos;
     }
     long nowNanos = cluster.getLoop().getMonotonicNanos();
-    ResetWait reset =
-        resetWaits.computeIfAbsent(new Position(shardId, offset), _ -> new ResetWait(nowNanos));
+    ResetWait reset = resetWaits.computeIfAbsent(key, _ -> new ResetWait(nowNanos));
     reset.usedNanos = nowNanos;
     return nowNanos - reset.startNanos < RESET_TIMEOUT_NANOS;
   }
 
-  private boolean hasCommitTimedOut(StreamInfo stream, Position position) {
+  /** Returns the updated {@link CommitWait#stalledNanos} of {@code key}. */
+  private long measureStall(StreamInfo stream, WaitKey key) {
     long nowNanos = cluster.getLoop().getMonotonicNanos();
-    CommitWait wait = commitWaits.computeIfAbsent(position, _ -> new CommitWait(nowNanos));
+    CommitWait wait = commitWaits.computeIfAbsent(key, _ -> new CommitWait(nowNanos));
     long elapsedNanos = nowNanos - wait.checkedNanos;
     if (elapsedNanos >= POLL_INTERVAL.toNanos()) {
       long positionSum =
           GroupOrder.sumParentPositions(
-              cluster.getClient().getGroups(), stream, position.shardId(), position.offset());
-      if (positionSum != wait.positionSum || !canGroupProgress(stream, position.shardId())) {
+              cluster.getClient().getGroups(), stream, key.shardId(), key.offset());
+      if (positionSum != wait.positionSum || !canGroupProgress(stream, key.shardId())) {
         wait.stalledNanos = 0;
       } else {
         // A longer gap between two fetches may be a stop of the group.
@@ -121,7 +137,16 @@ final class ParentWaits {
       wait.positionSum = positionSum;
       wait.checkedNanos = nowNanos;
     }
-    return wait.stalledNanos >= commitTimeoutNanos;
+    if (wait.stalledNanos >= WARNING_DELAY_NANOS && !wait.isReported) {
+      wait.isReported = true;
+      LOGGER.warn(
+          "A group gets no record of a split's child until it commits the parent's earlier ones:"
+              + " groupIds={}, stream={}, shardIndex={}",
+          key.waitIds().stream().map(GroupOrder.WaitId::groupId).toList(),
+          stream.name(),
+          key.shardId().index());
+    }
+    return wait.stalledNanos;
   }
 
   /** Returns false during an outage that keeps a group from reading or committing the ancestors. */
@@ -163,7 +188,8 @@ final class ParentWaits {
     isPollScheduled = false;
     long nowNanos = cluster.getLoop().getMonotonicNanos();
     long idleNanos = nowNanos - IDLE_TIMEOUT_NANOS;
-    commitWaits.values().removeIf(wait -> nowNanos - wait.checkedNanos > commitTimeoutNanos);
+    long retentionNanos = Math.max(commitTimeoutNanos, WARNING_DELAY_NANOS);
+    commitWaits.values().removeIf(wait -> nowNanos - wait.checkedNanos > retentionNanos);
     ancestors.values().removeIf(ancestor -> ancestor.usedNanos < idleNanos);
     resetWaits.values().removeIf(reset -> reset.usedNanos < idleNanos);
     ancestors.values().forEach(ancestor -> ancestor.isQueried = false);

@@ -152,9 +152,7 @@ final class OffsetCommitHandler {
                   ? requested.offset()
                   : GroupOrder.translateResetOffset(
                       cluster.getClient().getGroups(), stream, shardId.index(), groupId, offsets);
-          return offset == requested.offset()
-              ? requested
-              : new CommittedOffset(offset, -1, requested.metadata(), requested.origin());
+          return requested.withOffset(offset);
         });
     return translated;
   }

@@ -61,6 +61,7 @@ public record MetadataDelta(
           || !previous.config().equals(stream.config())
           || stream.isSealed()
           || !previous.baseOffsets().equals(stream.baseOffsets())
+          || !previous.lostOffsets().equals(stream.lostOffsets())
           || !previous.getRouting().equals(stream.getRouting())
           || !Objects.equals(previous.growthRequest(), stream.growthRequest())) {
         streams.add(stream);

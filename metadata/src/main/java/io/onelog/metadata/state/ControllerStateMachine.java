@@ -230,6 +230,7 @@ public final class ControllerStateMachine {
       case Command.ReportUnreadableReplica report ->
           ShardRules.reportUnreadable(state, nodeId, report.shardId());
       case Command.RaiseLogStart raise -> ShardRules.raiseLogStart(state, nodeId, raise);
+      case Command.ReportLostOffsets report -> ShardRules.storeLostOffsets(state, nodeId, report);
       case Command.ResignLeadership resign -> ShardRules.resignLeadership(state, nodeId, resign);
       case Command.CreateStream create -> StreamRules.createStream(state, create);
       case Command.DeleteStream delete -> StreamRules.deleteStream(state, delete);

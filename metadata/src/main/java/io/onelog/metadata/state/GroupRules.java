@@ -73,8 +73,9 @@ final class GroupRules {
       }
       if (state.getStream(entry.getKey().streamId()) != null
           && state.getShard(entry.getKey()) != null) {
-        offsets.put(
-            entry.getKey(), CommitOrder.stampOffset(entry.getValue(), stored, state.version));
+        CommittedOffset offset =
+            GrowthRules.resolveWaitingOffset(state, group, entry.getKey(), entry.getValue());
+        offsets.put(entry.getKey(), CommitOrder.stampOffset(offset, stored, state.version));
       }
     }
     return storeGroup(

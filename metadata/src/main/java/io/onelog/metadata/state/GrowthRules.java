@@ -287,6 +287,24 @@ final class GrowthRules {
     }
   }
 
+  /**
+   * Returns what {@code group} stores for {@code requested}. A coordinator chooses a waiting offset
+   * from its own image, so another group may have got the same one since.
+   */
+  static CommittedOffset resolveWaitingOffset(
+      ControllerState state, GroupInfo group, ShardId shardId, CommittedOffset requested) {
+    StreamInfo stream = requireNonNull(state.getStream(shardId.streamId()));
+    // The directory is rebuilt after each commit, so a repeated offset must not need it.
+    if (!state.getClusterVersion().isAtLeast(ClusterVersion.V5)
+        || !GroupOrder.isReservedOffset(stream, shardId.index(), requested.offset())
+        || group.getFirstUnreadOffset(shardId) == requested.offset()) {
+      return requested;
+    }
+    return requested.withOffset(
+        GroupOrder.selectOwnOffset(
+            state.getGroups(), stream, shardId.index(), group.groupId(), requested.offset()));
+  }
+
   private static CommandResult createRefusal(String reason) {
     return CommandResult.createFailure(Status.UNSAFE, reason);
   }

@@ -10,10 +10,12 @@ import io.onelog.metadata.Command.IsrChange;
 import io.onelog.metadata.Command.IsrMember;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.CommandResult.Status;
+import io.onelog.metadata.LostOffsets;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.Quorums;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.SiteRule;
+import io.onelog.metadata.StreamInfo;
 import java.util.List;
 
 /** Leadership and ISR transitions of shards. */
@@ -62,6 +64,22 @@ final class ShardRules {
     }
     UnreadReports.countDeletion(state, shard.minLogStartOffset(), command);
     state.putShard(command.shardId(), shard.withMinLogStartOffset(command.offset()));
+    return CommandResult.OK;
+  }
+
+  static CommandResult storeLostOffsets(
+      ControllerState state, int nodeId, Command.ReportLostOffsets command) {
+    int index = command.shardId().index();
+    StreamInfo stream = state.getStream(command.shardId().streamId());
+    ShardInfo shard = stream == null ? null : stream.getShard(index);
+    if (stream == null || shard == null || !isLeader(shard, nodeId, command.leaderEpoch())) {
+      return createNotLeaderFailure(nodeId, command.shardId(), command.leaderEpoch());
+    }
+    if (command.endOffset() > stream.findLostEndOffset(index)) {
+      state.putStream(
+          stream.withLostOffsets(
+              new LostOffsets(index, command.leaderEpoch() - 1, command.endOffset())));
+    }
     return CommandResult.OK;
   }
 

@@ -324,6 +324,7 @@ final class StreamRules {
             null,
             List.of(),
             null,
+            List.of(),
             List.of()));
     GroupRules.addStream(state, requireNonNull(state.getStream(streamId)));
   }

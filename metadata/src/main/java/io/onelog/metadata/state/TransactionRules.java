@@ -152,6 +152,8 @@ final class TransactionRules {
         .removeIf(
             shardId ->
                 state.getStream(shardId.streamId()) == null || state.getShard(shardId) == null);
+    existing.replaceAll(
+        (shardId, offset) -> GrowthRules.resolveWaitingOffset(state, group, shardId, offset));
     return group.withOffsets(
         group.getOffsetTable().withOffsets(OffsetTable.copyOf(existing)), state.runningTimeMs);
   }

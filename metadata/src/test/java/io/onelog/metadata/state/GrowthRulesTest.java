@@ -10,6 +10,8 @@ import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.CommandResult.Status;
 import io.onelog.metadata.CommittedOffset;
+import io.onelog.metadata.GroupMember;
+import io.onelog.metadata.GroupMembership;
 import io.onelog.metadata.GroupOrder;
 import io.onelog.metadata.ReadIntent;
 import io.onelog.metadata.RecordEnds;
@@ -27,6 +29,7 @@ import org.junit.jupiter.api.Test;
 class GrowthRulesTest extends StateMachineTestBase {
   private static final String NAME = "readings";
   private static final String GROUP_ID = "billing";
+  private static final String OTHER_GROUP_ID = "audit";
   private static final ShardId CHILD = new ShardId(SHARD.streamId(), 3);
 
   @Test
@@ -153,6 +156,34 @@ class GrowthRulesTest extends StateMachineTestBase {
   }
 
   @Test
+  void shouldStoreDistinctWaitingOffsetsForConcurrentResets() {
+    long chosenOffset = resetTwoGroupsFromOneImage(5);
+    long otherOffset = getCommittedOffset(OTHER_GROUP_ID, CHILD);
+    commitOffset(OTHER_GROUP_ID, CHILD, chosenOffset);
+    assertThat(getCommittedOffset(OTHER_GROUP_ID, CHILD))
+        .as("after a retry")
+        .isEqualTo(otherOffset);
+
+    commitOffset(SHARD, 9);
+
+    assertThat(mustWait(getCommittedOffset(CHILD))).isFalse();
+    assertThat(mustWait(otherOffset)).isTrue();
+  }
+
+  @Test
+  void shouldHoldSharedOffsetOfVersion4ForEachGroupWithMembers() {
+    long sharedOffset = resetTwoGroupsFromOneImage(4);
+    assertThat(getCommittedOffset(OTHER_GROUP_ID, CHILD)).isEqualTo(sharedOffset);
+    commitOffset(SHARD, 9);
+    addMember(GROUP_ID);
+    assertThat(mustWait(sharedOffset)).as("while the slower group is stopped").isFalse();
+
+    addMember(OTHER_GROUP_ID);
+
+    assertThat(mustWait(sharedOffset)).isTrue();
+  }
+
+  @Test
   void shouldRefuseCompactionAfterSplit() {
     prepareCluster(4);
     decideRequest(6, true, false);
@@ -220,15 +251,51 @@ class GrowthRulesTest extends StateMachineTestBase {
         getShard().leaderId(), new Command.CompleteHandoff(SHARD, leaderEpoch, 6, endOffset));
   }
 
+  /** Returns the waiting offset that the coordinators of both groups have chosen. */
+  private long resetTwoGroupsFromOneImage(int version) {
+    prepareCluster(version);
+    decideRequest(6, true, false);
+    electLeaders();
+    completeHandoff(getShard().leaderEpoch(), 9);
+    CommittedOffset start = new CommittedOffset(0, -1, "");
+    long chosenOffset =
+        GroupOrder.translateResetOffset(
+            stateMachine.getGroups(),
+            getStream(),
+            CHILD.index(),
+            GROUP_ID,
+            Map.of(SHARD, start, CHILD, start));
+    for (String groupId : List.of(GROUP_ID, OTHER_GROUP_ID)) {
+      commitOffset(groupId, SHARD, 0);
+      commitOffset(groupId, CHILD, chosenOffset);
+    }
+    return chosenOffset;
+  }
+
+  private void addMember(String groupId) {
+    GroupMember member =
+        new GroupMember("m", null, "client", "host", 1, 1, new byte[1], new byte[1]);
+    GroupMembership membership = new GroupMembership(1, "consumer", "range", "m", List.of(member));
+    assertThat(executeCommand(0, new Command.SaveGroup(groupId, 0, membership)).isOk()).isTrue();
+  }
+
   private void commitOffset(ShardId shardId, long offset) {
+    commitOffset(GROUP_ID, shardId, offset);
+  }
+
+  private void commitOffset(String groupId, ShardId shardId, long offset) {
     Command commit =
         new Command.CommitOffsets(
-            GROUP_ID, -1, Map.of(shardId, new CommittedOffset(offset, -1, "")));
+            groupId, -1, Map.of(shardId, new CommittedOffset(offset, -1, "")));
     assertThat(executeCommand(0, commit).isOk()).isTrue();
   }
 
   private long getCommittedOffset(ShardId shardId) {
-    return stateMachine.getGroups().getGroup(GROUP_ID).offsets().get(shardId).offset();
+    return getCommittedOffset(GROUP_ID, shardId);
+  }
+
+  private long getCommittedOffset(String groupId, ShardId shardId) {
+    return stateMachine.getGroups().getGroup(groupId).offsets().get(shardId).offset();
   }
 
   private boolean mustWait(long offset) {

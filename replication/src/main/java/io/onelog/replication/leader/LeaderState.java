@@ -4,7 +4,6 @@ import static io.onelog.core.Invariants.checkInvariant;
 
 import io.onelog.core.time.AppendTime;
 import io.onelog.metadata.ShardInfo;
-import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.StreamKind;
 import io.onelog.replication.ResultCallback;
 import io.onelog.replication.RetentionGuard;
@@ -236,8 +235,7 @@ public final class LeaderState {
   }
 
   SkippedOffsets getSkippedOffsets() {
-    StreamInfo stream = context.getMetadata().getStoredStream(log.getShardId().streamId());
-    return EpochHistories.findSkippedOffsets(storedLog, stream == null ? List.of() : stream.gaps());
+    return EpochHistories.findSkippedOffsets(storedLog, context.getMetadata());
   }
 
   /** Appends an entry that the state machine does not see. A ready leader is required. */

@@ -1,6 +1,8 @@
 package io.onelog.replication.leader;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.ClusterVersion;
+import io.onelog.metadata.Command;
 import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
@@ -15,7 +17,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Finds the offsets beyond the log end that sessions or groups still refer to after an accepted
  * loss, and has the leader skip them. A new record there would count as read, or be delivered in
- * place of the lost one.
+ * place of the lost one. The controller stores the range first, so that no count includes it.
  */
 final class LostOffsetSearch {
   private static final Logger LOGGER = LoggerFactory.getLogger(LostOffsetSearch.class);
@@ -28,6 +30,9 @@ final class LostOffsetSearch {
   private boolean isPending;
   private int attemptCount;
   private long attemptedAtNanos;
+
+  /** The controller may store this end even if its answer is a timeout, so it must be skipped. */
+  private long reportedEndOffset;
 
   /** The log of {@code leaderState} must end with the start of its epoch. */
   LostOffsetSearch(ReplicationContext context, LeaderState leaderState, RetentionGuard guard) {
@@ -114,6 +119,32 @@ final class LostOffsetSearch {
             .reduce(sessionEndOffset, Math::max);
     // The readers of this shard's children wait until they have passed the hand-off here.
     endOffset = Math.max(endOffset, stream.getRouting().findLastHandoffOffset(shardId.index()));
+    long storedEndOffset = stream.findLostEndOffset(shardId.index());
+    endOffset = Math.max(endOffset, Math.max(storedEndOffset, reportedEndOffset));
+    if (endOffset > Math.max(log.getEndOffset(), storedEndOffset)
+        && !stream.isSealed()
+        && context.getVersionGate().isActive(ClusterVersion.V5)) {
+      reportLostOffsets(endOffset);
+    } else {
+      skipLostOffsets(endOffset);
+    }
+  }
+
+  /** After a failure, {@link #onTick} repeats the search. */
+  private void reportLostOffsets(long endOffset) {
+    reportedEndOffset = endOffset;
+    context
+        .getMetadataClient()
+        .submit(
+            new Command.ReportLostOffsets(shardId, leaderState.getEpoch(), endOffset),
+            result -> {
+              if (result.isOk() && isPending) {
+                skipLostOffsets(reportedEndOffset);
+              }
+            });
+  }
+
+  private void skipLostOffsets(long endOffset) {
     if (endOffset > log.getEndOffset()) {
       LOGGER.warn(
           "Skipping the offsets of lost records: shardId={}, firstOffset={}, endOffset={}",

@@ -1,6 +1,7 @@
 package io.onelog.replication.log;
 
-import io.onelog.metadata.OffsetGap;
+import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.Replica.EpochEnd;
 import io.onelog.replication.SkippedOffsets;
 import io.onelog.storage.EpochStart;
@@ -37,9 +38,14 @@ public final class EpochHistories {
     return epoch;
   }
 
-  /** Returns the offsets of {@code log} that {@code gaps} cover. */
-  public static SkippedOffsets findSkippedOffsets(ShardLog log, List<OffsetGap> gaps) {
-    return SkippedOffsets.fromGaps(gaps, epoch -> findEpochEnd(log, epoch).endOffset());
+  /** Returns the offsets that {@code log} has skipped after restores and accepted losses. */
+  public static SkippedOffsets findSkippedOffsets(ShardLog log, ClusterMetadata metadata) {
+    StreamInfo stream = metadata.getStoredStream(log.getShardId().streamId());
+    return stream == null
+        ? SkippedOffsets.NONE
+        : SkippedOffsets.fromGaps(
+            stream.listShardGaps(log.getShardId().index()),
+            epoch -> findEpochEnd(log, epoch).endOffset());
   }
 
   /**

@@ -395,7 +395,7 @@ final class ShardReplica implements Replica {
 
   @Override
   public SkippedOffsets getSkippedOffsets() {
-    return EpochHistories.findSkippedOffsets(log.getStoredLog(), gaps);
+    return EpochHistories.findSkippedOffsets(log.getStoredLog(), context.getMetadata());
   }
 
   private @Nullable LeaderState getReadyLeadership() {

@@ -113,18 +113,23 @@ final class ClusterSnapshot {
 
   /**
    * Returns the records of {@code leader} from {@code fromOffset} to below {@code endOffset}. Only
-   * a replica knows where a restore's gap begins, so the result is null if the range may include a
-   * gap that no local replica has passed.
+   * a replica knows where the gap of a restore or a loss begins, so the result is null if the range
+   * may include a gap that no local replica has passed.
    */
   @Nullable Long countRecords(QueryResult.ReplicaReport leader, long fromOffset, long endOffset) {
     long startOffset = Math.max(fromOffset, leader.startOffset());
     StreamInfo stream = metadata.getStream(leader.shardId().streamId());
-    if (stream == null || startOffset >= Math.min(endOffset, stream.getGapEndOffset())) {
+    long gapEndOffset =
+        stream == null
+            ? 0
+            : Math.max(
+                stream.getGapEndOffset(), stream.findLostEndOffset(leader.shardId().index()));
+    if (startOffset >= Math.min(endOffset, gapEndOffset)) {
       return SkippedOffsets.NONE.countRecords(startOffset, endOffset);
     }
     QueryResult.ReplicaReport local = findReplica(leader.shardId(), localNodeId);
     SkippedOffsets skippedOffsets = localSkippedOffsets.get(leader.shardId());
-    return skippedOffsets == null || local == null || local.endOffset() < stream.getGapEndOffset()
+    return skippedOffsets == null || local == null || local.endOffset() < gapEndOffset
         ? null
         : skippedOffsets.countRecords(startOffset, endOffset);
   }

@@ -28,7 +28,6 @@ import io.onelog.stream.server.retained.RetainedSource;
 import io.onelog.stream.server.retained.RetainedTable;
 import io.onelog.stream.server.shard.DeletionOffsetSource;
 import io.onelog.stream.server.shard.ShardTransactions;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -121,6 +120,9 @@ final class RetainedReader {
     /** The entry that {@link #recordReader} is in. */
     private long readEntryIndex;
 
+    /** The one entry that has the copies of the inherited messages to which this page refers. */
+    private long originCopyIndex = Replacement.NO_COPY;
+
     Read(
         Replica replica,
         Selection selection,
@@ -194,8 +196,52 @@ final class RetainedReader {
             if (messages.isEmpty() && !hasReplacementFrom(nextOffset)) {
               scanTable(filter, new ScanPosition(position.afterTopic(), nextOffset));
             } else {
-              finishScanPage(nextOffset, position.afterTopic());
+              readOrigins(() -> finishScanPage(nextOffset, position.afterTopic()));
             }
+          });
+    }
+
+    /** Gives the references to inherited messages their origins, which only their copies have. */
+    private void readOrigins(Runnable onCompleted) {
+      if (originCopyIndex == Replacement.NO_COPY) {
+        onCompleted.run();
+        return;
+      }
+      readCopyEntry(
+          originCopyIndex,
+          copiesByOffset -> {
+            messages.replaceAll(
+                reference -> {
+                  RetainedMessage copy = copiesByOffset.get(reference.offset());
+                  return copy == null
+                      ? reference
+                      : createSourceMessage(
+                          new RetainedMessage(
+                              reference.offset(), 0, reference.message(), copy.origin()),
+                          Publication.NO_CLIENT);
+                });
+            onCompleted.run();
+          });
+    }
+
+    /**
+     * Gives {@code consumer} the copies by offset, which are none if the entry is deleted. The read
+     * fails if the entry is unavailable at present.
+     */
+    private void readCopyEntry(long copyIndex, Consumer<Map<Long, RetainedMessage>> consumer) {
+      replica.readState(
+          copyIndex,
+          changes -> {
+            if (!replica.isLeader() || (changes == null && !replica.isEntryDeleted(copyIndex))) {
+              callback.accept(null);
+              return;
+            }
+            Map<Long, RetainedMessage> copiesByOffset = new HashMap<>();
+            if (changes != null) {
+              LoggedReplacements.readCopies(changes)
+                  .forEach(copy -> copiesByOffset.put(copy.offset(), copy));
+            }
+            consumer.accept(copiesByOffset);
           });
     }
 
@@ -218,27 +264,15 @@ final class RetainedReader {
             if (matches.isEmpty()) {
               finishCopyPage(hasReplacementFrom(nextOffset) ? nextOffset : Long.MAX_VALUE);
             } else {
-              replica.readState(
+              readCopyEntry(
                   matches.getFirst().copyIndex(),
-                  changes -> addCopies(matches, changes, nextOffset));
+                  copiesByOffset -> addCopies(matches, copiesByOffset, nextOffset));
             }
           });
     }
 
-    /** {@code changes} is null if the entry is deleted, or cannot be read at present. */
     private void addCopies(
-        List<Replacement> matches, @Nullable ByteBuffer changes, long nextOffset) {
-      if (changes == null) {
-        if (replica.isEntryDeleted(matches.getFirst().copyIndex())) {
-          finishCopyPage(nextOffset);
-        } else {
-          callback.accept(null);
-        }
-        return;
-      }
-      Map<Long, RetainedMessage> copiesByOffset = new HashMap<>();
-      LoggedReplacements.readCopies(changes)
-          .forEach(copy -> copiesByOffset.put(copy.offset(), copy));
+        List<Replacement> matches, Map<Long, RetainedMessage> copiesByOffset, long nextOffset) {
       for (Replacement match : matches) {
         RetainedMessage copy = copiesByOffset.get(match.previousOffset());
         if (copy != null && !copy.isReference() && !addMessage(copy, match.clientKey())) {
@@ -280,6 +314,13 @@ final class RetainedReader {
       }
       String topic = readTopic(entry, replacement.offset());
       if (topic.compareTo(afterTopic) > 0 && TopicFilter.matches(filter, topic)) {
+        if (stream.isInheritedOffset(shardIndex, replacement.previousOffset())) {
+          if (originCopyIndex != Replacement.NO_COPY
+              && originCopyIndex != replacement.copyIndex()) {
+            return false;
+          }
+          originCopyIndex = replacement.copyIndex();
+        }
         addMessage(replacement.toReference(topic), replacement.clientKey());
       }
       return true;
@@ -346,22 +387,24 @@ final class RetainedReader {
 
     /** Returns whether the page has room for another message. */
     private boolean addMessage(RetainedMessage retained, long clientKey) {
-
       budget.chargeMessage(retained.message());
+      messages.add(createSourceMessage(retained, clientKey));
+      return hasRoom();
+    }
+
+    private SourceMessage createSourceMessage(RetainedMessage retained, long clientKey) {
       RetainedMessage.Origin origin =
           replica.getVersionGate().isActive(ClusterVersion.V4) ? retained.origin() : null;
-      messages.add(
-          new SourceMessage(
-              retained.offset(),
-              retained.expiryStartMs(),
-              markPublisher(retained.message(), clientKey),
-              true,
-              origin == null ? 0 : origin.timestampMs(),
-              null,
-              origin == null || origin.shardIndex() == RetainedMessage.Origin.OWN_SHARD
-                  ? null
-                  : new OriginalPosition(origin.shardIndex(), origin.offset())));
-      return hasRoom();
+      return new SourceMessage(
+          retained.offset(),
+          retained.expiryStartMs(),
+          markPublisher(retained.message(), clientKey),
+          true,
+          origin == null ? 0 : origin.timestampMs(),
+          null,
+          origin == null || origin.shardIndex() == RetainedMessage.Origin.OWN_SHARD
+              ? null
+              : new OriginalPosition(origin.shardIndex(), origin.offset()));
     }
 
     private boolean hasRoom() {

@@ -42,6 +42,9 @@ public final class EventEncoder {
   private static final byte[] TEXT = JsonWriter.encodeName("text");
   private static final byte[] BASE64 = JsonWriter.encodeName("base64");
 
+  /** A number and not null, because programs compute with the shard and the offset. */
+  private static final int UNKNOWN_POSITION = -1;
+
   private final JsonWriter json = new JsonWriter();
   private final WireWriter body = new WireWriter();
 
@@ -54,16 +57,24 @@ public final class EventEncoder {
     };
   }
 
-  /** Returns the key, value and headers. {@code details} are those of {@link #findCommand}. */
+  /**
+   * Returns the key, value and headers.
+   *
+   * @param details those of {@link #findCommand}
+   * @param isPositionKnown false if an outcome's shard and offset are not those of a record
+   */
   @Since(V3)
   byte[] encodeBody(
-      EventQueue.Id queue, OutboxEvent event, OutboxEvent.@Nullable CommandDetails details) {
+      EventQueue.Id queue,
+      OutboxEvent event,
+      OutboxEvent.@Nullable CommandDetails details,
+      boolean isPositionKnown) {
     json.clear();
     json.startObject();
     if (queue == EventQueue.Id.DELIVERIES && event instanceof OutboxEvent.Gap) {
       json.writeName(OUTCOME).writeString("gap");
     }
-    byte[] key = writeFields(json, event);
+    byte[] key = writeFields(json, event, isPositionKnown);
     if (findCommand(event) != null) {
       writeDetails(json, details == null ? new OutboxEvent.CommandDetails(0, 0, null) : details);
     }
@@ -80,7 +91,8 @@ public final class EventEncoder {
   }
 
   /** Returns the record's key. */
-  private static byte @Nullable [] writeFields(JsonWriter json, OutboxEvent event) {
+  private static byte @Nullable [] writeFields(
+      JsonWriter json, OutboxEvent event, boolean isPositionKnown) {
     return switch (event) {
       case OutboxEvent.Connected connected -> {
         json.writeName(EVENT).writeString("connected");
@@ -102,7 +114,13 @@ public final class EventEncoder {
         if (outcome.result() == DeliveryResult.REJECTED) {
           json.writeName(REASON_CODE).writeNumber(outcome.reasonCode());
         }
-        writeCommand(json, outcome.command());
+        if (isPositionKnown) {
+          writeCommand(json, outcome.command());
+        } else {
+          json.writeName(STREAM).writeString(outcome.command().streamName());
+          json.writeName(SHARD).writeNumber(UNKNOWN_POSITION);
+          json.writeName(OFFSET).writeNumber(UNKNOWN_POSITION);
+        }
         yield writeClientId(json, outcome.clientId());
       }
       case OutboxEvent.RangeOutcome range -> {

@@ -293,7 +293,11 @@ final class EventForwarder {
             message != null && message.hasUnknownOutcome()
                 ? new OutboxEvent.Gap(event.timeMs(), event.timeMs(), 1)
                 : event;
-        byte[] body = services.encoder().encodeBody(queueId, sent, findDetails(command, message));
+        byte[] body =
+            services
+                .encoder()
+                .encodeBody(
+                    queueId, sent, findDetails(command, message), !isInheritedCopy(command));
         records.add(new EventBatch.EventRecord(element.sequence(), event.timeMs(), body));
         sizeBytes += body.length;
       }
@@ -309,6 +313,16 @@ final class EventForwarder {
       addBatch(new SentBatch(target, records, endIndex, sizeBytes));
     }
     finishReading();
+  }
+
+  /** A split before cluster version 4 has stored no origin with the messages that it has moved. */
+  private boolean isInheritedCopy(OutboxEvent.@Nullable CommandReference command) {
+    if (command == null) {
+      return false;
+    }
+    StreamInfo stream =
+        context.metadataView().getMetadata().getStoredStream(command.source().streamId());
+    return stream != null && stream.isInheritedOffset(command.source().index(), command.offset());
   }
 
   private void addBatch(SentBatch batch) {
