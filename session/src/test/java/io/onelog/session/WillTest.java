@@ -39,9 +39,20 @@ class WillTest {
 
   @Test
   void shouldPublishDelayedWillOnTimeAcrossChangeOfLeader() {
-    connectWithWill(3);
-    device.dropConnection();
-    cluster.runForSeconds(1);
+    dropConnectionWithDelayedWill();
+    cluster.setGatewayAlive(1, false);
+
+    cluster.failOver(cluster.getSessionShard("d1"), 0);
+    cluster.runForSeconds(6);
+
+    assertThat(wills).hasSize(1);
+    cluster.runForSeconds(15);
+    assertThat(wills).hasSize(1);
+  }
+
+  @Test
+  void shouldPublishDelayedWillOnTimeIfLiveGatewayHasNeverUsedShard() {
+    dropConnectionWithDelayedWill();
 
     cluster.failOver(cluster.getSessionShard("d1"), 0);
     cluster.runForSeconds(6);
@@ -49,6 +60,28 @@ class WillTest {
     expectFailure("leader-change-postpones-wills", () -> assertThat(wills).hasSize(1));
     cluster.runForSeconds(15);
     assertThat(wills).hasSize(1);
+  }
+
+  @Test
+  void shouldHoldInheritedWillWhileLiveGatewayHasYetToReachNewLeader() {
+    dropConnectionWithDelayedWill();
+    cluster.setGatewayAlive(1, false);
+    cluster.setStaleGateway(0);
+
+    cluster.failOver(cluster.getSessionShard("d1"), 0);
+    cluster.runForSeconds(12);
+
+    assertThat(wills).isEmpty();
+  }
+
+  /** Both gateways are alive, and only the first has had a connection. */
+  private void dropConnectionWithDelayedWill() {
+    cluster.activateNewestVersion();
+    cluster.setGatewayAlive(0, true);
+    cluster.setGatewayAlive(1, true);
+    connectWithWill(3);
+    device.dropConnection();
+    cluster.runForSeconds(1);
   }
 
   @Test

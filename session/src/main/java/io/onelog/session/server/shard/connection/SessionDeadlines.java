@@ -52,6 +52,7 @@ final class SessionDeadlines {
   /** Read from the index, and not yet added. */
   private Iterator<Session> expiringSessions = Collections.emptyIterator();
 
+  private Iterator<Session> unsettledSessions = Collections.emptyIterator();
   private boolean isReadingIndex;
 
   /** The index has been read up to this time of the session clock. */
@@ -121,8 +122,16 @@ final class SessionDeadlines {
     isReadingIndex = true;
   }
 
-  /** Returns the next session of the index that expires soon. It may have changed since. */
+  /** Has {@link #pollExpiringSession} return the sessions that may have a will, too. */
+  void addUnsettledSessions() {
+    unsettledSessions = index.listUnsettledSessions().iterator();
+  }
+
+  /** Returns the next session of the index that may be due soon. It may have changed since. */
   @Nullable Session pollExpiringSession() {
+    if (unsettledSessions.hasNext()) {
+      return unsettledSessions.next();
+    }
     if (isReadingIndex && !expiringSessions.hasNext()) {
       long endMs =
           SessionStateIndex.getBucketStartMs(sessionClock.getMillis())

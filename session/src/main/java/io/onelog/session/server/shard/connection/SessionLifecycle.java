@@ -40,9 +40,9 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>A new leader treats every gateway as out of contact, so its timers start after one grace
- * period, and taking over costs no scan. It then finds them in the {@link SessionStateIndex}. A
- * CONNECT first applies the deadlines that had passed at its arrival, and timers apply only those
- * that no waiting CONNECT has preceded.
+ * period or the {@link InheritedTimerDelay}, and taking over costs no scan. It then finds them in
+ * the {@link SessionStateIndex}. A CONNECT first applies the deadlines that had passed at its
+ * arrival, and timers apply only those that no waiting CONNECT has preceded.
  */
 public final class SessionLifecycle {
   /** Spreads the work that follows the loss of many connections over several ticks. */
@@ -74,6 +74,7 @@ public final class SessionLifecycle {
   private final SessionDeadlines deadlines;
   private final GracePeriods gracePeriods;
   private final WaitingConnects waitingConnects;
+  private final InheritedTimerDelay inheritedTimerDelay;
   private final SequencedSet<Session> sessionsAwaitingRules = new LinkedHashSet<>();
 
   /** The released connections whose grace period this leader has started. */
@@ -103,6 +104,7 @@ public final class SessionLifecycle {
     this.deliveries = deliveries;
     Duration gracePeriod = context.config().timeouts().gatewayGracePeriod();
     lostConnections = new LostConnections(context.loop().getClock(), gracePeriod);
+    inheritedTimerDelay = new InheritedTimerDelay(context);
     deadlines =
         new SessionDeadlines(state.getStateIndex(), log.getClock(), context.loop().getClock());
     waitingConnects = new WaitingConnects(context.loop(), context.config().timeouts());
@@ -116,6 +118,7 @@ public final class SessionLifecycle {
 
   /** Tells the new {@code channel} if none of its gateway's connections needs to attach. */
   public void onChannelOpened(GatewayChannel channel) {
+    inheritedTimerDelay.onChannelOpened(channel);
     if (context.versionGate().isActive(ClusterVersion.V4)
         && !state.getStateIndex().hasConnectedSessions(channel.getGatewayId())) {
       channel.sendEvent(new SessionEvent.ConnectionsEnded());
@@ -265,6 +268,10 @@ public final class SessionLifecycle {
     waitingConnects.countTick(isWritable);
     if (isWritable) {
       gracePeriods.countWritableTick();
+      if (inheritedTimerDelay.countWritableTick()) {
+        deadlines.startReadingIndex();
+        deadlines.addUnsettledSessions();
+      }
     }
     if (context.access().mayRenewLeasesWithoutController()) {
       lostConnections.recordPossibleRenewal();

@@ -30,12 +30,17 @@ final class WaitingConnects {
 
   WaitingConnects(EventLoop loop, SessionConfig.Timeouts timeouts) {
     this.loop = loop;
-    reportTickCount = timeouts.requestTimeout().dividedBy(timeouts.tickInterval());
+    reportTickCount = countReportTicks(timeouts);
     outageTickCount =
         timeouts.heartbeatInterval().multipliedBy(2).dividedBy(timeouts.tickInterval());
     maxTickGapNanos =
         timeouts.tickInterval().plus(timeouts.heartbeatInterval().dividedBy(2)).toNanos();
     lastWritableTickNanos = loop.getMonotonicNanos();
+  }
+
+  /** Returns the writable ticks for which a report holds the timers. */
+  static long countReportTicks(SessionConfig.Timeouts timeouts) {
+    return timeouts.requestTimeout().dividedBy(timeouts.tickInterval());
   }
 
   void addReport(GatewayChannel channel, ReportWaitingConnects report) {
