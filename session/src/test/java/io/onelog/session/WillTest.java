@@ -1,7 +1,6 @@
 package io.onelog.session;
 
 import static io.onelog.session.testing.SessionCluster.createMessage;
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.metadata.capacity.HeapShare;
@@ -40,24 +39,11 @@ class WillTest {
   @Test
   void shouldPublishDelayedWillOnTimeAcrossChangeOfLeader() {
     dropConnectionWithDelayedWill();
-    cluster.setGatewayAlive(1, false);
 
     cluster.failOver(cluster.getSessionShard("d1"), 0);
     cluster.runForSeconds(6);
 
     assertThat(wills).hasSize(1);
-    cluster.runForSeconds(15);
-    assertThat(wills).hasSize(1);
-  }
-
-  @Test
-  void shouldPublishDelayedWillOnTimeIfLiveGatewayHasNeverUsedShard() {
-    dropConnectionWithDelayedWill();
-
-    cluster.failOver(cluster.getSessionShard("d1"), 0);
-    cluster.runForSeconds(6);
-
-    expectFailure("leader-change-postpones-wills", () -> assertThat(wills).hasSize(1));
     cluster.runForSeconds(15);
     assertThat(wills).hasSize(1);
   }
@@ -65,8 +51,7 @@ class WillTest {
   @Test
   void shouldHoldInheritedWillWhileLiveGatewayHasYetToReachNewLeader() {
     dropConnectionWithDelayedWill();
-    cluster.setGatewayAlive(1, false);
-    cluster.setStaleGateway(0);
+    cluster.setStaleGateway(1);
 
     cluster.failOver(cluster.getSessionShard("d1"), 0);
     cluster.runForSeconds(12);
@@ -74,11 +59,9 @@ class WillTest {
     assertThat(wills).isEmpty();
   }
 
-  /** Both gateways are alive, and only the first has had a connection. */
   private void dropConnectionWithDelayedWill() {
     cluster.activateNewestVersion();
-    cluster.setGatewayAlive(0, true);
-    cluster.setGatewayAlive(1, true);
+    cluster.registerGateways();
     connectWithWill(3);
     device.dropConnection();
     cluster.runForSeconds(1);

@@ -136,6 +136,18 @@ class SplitGroupsTest extends SplitGroupsFixture {
   }
 
   @Test
+  void shouldHoldGroupWithDeletedOffsetThatIsSlowToCommit() {
+    kafka.commitOffset(PARENT, 0);
+    splitStream();
+    long waitingOffset = kafka.readCommittedOffset(CHILD);
+    kafka.deleteRecords(STREAM_NAME, 1);
+
+    boolean canFetch = canFetchChildWithin(waitingOffset, Duration.ofSeconds(30));
+
+    expectFailure("deleted-offset-ends-parent-wait", () -> assertThat(canFetch).isFalse());
+  }
+
+  @Test
   void shouldHoldGroupWithoutCommitInParentForAnyTime() {
     kafka.commitOffset(PARENT, 0);
     splitStream();

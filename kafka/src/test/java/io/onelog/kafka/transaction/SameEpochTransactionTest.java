@@ -2,6 +2,7 @@ package io.onelog.kafka.transaction;
 
 import static io.onelog.kafka.testing.KafkaCluster.TOPIC;
 import static io.onelog.kafka.testing.TransactionalProducer.TIMEOUT_MS;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.kafka.testing.GroupClient;
@@ -106,6 +107,21 @@ class SameEpochTransactionTest {
     cluster.runFor(SILENCE);
 
     assertThat(commitAndRead()).containsExactly("committed");
+  }
+
+  @Test
+  void shouldDiscardBatchOfConnectionWhoseCloseProxyHides() {
+    producer.sendValue(0, "aborted");
+    WireClient abandoned = connectAndIdle(cluster.getShard(0).leaderId());
+    beginNextTransaction(false, 1);
+    producer.sendValue(0, "committed");
+
+    var _ = abandoned.send(producer.createProduce(0, "late"), 11);
+    cluster.runFor(SILENCE);
+
+    List<String> values = commitAndRead();
+    expectFailure(
+        "late-close-joins-transaction", () -> assertThat(values).containsExactly("committed"));
   }
 
   @Test

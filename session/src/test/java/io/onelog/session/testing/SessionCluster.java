@@ -259,6 +259,19 @@ public final class SessionCluster {
     publishMetadata();
   }
 
+  /** Makes the metadata name exactly this cluster's gateways in that role, all of them alive. */
+  public void registerGateways() {
+    for (int nodeId = 0; nodeId < shape.storageNodeCount(); nodeId++) {
+      metadata.putNode(
+          new NodeInfo(
+              ClusterMetadataBuilder.createDescriptor(
+                  nodeId, NodeRole.STORAGE, NodeRole.CONTROLLER),
+              1,
+              true));
+    }
+    IntStream.range(0, gateways.size()).forEach(index -> setGatewayAlive(index, true));
+  }
+
   /** Registers gateway {@code index} in the metadata. */
   public void setGatewayAlive(int index, boolean isAlive) {
     int nodeId = shape.storageNodeCount() + index;
