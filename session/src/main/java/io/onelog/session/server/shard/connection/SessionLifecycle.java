@@ -40,10 +40,11 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>A new leader treats every gateway as out of contact, so its timers start after one grace
- * period, and taking over costs no scan. It then finds them in the {@link SessionStateIndex}. A
- * CONNECT first applies the deadlines that had passed at its arrival, and timers apply only those
- * that no waiting CONNECT has preceded. A CONNECT that this leader holds can wait for a stream
- * without a limit, so it restarts the timers of its own session instead of delaying all.
+ * period or the {@link InheritedTimerDelay}, and taking over costs no scan. It then finds them in
+ * the {@link SessionStateIndex}. A CONNECT first applies the deadlines that had passed at its
+ * arrival, and timers apply only those that no waiting CONNECT has preceded. A CONNECT that this
+ * leader holds can wait for a stream without a limit, so it restarts the timers of its own session
+ * instead of delaying all.
  */
 public final class SessionLifecycle {
   /** Spreads the work that follows the loss of many connections over several ticks. */
@@ -75,6 +76,7 @@ public final class SessionLifecycle {
   private final SessionDeadlines deadlines;
   private final GracePeriods gracePeriods;
   private final WaitingConnects waitingConnects;
+  private final InheritedTimerDelay inheritedTimerDelay;
   private final SequencedSet<Session> sessionsAwaitingRules = new LinkedHashSet<>();
 
   /** The released connections whose grace period this leader has started. */
@@ -104,6 +106,7 @@ public final class SessionLifecycle {
     this.deliveries = deliveries;
     Duration gracePeriod = context.config().timeouts().gatewayGracePeriod();
     lostConnections = new LostConnections(context.loop().getClock(), gracePeriod);
+    inheritedTimerDelay = new InheritedTimerDelay(context);
     deadlines =
         new SessionDeadlines(state.getStateIndex(), log.getClock(), context.loop().getClock());
     waitingConnects = new WaitingConnects(context.loop(), context.config().timeouts());
@@ -118,6 +121,7 @@ public final class SessionLifecycle {
 
   /** Tells the new {@code channel} if none of its gateway's connections needs to attach. */
   public void onChannelOpened(GatewayChannel channel) {
+    inheritedTimerDelay.onChannelOpened(channel);
     if (context.versionGate().isActive(ClusterVersion.V4)
         && !state.getStateIndex().hasConnectedSessions(channel.getGatewayId())) {
       channel.sendEvent(new SessionEvent.ConnectionsEnded());
@@ -267,6 +271,10 @@ public final class SessionLifecycle {
     waitingConnects.countTick(isWritable);
     if (isWritable) {
       gracePeriods.countWritableTick();
+      if (inheritedTimerDelay.countWritableTick()) {
+        deadlines.startReadingIndex();
+        deadlines.addUnsettledSessions();
+      }
     }
     if (context.access().mayRenewLeasesWithoutController()) {
       lostConnections.recordPossibleRenewal();
