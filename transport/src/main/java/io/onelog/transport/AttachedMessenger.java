@@ -34,6 +34,11 @@ final class AttachedMessenger extends EndpointMessenger {
   }
 
   @Override
+  public void setRelayId(int relayId) {
+    executeOnOwner(() -> owner.getForwarder().setRelayId(getLocalEndpoint().instance(), relayId));
+  }
+
+  @Override
   public boolean isRefusingConnections(Endpoint peer) {
     return refusingNodeIds.contains(peer.nodeId());
   }
@@ -41,7 +46,9 @@ final class AttachedMessenger extends EndpointMessenger {
   @Override
   void sendToOtherNode(Endpoint peer, Lane lane, Message message) {
     writeFrame(
-        EndpointRelay.writeRoute(outboundQueue.startFrame(), peer.nodeId(), lane), peer, message);
+        EndpointRelay.writeRoute(outboundQueue.startFrame(), peer.nodeId(), lane, message),
+        peer,
+        message);
   }
 
   @Override

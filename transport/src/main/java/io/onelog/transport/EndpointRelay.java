@@ -50,8 +50,11 @@ final class EndpointRelay {
   }
 
   /** Writes what precedes each frame in the input of {@link #sendFrames}. */
-  static WireWriter writeRoute(WireWriter output, int nodeId, Lane lane) {
-    return output.writeInt(nodeId).writeBoolean(lane == Lane.BULK);
+  static WireWriter writeRoute(WireWriter output, int nodeId, Lane lane, Message message) {
+    return output
+        .writeInt(nodeId)
+        .writeBoolean(lane == Lane.BULK)
+        .writeBoolean(message instanceof ForwardableMessage);
   }
 
   AttachedMessenger getEndpoint() {
@@ -62,9 +65,10 @@ final class EndpointRelay {
   void sendFrames(ByteBuffer frames) {
     while (frames.hasRemaining()) {
       PeerLink link = owner.getLink(frames.getInt(), frames.get() == 0 ? Lane.LIVE : Lane.BULK);
+      boolean isForwardable = frames.get() != 0;
       ByteBuffer frame = requireNonNull(Frames.readFrame(frames, Messenger.MAX_MESSAGE_BYTES));
       if (!unreportedLosses.contains(link)) {
-        link.sendFrame(frame);
+        link.sendFrame(frame, isForwardable);
       }
     }
   }

@@ -64,7 +64,12 @@ final class Frames {
    * holds.
    */
   @TypeId(2)
-  record Select(long bootId, long generation) implements ControlFrame {}
+  record Select(long bootId, long generation) implements ControlFrame {
+    /** Identifies the sender's frames on this connection, among all that it ever sends its peer. */
+    long computeStreamId() {
+      return bootId + generation;
+    }
+  }
 
   @TypeId(3)
   record Ping() implements ControlFrame {}
@@ -120,6 +125,16 @@ final class Frames {
       return null;
     }
     return data.position(start + Integer.BYTES + length).slice(start, Integer.BYTES + length);
+  }
+
+  /** Returns whether {@code bytes} holds exactly one frame, from index 0. */
+  static boolean isWholeFrame(ByteBuffer bytes) {
+    return bytes.limit() >= BODY_OFFSET && bytes.getInt(0) == bytes.limit() - Integer.BYTES;
+  }
+
+  static ByteBuffer copyFrame(ByteBuffer frame) {
+    return ByteBuffer.allocate(frame.remaining())
+        .put(0, frame, frame.position(), frame.remaining());
   }
 
   static int getTypeId(ByteBuffer frame) {

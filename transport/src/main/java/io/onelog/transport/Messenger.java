@@ -17,6 +17,9 @@ public interface Messenger {
   /** The largest encoded message. */
   @ProtocolConstant int MAX_MESSAGE_BYTES = 32 << 20;
 
+  /** The argument of {@link #setRelayId} for no relay. */
+  int NO_RELAY = -1;
+
   Endpoint getLocalEndpoint();
 
   /** Returns {@link TransportConfig#shardLoopCount}. */
@@ -82,6 +85,12 @@ public interface Messenger {
    * components are valid only during the call. Messages with no handler are dropped.
    */
   <M extends Message> void register(Class<M> type, BiConsumer<Endpoint, M> handler);
+
+  /**
+   * Names a node with which this endpoint exchanges frames often. It then forwards the {@link
+   * ForwardableMessage}s to and from the nodes that ask for that.
+   */
+  void setRelayId(int relayId);
 
   /**
    * Makes one attempt to connect to {@code nodeId}, unless a connection or an attempt exists.

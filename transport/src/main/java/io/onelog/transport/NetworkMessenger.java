@@ -50,6 +50,7 @@ public final class NetworkMessenger extends EndpointMessenger {
   private final Map<Integer, HostPort> addresses = new HashMap<>();
   private final Set<Integer> fixedNodeIds = new HashSet<>();
   private final WireWriter frameWriter = new WireWriter();
+  private final FrameForwarder forwarder;
   private long earliestLogNanos;
   private @Nullable PeerAuthorizer authorizer;
 
@@ -59,6 +60,7 @@ public final class NetworkMessenger extends EndpointMessenger {
     this.network = network;
     this.bootId = environment.loop().getRandom().nextLong();
     getProcess().endpoints().put(localEndpoint.instance(), this);
+    forwarder = new FrameForwarder(this, environment.metrics());
     environment
         .loop()
         .schedulePeriodic(
@@ -121,6 +123,11 @@ public final class NetworkMessenger extends EndpointMessenger {
   }
 
   @Override
+  public void setRelayId(int relayId) {
+    forwarder.setRelayId(getLocalEndpoint().instance(), relayId);
+  }
+
+  @Override
   public void probeNode(int nodeId, HostPort defaultAddress) {
     if (nodeId != getLocalEndpoint().nodeId()) {
       addresses.putIfAbsent(nodeId, defaultAddress);
@@ -130,7 +137,7 @@ public final class NetworkMessenger extends EndpointMessenger {
 
   @Override
   public boolean isRefusingConnections(Endpoint peer) {
-    PeerLink link = links.get(computeLinkKey(peer.nodeId(), Lane.LIVE));
+    PeerLink link = findLiveLink(peer.nodeId());
     return link != null && link.isRefused();
   }
 
@@ -145,7 +152,8 @@ public final class NetworkMessenger extends EndpointMessenger {
   @Override
   void sendToOtherNode(Endpoint peer, Lane lane, Message message) {
     writeFrame(frameWriter.clear(), peer, message);
-    getLink(peer.nodeId(), lane).sendFrame(frameWriter.getView());
+    getLink(peer.nodeId(), lane)
+        .sendFrame(frameWriter.getView(), message instanceof ForwardableMessage);
   }
 
   @Override
@@ -203,6 +211,10 @@ public final class NetworkMessenger extends EndpointMessenger {
 
   void publishRefusalState(int nodeId, boolean isRefusing) {
     relays.values().forEach(relay -> relay.forwardRefusalState(nodeId, isRefusing));
+  }
+
+  @Nullable PeerLink findLiveLink(int nodeId) {
+    return links.get(computeLinkKey(nodeId, Lane.LIVE));
   }
 
   PeerLink getLink(int nodeId, Lane lane) {
@@ -282,9 +294,18 @@ public final class NetworkMessenger extends EndpointMessenger {
 
   /** Returns the frame of a message between two nodes' main loops, valid until the next send. */
   ByteBuffer encodeControlFrame(Message message) {
-    frameWriter.clear().setClusterVersion(getVersionGate().getActiveVersion());
-    Frames.writeFrame(frameWriter, Endpoint.MAIN_INSTANCE, Endpoint.MAIN_INSTANCE, message);
-    return frameWriter.getView();
+    return encodeMainFrame(frameWriter, message);
+  }
+
+  /** As {@link #encodeControlFrame}, but replaces the contents of {@code writer}. */
+  ByteBuffer encodeMainFrame(WireWriter writer, Message message) {
+    writer.clear().setClusterVersion(getVersionGate().getActiveVersion());
+    Frames.writeFrame(writer, Endpoint.MAIN_INSTANCE, Endpoint.MAIN_INSTANCE, message);
+    return writer.getView();
+  }
+
+  FrameForwarder getForwarder() {
+    return forwarder;
   }
 
   @Nullable HostPort getAddress(int nodeId) {

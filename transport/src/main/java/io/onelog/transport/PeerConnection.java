@@ -1,11 +1,15 @@
 package io.onelog.transport;
 
+import static java.util.Objects.requireNonNull;
+
 import io.onelog.core.HostPort;
 import io.onelog.core.codec.DecodeException;
 import io.onelog.core.codec.RecordCodec;
 import io.onelog.core.net.Connection;
 import io.onelog.core.net.ConnectionHandler;
 import io.onelog.core.net.PeerIdentity;
+import io.onelog.transport.ForwardingFrames.Seek;
+import io.onelog.transport.ForwardingFrames.Segment;
 import io.onelog.transport.migration.UnversionedHello;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -24,9 +28,14 @@ final class PeerConnection implements ConnectionHandler {
       RecordCodec.of(Frames.Refusal.class);
   private static final int REFUSAL_TYPE = RecordCodec.getTypeId(Frames.Refusal.class);
   private static final int PING_TYPE = RecordCodec.getTypeId(Frames.Ping.class);
+  private static final RecordCodec<Seek> SEEK_CODEC = RecordCodec.of(Seek.class);
+  private static final int SEEK_TYPE = RecordCodec.getTypeId(Seek.class);
 
   private final NetworkMessenger messenger;
   private final Connection connection;
+  private final InboundStream inbound = new InboundStream();
+  private final OutboundStream outbound;
+  private final DeferredOutput deferredOutput;
   private @Nullable PeerLink link;
   private @Nullable HostPort advertisedAddress;
   private @Nullable Long peerBootId;
@@ -35,16 +44,58 @@ final class PeerConnection implements ConnectionHandler {
   private boolean isSilent;
   private boolean aborted;
   private boolean hasDroppedFrame;
+  private boolean isProvisional;
   private boolean readEnabled = true;
+
+  // What the next acknowledgment returns of the last forwarded segment.
+  private int lastRelayId;
+  private long lastStreamId;
+  private long lastSentAtNanos;
+  private boolean isAcknowledgmentDue;
 
   /** {@code link} is null for an accepted connection, whose first frame names the peer. */
   PeerConnection(NetworkMessenger messenger, Connection connection, @Nullable PeerLink link) {
     this.messenger = messenger;
     this.connection = connection;
     this.link = link;
+    outbound = new OutboundStream(messenger.getForwarder(), this::writeToSocket);
+    deferredOutput =
+        new DeferredOutput(
+            messenger.getLoop(),
+            messenger.getConfig().forwarding().maxDelay(),
+            outbound::writeFrames);
+  }
+
+  OutboundStream getOutboundStream() {
+    return outbound;
+  }
+
+  long getQueuedBytes() {
+    return connection.getQueuedBytes();
   }
 
   void writeFrames(ByteBuffer frames) {
+    outbound.writeFrames(frames);
+    deferredOutput.flush();
+  }
+
+  /** Writes {@code frame} with the connection's next packet. Later frames may overtake it. */
+  void deferFrame(ByteBuffer frame) {
+    deferredOutput.addFrame(frame);
+  }
+
+  /** Sends {@code frame} through a relay if the connection has one, and otherwise writes it. */
+  void sendForwardableFrame(ByteBuffer frame) {
+    if (link != null
+        && !aborted
+        && outbound.tryForwardFrame(link.getNodeId(), frame, messenger.getLoop().getCycleNanos())) {
+      wroteInInterval = true;
+    } else {
+      writeFrames(frame);
+    }
+  }
+
+  private void writeToSocket(ByteBuffer frames) {
     wroteInInterval = true;
     connection.write(frames);
     if (!aborted && connection.getQueuedBytes() > messenger.getConfig().maxQueuedBytes()) {
@@ -74,7 +125,7 @@ final class PeerConnection implements ConnectionHandler {
 
       abort();
     } else if (!wroteInInterval) {
-      writeFrames(messenger.encodeControlFrame(new Frames.Ping()));
+      sendForwardableFrame(messenger.encodeControlFrame(new Frames.Ping()));
     }
     wroteInInterval = false;
   }
@@ -98,12 +149,9 @@ final class PeerConnection implements ConnectionHandler {
 
   @Override
   public void onData(ByteBuffer data) {
-    silentIntervalCount = 0;
-    if (isSilent && link != null) {
-      isSilent = false;
-      link.reportSilence(this, LinkEvent.RESUMED);
-    }
-    boolean isProvisional = connection.isPeerProvisional();
+    outbound.onDirectInput();
+    recordInput();
+    isProvisional = connection.isPeerProvisional();
     if (hasDroppedFrame && !isProvisional) {
       // Only a disconnect tells the endpoints that messages were lost.
       abort();
@@ -118,24 +166,125 @@ final class PeerConnection implements ConnectionHandler {
         if (frame == null) {
           return;
         }
-        messageLink = handleControlFrame(frame);
+        messageLink = acceptDirectFrame(frame) ? handleControlFrame(frame) : null;
       } catch (DecodeException e) {
-        LOGGER.debug("Closing the connection from {}", connection.getRemoteAddress(), e);
-        messenger.countEvent("malformed_frames");
-        abort();
+        abortMalformed(e);
         return;
       }
-      if (messageLink != null && isProvisional && !isClockFrame(frame)) {
-        hasDroppedFrame = true;
-        messenger.countEvent("provisional_drops");
-        messenger.logRefusal(
-            connection,
-            messageLink.getNodeId(),
-            "its certificate has expired by this host's clock");
-      } else if (messageLink != null) {
-        messenger.routeFrame(this, messageLink.getNodeId(), frame);
+      if (messageLink != null) {
+        routeFrame(messageLink, frame);
+      }
+      if (routeEarlyFrames()) {
+        requestAcknowledgment();
       }
     }
+  }
+
+  /**
+   * Handles the frame of {@code segment} in its turn, as if it had arrived on this connection.
+   * Returns whether it is new. The sender resends a frame that this method drops.
+   */
+  boolean receiveSegment(int relayId, Segment segment) {
+    ByteBuffer frame = segment.frame().slice();
+    isProvisional = connection.isPeerProvisional();
+    if (aborted || !readEnabled || hasDroppedFrame || isProvisional) {
+      return false;
+    }
+    if (!Frames.isWholeFrame(frame)) {
+      abortMalformed(new DecodeException("a segment does not hold exactly one frame"));
+      return false;
+    }
+    lastRelayId = relayId;
+    lastStreamId = segment.streamId();
+    lastSentAtNanos = segment.sentAtNanos();
+    boolean isNew = segment.position() >= inbound.getHandledPosition();
+    if (segment.position() <= inbound.getHandledPosition()) {
+      requestAcknowledgment();
+    }
+    if (inbound.acceptForwardedFrame(segment.position(), frame)) {
+      routeForwardedFrame(frame);
+      routeEarlyFrames();
+    }
+    return isNew;
+  }
+
+  private void recordInput() {
+    silentIntervalCount = 0;
+    if (isSilent && link != null) {
+      isSilent = false;
+      link.reportSilence(this, LinkEvent.RESUMED);
+    }
+  }
+
+  private void abortMalformed(DecodeException error) {
+    LOGGER.debug("Closing the connection from {}", connection.getRemoteAddress(), error);
+    messenger.countEvent("malformed_frames");
+    abort();
+  }
+
+  /** Returns false after handling a {@link Seek}, and for a frame that a relay has delivered. */
+  private boolean acceptDirectFrame(ByteBuffer frame) {
+    if (Frames.getTypeId(frame) != SEEK_TYPE || link == null) {
+      return inbound.acceptDirectFrame(frame.remaining());
+    }
+    Seek seek = SEEK_CODEC.read(Frames.openMessage(frame, messenger.getVersionGate()));
+    inbound.seek(seek.position());
+    if (seek.needsPing()) {
+      writeFrames(messenger.encodeControlFrame(new Frames.Ping()));
+    }
+    return false;
+  }
+
+  private void routeFrame(PeerLink messageLink, ByteBuffer frame) {
+    if (isProvisional && !isClockFrame(frame)) {
+      hasDroppedFrame = true;
+      messenger.countEvent("provisional_drops");
+      messenger.logRefusal(
+          connection, messageLink.getNodeId(), "its certificate has expired by this host's clock");
+    } else {
+      messenger.routeFrame(this, messageLink.getNodeId(), frame);
+    }
+  }
+
+  /** After a timeout, forwarded frames must not hide the failure of this connection. */
+  private void routeForwardedFrame(ByteBuffer frame) {
+    if (!outbound.isAwaitingDirectInput()) {
+      recordInput();
+    }
+    if (Frames.getTypeId(frame) != PING_TYPE) {
+      routeFrame(requireNonNull(link), frame);
+    }
+  }
+
+  /** Returns whether there was such a frame whose turn had come. */
+  private boolean routeEarlyFrames() {
+    boolean hasRoutedFrame = false;
+    for (ByteBuffer frame = inbound.pollEarlyFrame();
+        frame != null && !aborted;
+        frame = inbound.pollEarlyFrame()) {
+      routeForwardedFrame(frame);
+      hasRoutedFrame = true;
+    }
+    return hasRoutedFrame;
+  }
+
+  private void requestAcknowledgment() {
+    if (!isAcknowledgmentDue) {
+      isAcknowledgmentDue = true;
+      messenger.getLoop().execute(this::sendAcknowledgment);
+    }
+  }
+
+  private void sendAcknowledgment() {
+    isAcknowledgmentDue = false;
+    messenger
+        .getForwarder()
+        .sendAcknowledgment(
+            lastRelayId,
+            requireNonNull(link).getNodeId(),
+            lastStreamId,
+            inbound.getHandledPosition(),
+            lastSentAtNanos);
   }
 
   private static boolean isClockFrame(ByteBuffer frame) {

@@ -78,7 +78,29 @@ final class PeerLink {
     return isRepeated;
   }
 
-  void sendFrame(ByteBuffer frame) {
+  @Nullable PeerConnection getSendConnection() {
+    return sendConnection;
+  }
+
+  /** {@code isForwardable} says that the frame holds a {@link ForwardableMessage}. */
+  void sendFrame(ByteBuffer frame, boolean isForwardable) {
+    if (isForwardable && lane == Lane.LIVE && sendConnection != null) {
+      long nowNanos = messenger.getLoop().getCycleNanos();
+      messenger.getForwarder().getInviter().countFrame(nodeId, frame.remaining(), nowNanos);
+      sendConnection.sendForwardableFrame(frame);
+    } else {
+      sendFrame(frame);
+    }
+  }
+
+  /** Returns whether {@code segment} has a new frame of the peer's current connection. */
+  boolean receiveSegment(int relayId, ForwardingFrames.Segment segment) {
+    return receiveConnection != null
+        && segment.streamId() == receiveSelection.computeStreamId()
+        && receiveConnection.receiveSegment(relayId, segment);
+  }
+
+  private void sendFrame(ByteBuffer frame) {
     if (sendConnection != null) {
       sendConnection.writeFrames(frame);
       return;
@@ -100,8 +122,9 @@ final class PeerLink {
     }
     sendConnection = connection;
     setRefused(false);
-    sendFrame(
-        messenger.encodeControlFrame(new Frames.Select(messenger.getBootId(), ++sendGeneration)));
+    Frames.Select selection = new Frames.Select(messenger.getBootId(), ++sendGeneration);
+    connection.getOutboundStream().setStreamId(selection.computeStreamId());
+    sendFrame(messenger.encodeControlFrame(selection));
     Message handshake = messenger.createHandshakeMessage();
     if (handshake != null) {
       sendFrame(messenger.encodeControlFrame(handshake));

@@ -14,6 +14,7 @@ import java.time.Duration;
  * @param minPollInterval the least time between two polls of a loop whose sockets are busy
  * @param maxGatewayPollInterval the time between two polls of a busy gateway whose connections each
  *     send rarely. It is shorter for connections that send more often.
+ * @param forwarding when session frames pass through relays
  */
 public record TransportConfig(
     Duration pingInterval,
@@ -22,7 +23,8 @@ public record TransportConfig(
     int maxQueuedBytes,
     int shardLoopCount,
     Duration minPollInterval,
-    Duration maxGatewayPollInterval) {
+    Duration maxGatewayPollInterval,
+    ForwardingConfig forwarding) {
 
   public static final TransportConfig DEFAULT =
       new TransportConfig(
@@ -32,7 +34,8 @@ public record TransportConfig(
           128 << 20,
           4,
           Duration.ofNanos(500_000),
-          Duration.ofMillis(16));
+          Duration.ofMillis(16),
+          ForwardingConfig.DEFAULT);
 
   public TransportConfig withShardLoopCount(int count) {
     return new TransportConfig(
@@ -42,6 +45,7 @@ public record TransportConfig(
         maxQueuedBytes,
         count,
         minPollInterval,
-        maxGatewayPollInterval);
+        maxGatewayPollInterval,
+        forwarding);
   }
 }

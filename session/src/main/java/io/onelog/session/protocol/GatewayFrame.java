@@ -1,6 +1,7 @@
 package io.onelog.session.protocol;
 
 import io.onelog.core.codec.TypeId;
+import io.onelog.transport.ForwardableMessage;
 import io.onelog.transport.GatewayMessage;
 import java.util.List;
 
@@ -14,7 +15,8 @@ import java.util.List;
  * @param gatewayId different after each restart of the gateway; see {@link GatewayIds}
  */
 @TypeId(400)
-public record GatewayFrame(long gatewayId, List<RequestBatch> batches) implements GatewayMessage {
+public record GatewayFrame(long gatewayId, List<RequestBatch> batches)
+    implements GatewayMessage, ForwardableMessage {
   /**
    * The next requests of one channel.
    *

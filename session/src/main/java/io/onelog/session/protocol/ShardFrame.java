@@ -1,12 +1,12 @@
 package io.onelog.session.protocol;
 
 import io.onelog.core.codec.TypeId;
-import io.onelog.transport.Message;
+import io.onelog.transport.ForwardableMessage;
 import java.util.List;
 
 /** The events for one gateway from the session shards that one shard loop leads. */
 @TypeId(401)
-public record ShardFrame(List<EventBatch> batches) implements Message {
+public record ShardFrame(List<EventBatch> batches) implements ForwardableMessage {
   private static final int MAX_WINDOW_STEP_BYTES = 4096;
 
   /**

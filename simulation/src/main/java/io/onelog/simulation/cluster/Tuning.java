@@ -168,6 +168,12 @@ final class Tuning {
       tuning.put("relay.min_publish_gap", "0ms");
       tuning.put("relay.min_batches_per_round", Draws.drawElement(random, List.of("0", "0", "1")));
       tuning.put("relay.silence_timeout", Draws.drawElement(random, List.of("100ms", "10ms")));
+      tuning.put("transport.forwarding.min_peer_count", "1");
+      tuning.put("transport.forwarding.min_packets_per_second", "0");
+      tuning.put("transport.forwarding.invitation_interval", "2s");
+      tuning.put(
+          "transport.forwarding.min_resend_timeout",
+          Draws.drawElement(random, List.of("100ms", "100ms", "5ms")));
     }
     return tuning;
   }

@@ -63,6 +63,7 @@ final class RelayClient {
   private @Nullable Frame relayFrame;
   private boolean isChoiceStale = true;
   private boolean isSparse;
+  private int sharedRelayId = Messenger.NO_RELAY;
 
   private long windowStartNanos;
   private long windowRoundCount;
@@ -155,6 +156,17 @@ final class RelayClient {
       windowBytes = 0;
       isChoiceStale |= relayFrame == null || !exclusionEndsByNodeId.isEmpty();
       probeNextSite();
+    }
+    shareRelay();
+  }
+
+  /** Lets session frames share the packets to and from a relay that carries all writes. */
+  private void shareRelay() {
+    int relayId =
+        isSparse && relayFrame != null ? relayFrame.getPeer().nodeId() : Messenger.NO_RELAY;
+    if (relayId != sharedRelayId) {
+      sharedRelayId = relayId;
+      messenger.setRelayId(relayId);
     }
   }
 
