@@ -3,8 +3,8 @@ package io.onelog.transport;
 import static io.onelog.core.codec.ClusterVersion.V5;
 import static io.onelog.transport.Messenger.NO_RELAY;
 
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.onelog.core.LoopCounter;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.transport.ForwardingFrames.ForwardRequest;
 import io.onelog.transport.ForwardingFrames.ForwardedSegment;
@@ -22,15 +22,15 @@ import org.jspecify.annotations.Nullable;
  * journal/3480-forwarded-session-frames.md.
  */
 final class FrameForwarder {
-  /** Segments avoid a connection with a longer queue, so that they never make it overflow. */
-  private static final int MAX_QUEUED_BYTES = 4 << 20;
+  /** Segments use only this fraction of a queue, so that they never make it overflow. */
+  private static final int MAX_QUEUED_DIVISOR = 32;
 
   private static final ByteBuffer NO_FRAME = ByteBuffer.allocate(0).asReadOnlyBuffer();
 
   private final NetworkMessenger messenger;
   private final ForwardingInviter inviter;
   private final ResendTimer resendTimer;
-  private final LoopCounter forwardedFrames;
+  private final Counter forwardedFrames;
 
   /** Not the messenger's, which may hold the frame that a segment or a {@link Seek} accompanies. */
   private final WireWriter writer = new WireWriter();
@@ -46,7 +46,7 @@ final class FrameForwarder {
             messenger.getLoop(),
             messenger.getConfig(),
             metrics.counter("onelog.transport.forwarding_timeouts"));
-    forwardedFrames = LoopCounter.register(metrics, "onelog.transport.frames.forwarded");
+    forwardedFrames = metrics.counter("onelog.transport.frames.forwarded");
     messenger.register(ForwardRequest.class, this::relaySegment);
     messenger.register(ForwardedSegment.class, this::receiveSegment);
     messenger.register(Invitation.class, this::acceptInvitation);
@@ -138,7 +138,8 @@ final class FrameForwarder {
     PeerLink link = messenger.findLiveLink(nodeId);
     PeerConnection connection = link == null ? null : link.getSendConnection();
     return connection != null
-            && connection.getQueuedBytes() < MAX_QUEUED_BYTES
+            && connection.getQueuedBytes()
+                < messenger.getConfig().maxQueuedBytes() / MAX_QUEUED_DIVISOR
             && !messenger.isSilent(nodeId)
             && messenger.getVersionGate().isActive(V5)
         ? connection
