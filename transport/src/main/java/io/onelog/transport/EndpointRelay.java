@@ -54,7 +54,7 @@ final class EndpointRelay {
     return output
         .writeInt(nodeId)
         .writeBoolean(lane == Lane.BULK)
-        .writeBoolean(message instanceof ForwardableMessage);
+        .writeBoolean(message.isForwardable());
   }
 
   AttachedMessenger getEndpoint() {

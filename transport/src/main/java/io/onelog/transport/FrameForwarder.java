@@ -44,7 +44,7 @@ final class FrameForwarder {
     resendTimer =
         new ResendTimer(
             messenger.getLoop(),
-            messenger.getConfig(),
+            messenger.getConfig().forwarding(),
             metrics.counter("onelog.transport.forwarding_timeouts"));
     forwardedFrames = metrics.counter("onelog.transport.frames.forwarded");
     messenger.register(ForwardRequest.class, this::relaySegment);

@@ -6,4 +6,12 @@ public interface Message {
   int CLOCK_REQUEST_TYPE = 180;
 
   int CLOCK_RESPONSE_TYPE = 181;
+
+  /**
+   * Returns whether this message tolerates twice {@link ForwardingConfig#maxDelay}, so that a relay
+   * may forward it. The guarantees of {@link Messenger} hold on either path.
+   */
+  default boolean isForwardable() {
+    return false;
+  }
 }

@@ -87,8 +87,8 @@ public interface Messenger {
   <M extends Message> void register(Class<M> type, BiConsumer<Endpoint, M> handler);
 
   /**
-   * Names a node with which this endpoint exchanges frames often. It then forwards the {@link
-   * ForwardableMessage}s to and from the nodes that ask for that.
+   * Names a node with which this endpoint exchanges frames often. It then forwards the {@linkplain
+   * Message#isForwardable forwardable} messages to and from the nodes that ask for that.
    */
   void setRelayId(int relayId);
 

@@ -152,8 +152,7 @@ public final class NetworkMessenger extends EndpointMessenger {
   @Override
   void sendToOtherNode(Endpoint peer, Lane lane, Message message) {
     writeFrame(frameWriter.clear(), peer, message);
-    getLink(peer.nodeId(), lane)
-        .sendFrame(frameWriter.getView(), message instanceof ForwardableMessage);
+    getLink(peer.nodeId(), lane).sendFrame(frameWriter.getView(), message.isForwardable());
   }
 
   @Override

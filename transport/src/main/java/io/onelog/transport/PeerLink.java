@@ -82,7 +82,7 @@ final class PeerLink {
     return sendConnection;
   }
 
-  /** {@code isForwardable} says that the frame holds a {@link ForwardableMessage}. */
+  /** {@code isForwardable} is {@link Message#isForwardable} of the frame. */
   void sendFrame(ByteBuffer frame, boolean isForwardable) {
     if (isForwardable && lane == Lane.LIVE && sendConnection != null) {
       long nowNanos = messenger.getLoop().getCycleNanos();

@@ -15,9 +15,6 @@ final class ResendTimer {
   private static final int ROUND_TRIPS_PER_TIMEOUT = 3;
   private static final int SAMPLE_WEIGHT_DIVISOR = 64;
 
-  /** A longer timeout could make a peer report this node as silent. */
-  private static final int MAX_TIMEOUT_PING_INTERVALS = 2;
-
   private final EventLoop loop;
   private final Counter timeouts;
   private final long minTimeoutNanos;
@@ -30,13 +27,12 @@ final class ResendTimer {
   private long meanRoundTripNanos;
   private boolean isScheduled;
 
-  ResendTimer(EventLoop loop, TransportConfig config, Counter timeouts) {
+  ResendTimer(EventLoop loop, ForwardingConfig config, Counter timeouts) {
     this.loop = loop;
     this.timeouts = timeouts;
-    minTimeoutNanos = config.forwarding().minResendTimeout().toNanos();
-    maxTimeoutNanos =
-        Math.max(minTimeoutNanos, MAX_TIMEOUT_PING_INTERVALS * config.pingInterval().toNanos());
-    maxDelay = config.forwarding().maxDelay();
+    minTimeoutNanos = config.minResendTimeout().toNanos();
+    maxTimeoutNanos = Math.max(minTimeoutNanos, config.maxResendTimeout().toNanos());
+    maxDelay = config.maxDelay();
     meanRoundTripNanos = minTimeoutNanos / ROUND_TRIPS_PER_TIMEOUT;
   }
 

@@ -37,13 +37,23 @@ class FrameForwardingTest {
   /** {@code lossCount} is the number of losses that the sender knew of. */
   @TypeId(100)
   record Numbered(int sequence, int lossCount, long sentAtNanos, ByteBuffer payload)
-      implements ForwardableMessage, GatewayMessage {}
+      implements GatewayMessage {
+    @Override
+    public boolean isForwardable() {
+      return true;
+    }
+  }
 
   @TypeId(101)
   record Direct(Numbered numbered) implements GatewayMessage {}
 
   @TypeId(102)
-  record Privileged(Numbered numbered) implements ForwardableMessage {}
+  record Privileged(Numbered numbered) implements Message {
+    @Override
+    public boolean isForwardable() {
+      return true;
+    }
+  }
 
   private final class Node implements PeerListener {
     final SimulatedProcess process;
@@ -390,6 +400,7 @@ class FrameForwardingTest {
             minPacketsPerSecond,
             defaults.maxDelay(),
             defaults.minResendTimeout(),
+            defaults.maxResendTimeout(),
             Duration.ofSeconds(2)));
   }
 }

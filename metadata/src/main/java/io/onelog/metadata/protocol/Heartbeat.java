@@ -37,4 +37,9 @@ public record Heartbeat(
   public boolean isAllowedFromGateway(int senderId) {
     return isGatewayOnly() && !isLossAccepted;
   }
+
+  @Override
+  public boolean isForwardable() {
+    return isGatewayOnly() && !needsSnapshot;
+  }
 }

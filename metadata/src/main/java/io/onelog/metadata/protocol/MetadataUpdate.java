@@ -27,4 +27,10 @@ public record MetadataUpdate(
     int partCount,
     long heartbeatSentAtNanos,
     long sentAtNanos)
-    implements Message {}
+    implements Message {
+  /** Only the mere answer to a heartbeat is, so that no election is delayed. */
+  @Override
+  public boolean isForwardable() {
+    return baseVersion != 0 && metadata == null && groups == null && partCount == 0;
+  }
+}

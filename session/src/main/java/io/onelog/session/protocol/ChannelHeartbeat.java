@@ -4,8 +4,8 @@ import static io.onelog.core.codec.ClusterVersion.V4;
 
 import io.onelog.core.codec.Since;
 import io.onelog.core.codec.TypeId;
-import io.onelog.transport.ForwardableMessage;
 import io.onelog.transport.GatewayMessage;
+import io.onelog.transport.Message;
 import java.time.Duration;
 
 /**
@@ -26,7 +26,7 @@ public record ChannelHeartbeat(
     long[] nextSequences,
     long[] ownershipEpochs,
     @Since(V4) boolean isPaced)
-    implements GatewayMessage, ForwardableMessage {
+    implements GatewayMessage {
   public static final long UNKNOWN_CHANNEL = -1;
 
   public static final Duration PACING_PERIOD = Duration.ofMillis(50);
@@ -45,6 +45,11 @@ public record ChannelHeartbeat(
         isPaced);
   }
 
+  @Override
+  public boolean isForwardable() {
+    return true;
+  }
+
   /**
    * The answer for the same channels.
    *
@@ -55,5 +60,10 @@ public record ChannelHeartbeat(
   @TypeId(404)
   public record Reply(
       int[] shardIndexes, long[] channelIds, long[] nextSequences, @Since(V4) long sentAtNanos)
-      implements ForwardableMessage {}
+      implements Message {
+    @Override
+    public boolean isForwardable() {
+      return true;
+    }
+  }
 }

@@ -1,7 +1,6 @@
 package io.onelog.session.protocol;
 
 import io.onelog.core.codec.TypeId;
-import io.onelog.transport.ForwardableMessage;
 import io.onelog.transport.GatewayMessage;
 import java.util.List;
 
@@ -15,8 +14,12 @@ import java.util.List;
  * @param gatewayId different after each restart of the gateway; see {@link GatewayIds}
  */
 @TypeId(400)
-public record GatewayFrame(long gatewayId, List<RequestBatch> batches)
-    implements GatewayMessage, ForwardableMessage {
+public record GatewayFrame(long gatewayId, List<RequestBatch> batches) implements GatewayMessage {
+  @Override
+  public boolean isForwardable() {
+    return true;
+  }
+
   /**
    * The next requests of one channel.
    *

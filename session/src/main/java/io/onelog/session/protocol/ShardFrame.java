@@ -1,13 +1,18 @@
 package io.onelog.session.protocol;
 
 import io.onelog.core.codec.TypeId;
-import io.onelog.transport.ForwardableMessage;
+import io.onelog.transport.Message;
 import java.util.List;
 
 /** The events for one gateway from the session shards that one shard loop leads. */
 @TypeId(401)
-public record ShardFrame(List<EventBatch> batches) implements ForwardableMessage {
+public record ShardFrame(List<EventBatch> batches) implements Message {
   private static final int MAX_WINDOW_STEP_BYTES = 4096;
+
+  @Override
+  public boolean isForwardable() {
+    return true;
+  }
 
   /**
    * Returns the delivery bytes after which a gateway confirms them without waiting for a request.
