@@ -45,6 +45,11 @@ public record ChannelHeartbeat(
         isPaced);
   }
 
+  @Override
+  public boolean isForwardable() {
+    return true;
+  }
+
   /**
    * The answer for the same channels.
    *
@@ -55,5 +60,10 @@ public record ChannelHeartbeat(
   @TypeId(404)
   public record Reply(
       int[] shardIndexes, long[] channelIds, long[] nextSequences, @Since(V4) long sentAtNanos)
-      implements Message {}
+      implements Message {
+    @Override
+    public boolean isForwardable() {
+      return true;
+    }
+  }
 }
