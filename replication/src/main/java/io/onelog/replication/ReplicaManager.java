@@ -13,4 +13,6 @@ public interface ReplicaManager {
   Collection<Replica> getReplicas();
 
   void addCommitListener(CommitListener listener);
+
+  void addAppendListener(AppendListener listener);
 }

@@ -10,6 +10,7 @@ import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.load.ReplicaSample;
+import io.onelog.replication.AppendListener;
 import io.onelog.replication.CommitListener;
 import io.onelog.replication.ReadableReplicas;
 import io.onelog.replication.Replica;
@@ -30,6 +31,7 @@ import io.onelog.transport.Messenger;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -54,6 +56,7 @@ public final class ReplicationService implements ReadableReplicas {
   private final GroupCommit groupCommit;
   private final AckSender ackSender;
   private final CommitDispatcher commitDispatcher;
+  private final List<AppendListener> appendListeners = new ArrayList<>();
   private final MessageRouter router;
   private final ReplicationGauges gauges;
   private final LogScrubber scrubber;
@@ -100,6 +103,7 @@ public final class ReplicationService implements ReadableReplicas {
             groupCommit,
             ackSender,
             commitDispatcher,
+            appendListeners,
             stateMachineFactory,
             retentionGuard,
             router::isConnected);
@@ -158,6 +162,11 @@ public final class ReplicationService implements ReadableReplicas {
   @Override
   public void addCommitListener(CommitListener listener) {
     commitDispatcher.addListener(listener);
+  }
+
+  @Override
+  public void addAppendListener(AppendListener listener) {
+    appendListeners.add(listener);
   }
 
   /** See {@link ReplicationContext#hasStalledRead}. */

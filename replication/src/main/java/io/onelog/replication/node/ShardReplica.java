@@ -281,8 +281,13 @@ final class ShardReplica implements Replica {
         recordCount,
         role.getEpoch(),
         shardId);
-    return requireNonNull(leaderState)
-        .appendData(state, records, recordCount, maxTimestamp, appendTime);
+    long index =
+        requireNonNull(leaderState)
+            .appendData(state, records, recordCount, maxTimestamp, appendTime);
+    for (int i = 0; recordCount > 0 && i < services.appendListeners().size(); i++) {
+      services.appendListeners().get(i).onAppended(this, records, recordCount);
+    }
+    return index;
   }
 
   @Override

@@ -76,6 +76,16 @@ final class InMemoryReplica implements Replica {
     owner.loop.execute(stateMachine::onWritable);
   }
 
+  void notifyAppend(Entry entry) {
+    int epoch = shard.leaderEpoch;
+    owner.loop.execute(
+        () -> {
+          if (leader && epoch == shard.leaderEpoch) {
+            owner.notifyAppendListeners(this, entry.sliceRecords(), entry.getRecordCount());
+          }
+        });
+  }
+
   void notifyCommit() {
     owner.loop.execute(
         () -> {

@@ -165,6 +165,9 @@ public final class InMemoryShard {
         recordCount,
         maxTimestamp,
         AppendTime.fromTimestamp(maxTimestamp));
+    if (replicas.containsKey(leaderId)) {
+      replicas.get(leaderId).notifyAppend(entries.getLast());
+    }
   }
 
   long appendEntry(

@@ -7,12 +7,14 @@ import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.BatchConfig;
 import io.onelog.metadata.CommandSubmitter;
 import io.onelog.metadata.MetadataView;
+import io.onelog.replication.AppendListener;
 import io.onelog.replication.CommitListener;
 import io.onelog.replication.Replica;
 import io.onelog.replication.ReplicaManager;
 import io.onelog.session.SessionConfig;
 import io.onelog.session.server.SessionService;
 import io.onelog.transport.Messenger;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -26,6 +28,7 @@ final class ShardLoop implements ReplicaManager {
   final SessionService service;
 
   private final Map<ShardId, Replica> replicas = new TreeMap<>();
+  private final List<AppendListener> appendListeners = new ArrayList<>();
   private final List<CommitListener> commitListeners = new ArrayList<>();
 
   ShardLoop(
@@ -59,6 +62,10 @@ final class ShardLoop implements ReplicaManager {
     return replica;
   }
 
+  void notifyAppendListeners(Replica replica, ByteBuffer records, int recordCount) {
+    appendListeners.forEach(listener -> listener.onAppended(replica, records, recordCount));
+  }
+
   void notifyCommitListeners(Replica replica) {
     commitListeners.forEach(listener -> listener.onCommitted(List.of(replica)));
   }
@@ -76,5 +83,10 @@ final class ShardLoop implements ReplicaManager {
   @Override
   public void addCommitListener(CommitListener listener) {
     commitListeners.add(listener);
+  }
+
+  @Override
+  public void addAppendListener(AppendListener listener) {
+    appendListeners.add(listener);
   }
 }

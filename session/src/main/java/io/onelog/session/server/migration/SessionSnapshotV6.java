@@ -56,7 +56,8 @@ public final class SessionSnapshotV6 {
           0,
           List.of(),
           Map.of(),
-          null);
+          null,
+          List.of());
     }
   }
 

@@ -2,6 +2,7 @@ package io.onelog.session.server.protocol;
 
 import static io.onelog.core.codec.ClusterVersion.V3;
 import static io.onelog.core.codec.ClusterVersion.V4;
+import static io.onelog.core.codec.ClusterVersion.V5;
 
 import io.onelog.core.codec.Since;
 import io.onelog.core.time.AgeReference;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param uncommitted null unless its transaction is open or aborted. Only a read of listed offsets
  *     returns an aborted record.
  * @param origin null unless it is an inherited retained message
+ * @param leaderEpoch that of the record's entry, which with {@code offset} identifies the record; 0
+ *     before cluster version 5, and for a retained copy
  */
 public record SourceMessage(
     long offset,
@@ -30,7 +33,8 @@ public record SourceMessage(
     boolean hasContent,
     @Since(V3) long timestampMs,
     @Since(V3) @Nullable Uncommitted uncommitted,
-    @Since(V4) @Nullable OriginalPosition origin) {
+    @Since(V4) @Nullable OriginalPosition origin,
+    @Since(V5) int leaderEpoch) {
 
   /**
    * The transaction of a record that may not be delivered, or not yet.
@@ -58,13 +62,14 @@ public record SourceMessage(
         false,
         0,
         new Uncommitted(offset, Status.UNKNOWN),
-        null);
+        null,
+        0);
   }
 
   /** Creates a message that may be delivered. */
   public SourceMessage(
       long offset, long expiryStartMs, MqttMessage message, boolean hasContent, long timestampMs) {
-    this(offset, expiryStartMs, message, hasContent, timestampMs, null, null);
+    this(offset, expiryStartMs, message, hasContent, timestampMs, null, null, 0);
   }
 
   public boolean isAborted() {
@@ -83,7 +88,14 @@ public record SourceMessage(
   /** Returns a copy without content, so that it cannot reach a device by any path. */
   public SourceMessage asUncommitted(Uncommitted transaction) {
     return new SourceMessage(
-        offset, expiryStartMs, withoutContent().message(), false, timestampMs, transaction, origin);
+        offset,
+        expiryStartMs,
+        withoutContent().message(),
+        false,
+        timestampMs,
+        transaction,
+        origin,
+        leaderEpoch);
   }
 
   /**
@@ -110,7 +122,8 @@ public record SourceMessage(
         hasContent,
         timestampMs,
         uncommitted,
-        origin);
+        origin,
+        leaderEpoch);
   }
 
   /** Returns a copy without the payload and the properties of variable size. */
@@ -126,7 +139,8 @@ public record SourceMessage(
         false,
         timestampMs,
         uncommitted,
-        origin);
+        origin,
+        leaderEpoch);
   }
 
   /** Returns whether the message has an expiry interval that has passed at {@code now}. */

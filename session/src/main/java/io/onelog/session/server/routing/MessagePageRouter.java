@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Counter;
 import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
 import io.onelog.core.loop.WorkBudget;
+import io.onelog.session.server.protocol.AppendNotice;
 import io.onelog.session.server.protocol.MessagePage;
 import io.onelog.session.server.protocol.SourceMessage;
 import io.onelog.session.server.state.ActiveSubscription;
@@ -57,6 +58,27 @@ final class MessagePageRouter {
       }
     }
     return true;
+  }
+
+  /** Offers each record of {@code notice} to its home shard, if one subscription there matches. */
+  void routeNotice(AppendNotice notice) {
+    StreamInterest interest = interests.findInterest(notice.streamId());
+    if (interest == null || interest.isCatchAll()) {
+      return;
+    }
+    ShardId source = new ShardId(notice.streamId(), notice.shardIndex());
+    for (AppendNotice.Appended record : notice.records()) {
+      int homeIndex = interest.findReportingShard(record.topic());
+      RouteTarget target = targets.get(homeIndex);
+      if (target != null && target.isWritable()) {
+        collectMatches(record.topic());
+        matches.removeIf(match -> match.getShardIndex() != homeIndex);
+        if (matches.size() == 1 && matches.getFirst() instanceof ActiveSubscription subscription) {
+          target.reserveEntry(source, notice.leaderEpoch(), record, subscription);
+        }
+        matches.clear();
+      }
+    }
   }
 
   /** Returns whether a message with {@code topic} in {@code source} could affect any target now. */

@@ -1,7 +1,9 @@
 package io.onelog.session.server.routing;
 
 import io.onelog.core.ShardId;
+import io.onelog.session.server.protocol.AppendNotice;
 import io.onelog.session.server.protocol.SourceMessage;
+import io.onelog.session.server.state.ActiveSubscription;
 import io.onelog.session.server.state.IndexEntry;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,17 @@ public interface RouteTarget {
    */
   void routeMessage(
       ShardId source, SourceMessage message, List<IndexEntry> matches, boolean isHome);
+
+  /**
+   * May reserve an inbox entry for {@code record}, which was appended in {@code leaderEpoch} and is
+   * uncommitted. The shard reports the outcomes of its key, and has no other match than {@code
+   * subscription}.
+   */
+  void reserveEntry(
+      ShardId source,
+      int leaderEpoch,
+      AppendNotice.Appended record,
+      ActiveSubscription subscription);
 
   /** Passes the records of {@code source} in a range that was deleted before it was routed. */
   void skipDeletedRecords(ShardId source, long offset, long endOffset);

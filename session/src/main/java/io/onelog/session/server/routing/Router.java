@@ -8,6 +8,7 @@ import io.onelog.metadata.CommandSubmitter;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.session.SessionConfig;
+import io.onelog.session.server.protocol.AppendNotice;
 import io.onelog.session.server.protocol.CommitOffsets;
 import io.onelog.session.server.protocol.Poll;
 import io.onelog.session.server.state.SubscriptionIndex;
@@ -67,6 +68,7 @@ public final class Router {
         (sender, offsets) ->
             announcedOffsets.recordOffsets(sender, offsets, loop.getMonotonicNanos()));
     messenger.register(Poll.Reply.class, this::handleReply);
+    messenger.register(AppendNotice.class, (_, notice) -> context.pageRouter().routeNotice(notice));
     messenger.addListener(
         new PeerListener() {
           @Override

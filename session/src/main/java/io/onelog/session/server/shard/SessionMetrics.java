@@ -20,6 +20,8 @@ public final class SessionMetrics {
   public final Counter refusedSubscriptions;
   public final Counter deliveries;
   public final Counter inboxOverflows;
+  public final Counter confirmedReservations;
+  public final Counter canceledReservations;
   public final Counter queuedRecords;
   public final Counter queueCompactions;
   public final Counter expiredMessages;
@@ -56,6 +58,10 @@ public final class SessionMetrics {
     refusedSubscriptions = registry.counter("onelog.session.subscriptions.refused");
     deliveries = registry.counter("onelog.session.deliveries");
     inboxOverflows = registry.counter("onelog.session.inbox.overflows");
+    confirmedReservations =
+        registry.counter("onelog.session.inbox.reservations", "result", "confirmed");
+    canceledReservations =
+        registry.counter("onelog.session.inbox.reservations", "result", "canceled");
     queuedRecords = registry.counter("onelog.session.queue.records");
     queueCompactions = registry.counter("onelog.session.queue.compactions");
     expiredMessages = createDropCounter(registry, "expired");

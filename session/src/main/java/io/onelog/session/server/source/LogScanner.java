@@ -1,6 +1,7 @@
 package io.onelog.session.server.source;
 
 import static io.onelog.core.codec.ClusterVersion.V3;
+import static io.onelog.core.codec.ClusterVersion.V5;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -345,7 +346,7 @@ final class LogScanner {
           stopOffset = records.getOffset();
         } else if (selector.selectRecord(records, config.template())) {
           times = times == null ? RecordTimes.fromEntry(entry) : times;
-          addMessage(records, times.getAppendTime(records.getOffset()));
+          addMessage(records, times.getAppendTime(records.getOffset()), entry.getEpoch());
           if (selection.offsets().length > 0) {
             long nextOffset = findNextOffset(records.getOffset() + 1);
             workBudget.charge(
@@ -413,7 +414,7 @@ final class LogScanner {
       return !workBudget.isExhausted();
     }
 
-    private void addMessage(RecordReader records, AppendTime appendTime) {
+    private void addMessage(RecordReader records, AppendTime appendTime, int leaderEpoch) {
       SourceMessage.Uncommitted transaction = uncommitted.findTransaction(records);
       // An inbox may refer to a record that was routed before its abort.
       if (transaction != null
@@ -432,7 +433,10 @@ final class LogScanner {
               timed.expiryStartMs(),
               timed.message(),
               true,
-              versionGate.isActive(V3) ? records.getTimestamp() : 0);
+              versionGate.isActive(V3) ? records.getTimestamp() : 0,
+              null,
+              null,
+              versionGate.isActive(V5) ? leaderEpoch : 0);
       messages.add(
           budget.admitMessage(transaction == null ? message : message.asUncommitted(transaction)));
     }

@@ -90,6 +90,10 @@ final class PendingPoll {
     deadlineNanos = context.loop().getMonotonicNanos() + context.config().maxPollWait().toNanos();
   }
 
+  Endpoint getPeer() {
+    return peer;
+  }
+
   Poll getRequest() {
     return poll;
   }

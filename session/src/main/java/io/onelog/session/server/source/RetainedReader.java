@@ -360,7 +360,8 @@ final class RetainedReader {
               null,
               origin == null || origin.shardIndex() == RetainedMessage.Origin.OWN_SHARD
                   ? null
-                  : new OriginalPosition(origin.shardIndex(), origin.offset())));
+                  : new OriginalPosition(origin.shardIndex(), origin.offset()),
+              0));
       return hasRoom();
     }
 

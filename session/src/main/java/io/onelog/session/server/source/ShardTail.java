@@ -1,6 +1,7 @@
 package io.onelog.session.server.source;
 
 import io.onelog.core.ShardId;
+import io.onelog.replication.BulkWriteDetector;
 import io.onelog.replication.Replica;
 import io.onelog.replication.VisibleRecords;
 import io.onelog.session.server.protocol.KeyHashes;
@@ -25,6 +26,7 @@ final class ShardTail {
   private final Runnable pollEnder;
 
   private final List<PendingPoll> matchingPolls = new ArrayList<>();
+  private final BulkWriteDetector appendRate = new BulkWriteDetector(null);
   private final Runnable scanTask = this::scanNewRecords;
 
   /** The selected records of the running scan, in log order. */
@@ -54,6 +56,13 @@ final class ShardTail {
 
   long getPosition() {
     return position;
+  }
+
+  /** Returns whether the shard has so many records that they are committed in bulk rounds. */
+  boolean countAppendedRecords(int recordCount) {
+    long nowNanos = context.loop().getCycleNanos();
+    appendRate.countWrites(recordCount, nowNanos);
+    return appendRate.isRateHigh(nowNanos);
   }
 
   /** Counts a live poll that needs the records from {@code offset} on. */

@@ -104,6 +104,14 @@ public final class SourceService {
           readJob.runSteps();
         });
     replicas.addCommitListener(this::scanCommittedRecords);
+    AppendNotifier appendNotifier = new AppendNotifier(messenger, metadataView, decompressor);
+    replicas.addAppendListener(
+        (replica, records, recordCount) -> {
+          StreamSource source = sourcesByStreamId.get(replica.getShardId().streamId());
+          if (source != null) {
+            appendNotifier.notifyPolls(source, replica, records, recordCount);
+          }
+        });
     metadataView.addListener(this::removeDeletedStreams);
   }
 

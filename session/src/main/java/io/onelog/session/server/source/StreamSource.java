@@ -106,6 +106,10 @@ final class StreamSource {
     }
   }
 
+  PollIndex getLivePolls() {
+    return livePolls;
+  }
+
   ShardTail getTail(int shardIndex) {
     return tailsByShardIndex.computeIfAbsent(
         shardIndex,

@@ -2,6 +2,7 @@ package io.onelog.session.server.state;
 
 import static io.onelog.core.codec.ClusterVersion.V3;
 import static io.onelog.core.codec.ClusterVersion.V4;
+import static io.onelog.core.codec.ClusterVersion.V5;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.ClusterVersion;
@@ -299,6 +300,29 @@ public sealed interface SessionOperation {
 
   @TypeId(1201)
   record RemoveWillReservation(String clientId, long reservationId) implements SessionOperation {}
+
+  /**
+   * Adds an inbox entry with an {@link EntryReservation}. The cursor of {@code source} stays at or
+   * below {@code offset}.
+   */
+  @Since(V5)
+  @TypeId(2807)
+  record ReserveEntry(ShardId source, long offset, int leaderEpoch, Recipient recipient)
+      implements SessionOperation {}
+
+  /** Sets the {@link EntryReservation#outcome} of a reservation. */
+  @Since(V5)
+  @TypeId(2808)
+  record DeferOutcome(ShardId source, long offset, OutboxEvent outcome)
+      implements SessionOperation {}
+
+  /**
+   * Removes an {@link EntryReservation}. The same log entry either routes its record or drops its
+   * inbox entry.
+   */
+  @Since(V5)
+  @TypeId(2809)
+  record EndReservation(ShardId source, long offset) implements SessionOperation {}
 
   /** A change to the outbox, or to what the shard reports. */
   @Since(V3)

@@ -1,6 +1,7 @@
 package io.onelog.session.server.state;
 
 import static io.onelog.core.codec.ClusterVersion.V3;
+import static io.onelog.core.codec.ClusterVersion.V5;
 
 import io.onelog.core.codec.FormatHeader;
 import io.onelog.core.codec.RecordCodec;
@@ -44,7 +45,8 @@ public final class SessionShardSnapshot {
       long clockMs,
       List<Drain> drains,
       Map<Integer, Long> defaultExpiries,
-      @Since(V3) EventState.@Nullable Image events) {}
+      @Since(V3) EventState.@Nullable Image events,
+      @Since(V5) List<EntryReservation> entryReservations) {}
 
   private SessionShardSnapshot() {}
 
@@ -71,7 +73,8 @@ public final class SessionShardSnapshot {
             state.getEndedConnections().getClockMillis(),
             List.copyOf(state.getEndedConnections().getDrains().values()),
             state.getDefaultExpiries().getSecondsByStreamId(),
-            state.getEvents().takeImage()));
+            state.getEvents().takeImage(),
+            state.getEntryReservations().getReservations()));
     SlicedTask sessions = state.beginEncodingSessions(writer);
     QueueSnapshot queues = new QueueSnapshot(state.getQueues());
     return sliceBytes -> sessions.runSlice(sliceBytes) && queues.encodeSlice(writer, sliceBytes);

@@ -31,6 +31,7 @@ public final class SessionShardState {
   private final CredentialTable credentials = new CredentialTable();
   private final DefaultExpiries defaultExpiries = new DefaultExpiries();
   private final WillReservationTable willReservations = new WillReservationTable();
+  private final EntryReservationTable entryReservations = new EntryReservationTable();
   private final EventState events = new EventState();
   private final FilterQueues queues;
   private final StateSize size = new StateSize();
@@ -81,6 +82,10 @@ public final class SessionShardState {
 
   public WillReservationTable getWillReservations() {
     return willReservations;
+  }
+
+  public EntryReservationTable getEntryReservations() {
+    return entryReservations;
   }
 
   public EventState getEvents() {
@@ -169,6 +174,10 @@ public final class SessionShardState {
   public void apply(SessionOperation operation) {
     switch (operation) {
       case SessionOperation.Route route -> applyRoute(route);
+      case SessionOperation.ReserveEntry reserve -> reserveEntry(reserve);
+      case SessionOperation.DeferOutcome defer -> entryReservations.deferOutcome(defer);
+      case SessionOperation.EndReservation end ->
+          entryReservations.removeReservation(end.source(), end.offset());
       case SessionOperation.Enqueue enqueue -> {
         getStreamCursors(enqueue.source())[enqueue.source().index()] = enqueue.offset() + 1;
         queues.applyEnqueue(enqueue);
@@ -276,6 +285,7 @@ public final class SessionShardState {
     endedConnections.advanceClock(header.clockMs());
     header.drains().forEach(endedConnections::addDrain);
     header.willReservations().forEach(willReservations::putReservation);
+    header.entryReservations().forEach(entryReservations::addReservation);
     header.cursors().forEach(this::apply);
     queues.restoreNextSequence(header.nextQueueSequence());
     defaultExpiries.restoreImage(header.defaultExpiries());
@@ -525,6 +535,21 @@ public final class SessionShardState {
       session.putBacklogCursor(BacklogCursor.of(route.source(), route.offset()));
       trackUnreadMessages(session, session.getInbox().getReferenceCount());
     }
+  }
+
+  private void reserveEntry(SessionOperation.ReserveEntry reserve) {
+    Session session = getSession(reserve.recipient().sessionId());
+    entryReservations.addReservation(
+        new EntryReservation(
+            reserve.source(),
+            reserve.offset(),
+            reserve.leaderEpoch(),
+            session.getSessionId(),
+            session.getInbox().getEndSequence(),
+            null));
+    addEntry(
+        session,
+        new InboxEntry(reserve.source(), reserve.offset(), reserve.recipient().options(), false));
   }
 
   private void applyRefill(SessionOperation.Refill refill) {

@@ -23,6 +23,7 @@ import io.onelog.session.server.shard.connection.Attachment;
 import io.onelog.session.server.shard.connection.GatewayChannel;
 import io.onelog.session.server.shard.outbox.OutcomeRecorder;
 import io.onelog.session.server.state.DeliveryOptions;
+import io.onelog.session.server.state.EntryReservationTable;
 import io.onelog.session.server.state.Inbox;
 import io.onelog.session.server.state.InboxEntry;
 import io.onelog.session.server.state.Session;
@@ -46,6 +47,7 @@ public final class Dispatcher {
   private final ReceiverTable receivers;
   private final OperationLog log;
   private final MessageCache cache;
+  private final EntryReservationTable reservations;
   private final OutcomeRecorder outcomes;
   private final DeliveryCompleter completer;
   private final DeliveryGuard guard;
@@ -68,6 +70,7 @@ public final class Dispatcher {
       Replica replica,
       OperationLog log,
       MessageCache cache,
+      EntryReservationTable reservations,
       StreamCursors cursors,
       InboxPolicy policy,
       Consumer<Session> onEntryCompleted,
@@ -87,8 +90,9 @@ public final class Dispatcher {
     this.context = context;
     this.log = log;
     this.cache = cache;
+    this.reservations = reservations;
     completer = new DeliveryCompleter(log, outcomes, onEntryCompleted);
-    payloads = new PayloadReader(context, completer, cache, this::dispatchInbox);
+    payloads = new PayloadReader(context, completer, cache, reservations, this::dispatchInbox);
     withholder = new EntryWithholder(context, this::dispatchInbox);
     resumeJob = new BudgetedJob(context.loop(), this::resumeNextConnection);
     queues =
@@ -126,28 +130,76 @@ public final class Dispatcher {
       log.runAfterCommit(dispatch);
     }
 
+    sampleLatency(message, false);
+  }
+
+  /** Returns whether commands are so frequent that their entries wait for bulk rounds. */
+  boolean isBulkRate() {
+    return bulkWrites.isRateHigh(context.loop().getCycleNanos());
+  }
+
+  /** Starts the commit of the reserved entry that was just added to the inbox. */
+  void addReservedEntry(Receiver receiver) {
+    countEntry(receiver);
+    dispatchAfterCommit(receiver);
+  }
+
+  /** Takes the committed {@code message} of the entry at {@code sequence}, which was reserved. */
+  void confirmReservedEntry(Receiver receiver, long sequence, SourceMessage message) {
+    InboxEntry entry = receiver.session.getInbox().getEntry(sequence);
+    if (entry != null && !entry.received() && sequence >= receiver.sendSequence) {
+      cache.offerMessage(receiver, sequence, message);
+      context.metrics().commitStage.startStage(receiver, sequence);
+      if (sequence < receiver.committedSequence) {
+        context.metrics().commitStage.finishStage(receiver, sequence);
+      }
+      sampleLatency(message, sequence < receiver.committedSequence);
+    }
+    // A delivery may end the connection, which must not change the matches that are being routed.
+    context.loop().execute(() -> dispatchInbox(receiver));
+  }
+
+  /** Sends nothing until the removal of a reserved entry, which was just logged, is committed. */
+  void awaitCancellation(Receiver receiver) {
+    receiver.uncommittedCancelCount++;
+    log.runAfterCommit(
+        () -> {
+          receiver.uncommittedCancelCount--;
+          context.loop().execute(() -> dispatchInbox(receiver));
+        });
+  }
+
+  private void sampleLatency(SourceMessage message, boolean isCommitted) {
     LatencySampler latency = context.metrics().deliveryLatency;
     if (latency.selectEvent()) {
       long expiryStartMs = message.expiryStartMs();
-      log.runAfterBulkCommit(
+      Runnable recorder =
           () ->
               latency.recordLatency(
                   context.loop().getClock().getElapsedMillis() - expiryStartMs,
-                  TimeUnit.MILLISECONDS));
+                  TimeUnit.MILLISECONDS);
+      if (isCommitted) {
+        recorder.run();
+      } else {
+        log.runAfterBulkCommit(recorder);
+      }
+    }
+  }
+
+  /** The commands of a single busy device do not make the rate high. */
+  private void countEntry(Receiver receiver) {
+    if (receiver.session.getInbox().getEntryCount() == 1) {
+      bulkWrites.countWrites(1, context.loop().getCycleNanos());
     }
   }
 
   /** Counts the entry at {@code sequence}, and returns whether its commit may wait for others. */
   private boolean mayWaitForBulkCommit(Receiver receiver, long sequence) {
-    long nowNanos = context.loop().getCycleNanos();
     Inbox inbox = receiver.session.getInbox();
     int entryCount = inbox.getEntryCount();
     boolean isQos2 = Objects.requireNonNull(inbox.getEntry(sequence)).options().qos() == 2;
-    // The commands of a single busy device do not make the rate high.
-    if (entryCount == 1) {
-      bulkWrites.countWrites(1, nowNanos);
-    }
-    return bulkWrites.isRateHigh(nowNanos)
+    countEntry(receiver);
+    return isBulkRate()
         && 2 * entryCount
             < (isQos2 ? receiver.limits.qos2Maximum() : receiver.limits.receiveMaximum())
         && !needsPromptCompletion(receiver);
@@ -265,7 +317,7 @@ public final class Dispatcher {
                 .sendEvent(new SessionEvent.Release(receiver.getConnectionId(), sequence));
     if (needsPromptCompletion(receiver)) {
       log.runAfterCommit(releaseSender);
-    } else if (bulkWrites.isRateHigh(context.loop().getCycleNanos())) {
+    } else if (isBulkRate()) {
       log.runAfterBulkCommit(releaseSender);
     } else {
       log.runAfterDeferredCommit(releaseSender);
@@ -318,7 +370,9 @@ public final class Dispatcher {
     if (receiver.withheld != null) {
       receiver.withheld.retryIfRulesChanged(context.access().getVersion());
     }
-    while (receiver.writable && dispatchNextEntry(receiver)) {
+    while (receiver.writable
+        && receiver.uncommittedCancelCount == 0
+        && dispatchNextEntry(receiver)) {
       context.loop().getWorkBudget().charge(1);
     }
     Inbox inbox = receiver.session.getInbox();
@@ -359,7 +413,8 @@ public final class Dispatcher {
           .sendEvent(new SessionEvent.Release(receiver.getConnectionId(), sequence));
       return true;
     }
-    if (!receiver.hasRoomFor(entry.options().qos())) {
+    if (!receiver.hasRoomFor(entry.options().qos())
+        || reservations.findByEntry(receiver.session, sequence) != null) {
       return false;
     }
     if (!expiries.checkOrLogDefault(entry)) {

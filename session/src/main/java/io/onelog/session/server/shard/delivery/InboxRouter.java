@@ -2,6 +2,7 @@ package io.onelog.session.server.shard.delivery;
 
 import io.onelog.core.ShardId;
 import io.onelog.replication.Replica;
+import io.onelog.session.server.protocol.AppendNotice;
 import io.onelog.session.server.protocol.SourceMessage;
 import io.onelog.session.server.routing.RouteTarget;
 import io.onelog.session.server.shard.MemoryAdmission;
@@ -11,6 +12,7 @@ import io.onelog.session.server.shard.SessionShardContext;
 import io.onelog.session.server.shard.outbox.RoutingRecorder;
 import io.onelog.session.server.state.ActiveSubscription;
 import io.onelog.session.server.state.DeliveryOptions;
+import io.onelog.session.server.state.EntryReservation;
 import io.onelog.session.server.state.FilterQueues;
 import io.onelog.session.server.state.IndexEntry;
 import io.onelog.session.server.state.PublishOptions;
@@ -22,6 +24,8 @@ import io.onelog.session.server.state.SubscriptionRing;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +47,7 @@ public final class InboxRouter implements RouteTarget {
   private final MemoryAdmission memory;
   private final ReceiverTable receivers;
   private final Dispatcher dispatcher;
+  private final EntryReserver reserver;
   private final Consumer<Session> onRoutedToGroup;
   private final RoutingRecorder recorder;
 
@@ -64,6 +69,7 @@ public final class InboxRouter implements RouteTarget {
       MemoryAdmission memory,
       ReceiverTable receivers,
       Dispatcher dispatcher,
+      EntryReserver reserver,
       Consumer<Session> onRoutedToGroup,
       RoutingRecorder recorder) {
     this.recorder = recorder;
@@ -76,6 +82,7 @@ public final class InboxRouter implements RouteTarget {
     this.memory = memory;
     this.receivers = receivers;
     this.dispatcher = dispatcher;
+    this.reserver = reserver;
     maxDirectSubscriptions = context.config().routing().maxDirectSubscriptions();
     queues = new QueueWriter(context, state, log, policy, this::onRecordQueued);
   }
@@ -102,6 +109,7 @@ public final class InboxRouter implements RouteTarget {
 
   @Override
   public void skipDeletedRecords(ShardId source, long offset, long endOffset) {
+    reserver.discardDeletedRecords(source, endOffset);
     recorder.recordDeletedRecords(source, offset, endOffset);
   }
 
@@ -111,8 +119,32 @@ public final class InboxRouter implements RouteTarget {
   }
 
   @Override
+  public void reserveEntry(
+      ShardId source,
+      int leaderEpoch,
+      AppendNotice.Appended record,
+      ActiveSubscription subscription) {
+    Session session = subscription.getSession();
+    DeliveryOptions options =
+        new PublishOptions(record.qos(), record.retain(), record.publisherId())
+            .mergeSubscriptions(List.of(subscription));
+    if (options != null
+        && options.qos() > 0
+        && session.findBacklogCursor(source) == null
+        && FilterQueues.findFirstQueuedOffset(session, source) == Long.MAX_VALUE
+        && hasRoom(subscription, source)) {
+      reserver.reserveEntry(source, record.offset(), leaderEpoch, session, options);
+    }
+  }
+
+  @Override
   public void routeMessage(
       ShardId source, SourceMessage message, List<IndexEntry> entries, boolean isHome) {
+    EntryReservation confirmed = reserver.resolveReservations(source, message);
+    if (confirmed != null) {
+      routeReservedMessage(confirmed, message, entries);
+      return;
+    }
     boolean isDirect = collectDirectMatches(source, entries);
     boolean isReported = recorder.recordRouting(source, message, entries, isDirect, isHome);
     if (isDirect) {
@@ -121,6 +153,51 @@ public final class InboxRouter implements RouteTarget {
       queues.enqueueMessage(source, message, entries, isReported);
     }
     matches.clear();
+  }
+
+  /**
+   * Any other matching session has subscribed since the reservation. It gets its own cursor,
+   * because a queue of the same filter would give the reserved session the record again.
+   */
+  private void routeReservedMessage(
+      EntryReservation confirmed, SourceMessage message, List<IndexEntry> entries) {
+    ShardId source = confirmed.source();
+    for (IndexEntry entry : entries) {
+      if (entry instanceof SubscriberSet set) {
+        addMatches(set.getConnected());
+        addMatches(set.getOffline());
+      } else {
+        matches.add((ActiveSubscription) entry);
+      }
+    }
+    SortedMap<Long, Session> othersById = new TreeMap<>();
+    for (ActiveSubscription match : matches) {
+      Session session = match.getSession();
+      if (session.getSessionId() != confirmed.sessionId()
+          && session.findBacklogCursor(source) == null) {
+        othersById.put(session.getSessionId(), session);
+      }
+    }
+    matches.clear();
+    log.appendOperation(
+        new SessionOperation.Route(
+            source, message.offset(), List.of(), List.copyOf(othersById.keySet())));
+    reserver.dispatchEntry(confirmed, message);
+    for (Session session : othersById.values()) {
+      Receiver receiver = receivers.findActiveReceiver(session);
+      if (receiver != null) {
+        dispatcher.scheduleRefill(receiver);
+      } else if (session.isShareGroup()) {
+        onRoutedToGroup.accept(session);
+      }
+    }
+  }
+
+  private boolean hasRoom(ActiveSubscription subscription, ShardId source) {
+    Session session = subscription.getSession();
+    return policy.hasRoomForLiveRecord(session)
+        && !policy.getPauser().isPaused(subscription, source)
+        && !cursors.getTakeoverOrder().isBlocked(session, source);
   }
 
   /**
@@ -212,10 +289,7 @@ public final class InboxRouter implements RouteTarget {
       metrics.offlineQos0Messages.increment();
       return;
     }
-    boolean hasRoom =
-        policy.hasRoomForLiveRecord(session)
-            && !policy.getPauser().isPaused(subscriptions.getFirst(), source)
-            && !cursors.getTakeoverOrder().isBlocked(session, source);
+    boolean hasRoom = hasRoom(subscriptions.getFirst(), source);
     if (hasRoom) {
       recipients.add(new SessionOperation.Recipient(session.getSessionId(), options));
     } else {

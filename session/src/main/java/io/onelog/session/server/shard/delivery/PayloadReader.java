@@ -6,6 +6,7 @@ import io.onelog.session.server.protocol.MessagePage;
 import io.onelog.session.server.protocol.Selection;
 import io.onelog.session.server.protocol.SourceMessage;
 import io.onelog.session.server.shard.SessionShardContext;
+import io.onelog.session.server.state.EntryReservationTable;
 import io.onelog.session.server.state.InboxEntry;
 import java.util.Arrays;
 import java.util.List;
@@ -20,16 +21,19 @@ final class PayloadReader {
   private final SessionShardContext context;
   private final DeliveryCompleter completer;
   private final MessageCache cache;
+  private final EntryReservationTable reservations;
   private final Consumer<Receiver> onRead;
 
   PayloadReader(
       SessionShardContext context,
       DeliveryCompleter completer,
       MessageCache cache,
+      EntryReservationTable reservations,
       Consumer<Receiver> onRead) {
     this.context = context;
     this.completer = completer;
     this.cache = cache;
+    this.reservations = reservations;
     this.onRead = onRead;
   }
 
@@ -62,6 +66,7 @@ final class PayloadReader {
       if (entry != null
           && !entry.received()
           && entry.source().equals(source)
+          && reservations.findByEntry(receiver.session, sequence) == null
           && cache.findMessage(receiver, sequence) == null
           // Retained messages and shared subscriptions put offsets out of order.
           && (offsets.isEmpty() || entry.offset() > offsets.getLong(offsets.size() - 1))) {

@@ -28,6 +28,12 @@ public final class Receiver extends InboxOwner {
   /** Those of {@link #inFlightCount} that have QoS 2. */
   private int qos2InFlightCount;
 
+  /**
+   * The reserved entries whose removal is uncommitted. Nothing is sent meanwhile, because a new
+   * leader would take an entry that the gateway's position has passed for a delivered one.
+   */
+  int uncommittedCancelCount;
+
   public boolean writable = true;
 
   boolean readingPayloads;

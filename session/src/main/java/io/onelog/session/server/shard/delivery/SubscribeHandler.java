@@ -17,6 +17,7 @@ import io.onelog.session.server.state.Session;
 import io.onelog.session.server.state.SessionOperation;
 import io.onelog.session.server.state.SessionShardState;
 import io.onelog.session.server.state.SubscriptionQuota;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -40,6 +41,7 @@ public final class SubscribeHandler {
   private final OperationLog log;
   private final StreamCursors cursors;
   private final Dispatcher dispatcher;
+  private final EntryReserver reserver;
   private final SharedSubscriptions members;
 
   public SubscribeHandler(
@@ -49,6 +51,7 @@ public final class SubscribeHandler {
       OperationLog log,
       StreamCursors cursors,
       Dispatcher dispatcher,
+      EntryReserver reserver,
       SharedSubscriptions members) {
     this.context = context;
     this.state = state;
@@ -56,6 +59,7 @@ public final class SubscribeHandler {
     this.log = log;
     this.cursors = cursors;
     this.dispatcher = dispatcher;
+    this.reserver = reserver;
     this.members = members;
   }
 
@@ -65,15 +69,12 @@ public final class SubscribeHandler {
         && !request.subscriptions().stream()
             .allMatch(
                 subscription -> context.access().canSubscribe(session, subscription.filter()))) {
-      context
-          .loop()
-          .schedule(
-              context.config().timeouts().heartbeatInterval(),
-              () -> {
-                if (receiver.isActive()) {
-                  handleSubscribe(receiver, request);
-                }
-              });
+      retrySubscribe(receiver, request, context.config().timeouts().heartbeatInterval());
+      return;
+    }
+    if (reserver.hasInheritedReservation(session)) {
+      // A retained scan would start a cursor below the reserved record, and read that again.
+      retrySubscribe(receiver, request, context.config().timeouts().tickInterval());
       return;
     }
     Set<String> newFilters = new HashSet<>();
@@ -146,8 +147,21 @@ public final class SubscribeHandler {
         .start();
   }
 
+  private void retrySubscribe(Receiver receiver, SessionRequest.Subscribe request, Duration delay) {
+    context
+        .loop()
+        .schedule(
+            delay,
+            () -> {
+              if (receiver.isActive()) {
+                handleSubscribe(receiver, request);
+              }
+            });
+  }
+
   public void handleUnsubscribe(Receiver receiver, SessionRequest.Unsubscribe request) {
     Session session = receiver.session;
+    reserver.cancelOwnReservations(session);
     List<Boolean> existed = recordUnsubscribe(session, request);
     for (String filter : request.filters()) {
       boolean exists = hasSubscription(session, filter);
@@ -259,6 +273,7 @@ public final class SubscribeHandler {
       }
     }
     if (!operations.isEmpty()) {
+      reserver.cancelOwnReservations(session);
       // After a failover, routing restarts at the cursors, which must not precede the subscription.
       cursors.checkpointAllStreams();
       log.appendOperations(operations);

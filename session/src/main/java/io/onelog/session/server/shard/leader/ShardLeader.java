@@ -36,6 +36,7 @@ import io.onelog.session.server.shard.connection.WillPublisher;
 import io.onelog.session.server.shard.connection.WillReserver;
 import io.onelog.session.server.shard.delivery.DeliveryGuard;
 import io.onelog.session.server.shard.delivery.Dispatcher;
+import io.onelog.session.server.shard.delivery.EntryReserver;
 import io.onelog.session.server.shard.delivery.ExpiryResolver;
 import io.onelog.session.server.shard.delivery.InboxPolicy;
 import io.onelog.session.server.shard.delivery.InboxRouter;
@@ -78,6 +79,7 @@ public final class ShardLeader implements ShareTransport.Leader {
   private final MemoryAdmission memory;
   private final StreamCursors cursors;
   private final Dispatcher dispatcher;
+  private final EntryReserver reserver;
   private final InboxRouter inboxRouter;
   private final WillPublisher wills;
   private final UsedShardManager usedShards;
@@ -129,6 +131,7 @@ public final class ShardLeader implements ShareTransport.Leader {
     cursors = new StreamCursors(context, state, log, policy);
 
     dispatcher = createDispatcher(policy, outcomes);
+    reserver = new EntryReserver(context, state, log, cursors, receivers, dispatcher, outcomes);
     members = createShareMembers(policy);
     groups =
         new ShareGroups(
@@ -179,7 +182,8 @@ public final class ShardLeader implements ShareTransport.Leader {
             connects,
             deletions);
     lister = new SessionLister(context.loop(), services.listings(), replica, state, log);
-    subscribes = new SubscribeHandler(context, state, memory, log, cursors, dispatcher, members);
+    subscribes =
+        new SubscribeHandler(context, state, memory, log, cursors, dispatcher, reserver, members);
     sweeper = new ExpirySweeper(context, replica, state, log, cursors, outcomes);
     events =
         new LeaderEvents(
@@ -337,6 +341,7 @@ public final class ShardLeader implements ShareTransport.Leader {
     lifecycle.onTick(replica.isWritable());
     if (replica.isWritable()) {
       lifecycleJob.runSteps();
+      reserver.onTick();
       cursors.onTick();
       dispatcher.resumeRefills();
       members.onTick();
@@ -518,6 +523,7 @@ public final class ShardLeader implements ShareTransport.Leader {
         replica,
         log,
         cache,
+        state.getEntryReservations(),
         cursors,
         policy,
         this::reportToGroups,
@@ -537,6 +543,7 @@ public final class ShardLeader implements ShareTransport.Leader {
         memory,
         receivers,
         dispatcher,
+        reserver,
         groups::onRouted,
         recorder);
   }

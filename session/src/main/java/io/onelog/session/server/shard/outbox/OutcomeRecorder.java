@@ -14,6 +14,7 @@ import io.onelog.session.server.shard.OperationLog;
 import io.onelog.session.server.shard.SessionMetrics;
 import io.onelog.session.server.shard.SessionShardContext;
 import io.onelog.session.server.state.BacklogCursor;
+import io.onelog.session.server.state.EntryReservation;
 import io.onelog.session.server.state.EventChange;
 import io.onelog.session.server.state.EventQueue;
 import io.onelog.session.server.state.EventState;
@@ -61,11 +62,12 @@ public final class OutcomeRecorder {
 
   /**
    * Returns whether a reference to the record is checked while its session is offline: it may have
-   * an outcome, or be aborted.
+   * an outcome, or be aborted. A reserved record may not exist.
    */
   public boolean needsInspection(ShardId source, long offset) {
     ReportedStream stream = events.findStream(source.streamId());
     return stream != null
+        && state.getEntryReservations().findByRecord(source, offset) == null
         && (stream.mayReportFrom(source, offset) || stream.mayBeTransactional(source, offset));
   }
 
@@ -167,6 +169,21 @@ public final class OutcomeRecorder {
     }
   }
 
+  /** Reports the outcome that {@code reservation} has deferred, if any. Its record is committed. */
+  public void recordDeferredOutcome(EntryReservation reservation) {
+    OutboxEvent outcome = reservation.outcome();
+    if (outcome != null && isReported(reservation.source(), reservation.offset())) {
+      outbox.addEvent(EventQueue.Id.DELIVERIES, outcome);
+    }
+  }
+
+  /** Counts a gap for {@code reservation}, whose record was deleted and may have been sent. */
+  public void recordUnknownOutcome(EntryReservation reservation) {
+    if (isReported(reservation.source(), reservation.offset())) {
+      outbox.countLostEvents(EventQueue.Id.DELIVERIES, 1);
+    }
+  }
+
   /** Precedes the operation by which {@code session} loses a record that was never in its inbox. */
   public void recordUnsent(Session session, ShardId source, long offset, DeliveryResult result) {
     recordOutcome(session, source, offset, null, result, 0, false);
@@ -191,6 +208,16 @@ public final class OutcomeRecorder {
       Session session, long sequence, DeliveryResult result, int reasonCode, boolean mayBeSent) {
     InboxEntry entry = session.getInbox().getEntry(sequence);
     if (entry == null || entry.received()) {
+      return;
+    }
+    if (state.getEntryReservations().findByEntry(session, sequence) != null) {
+      OutboxEvent outcome =
+          createOutcome(
+              session, entry.source(), entry.offset(), null, result, reasonCode, mayBeSent);
+      if (outcome != null) {
+        log.bufferOperation(
+            new SessionOperation.DeferOutcome(entry.source(), entry.offset(), outcome));
+      }
       return;
     }
     // The record of a retained message has had its own outcome, which an unsent copy does not
@@ -301,20 +328,35 @@ public final class OutcomeRecorder {
       DeliveryResult result,
       int reasonCode,
       boolean mayBeSent) {
+    OutboxEvent outcome =
+        createOutcome(session, source, offset, origin, result, reasonCode, mayBeSent);
+    if (outcome != null) {
+      outbox.addEvent(EventQueue.Id.DELIVERIES, outcome);
+    }
+  }
+
+  /** Returns null if the record has no outcome. */
+  private @Nullable OutboxEvent createOutcome(
+      Session session,
+      ShardId source,
+      long offset,
+      @Nullable OriginalPosition origin,
+      DeliveryResult result,
+      int reasonCode,
+      boolean mayBeSent) {
     ShardId recordSource =
         origin == null ? source : new ShardId(source.streamId(), origin.shardIndex());
     long recordOffset = origin == null ? offset : origin.offset();
-    if (result != DeliveryResult.ABORTED && isReported(recordSource, recordOffset)) {
-      outbox.addEvent(
-          EventQueue.Id.DELIVERIES,
-          new OutboxEvent.Outcome(
-              outbox.getTimeMillis(),
-              session.getClientId(),
-              result,
-              mayBeSent,
-              reasonCode,
-              createReference(recordSource, recordOffset, commands.findCommand(source, offset))));
+    if (result == DeliveryResult.ABORTED || !isReported(recordSource, recordOffset)) {
+      return null;
     }
+    return new OutboxEvent.Outcome(
+        outbox.getTimeMillis(),
+        session.getClientId(),
+        result,
+        mayBeSent,
+        reasonCode,
+        createReference(recordSource, recordOffset, commands.findCommand(source, offset)));
   }
 
   private OutboxEvent.CommandReference createReference(
