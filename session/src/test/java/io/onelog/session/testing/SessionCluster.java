@@ -355,6 +355,12 @@ public final class SessionCluster {
     publishMetadata();
   }
 
+  /** As {@link #failOver}, but a stream shard too loses its other uncommitted entries. */
+  public void failOverWithTruncation(InMemoryShard shard, int keptCount) {
+    electNextNode(shard, keptCount);
+    publishMetadata();
+  }
+
   /**
    * Loses the entries of {@code shard} after {@code entryCount}, as an operator's acceptance does.
    */
@@ -424,10 +430,13 @@ public final class SessionCluster {
   }
 
   private void changeLeader(InMemoryShard shard, int keptCount) {
-    int newLeaderId = (shard.leaderId + 1) % shape.storageNodeCount();
     // Published records count as acknowledged, so a stream shard keeps them all.
-    shard.changeLeader(
-        newLeaderId, shard.shardId.streamId() == 0 ? keptCount : shard.getUncommittedCount());
+    electNextNode(shard, shard.shardId.streamId() == 0 ? keptCount : shard.getUncommittedCount());
+  }
+
+  private void electNextNode(InMemoryShard shard, int keptCount) {
+    int newLeaderId = (shard.leaderId + 1) % shape.storageNodeCount();
+    shard.changeLeader(newLeaderId, keptCount);
     metadata.updateShard(shard.shardId, info -> info.withElection(-1, -1).withLeader(newLeaderId));
   }
 

@@ -85,20 +85,23 @@ public final class EntryReserver {
     table = state.getEntryReservations();
   }
 
+  /** Returns whether a reservation could shorten the delivery of the record at {@code offset}. */
+  boolean canReserve(ShardId source, long offset) {
+    return !dispatcher.isBulkRate()
+        && findPosition(source) <= offset
+        && outcomes.isReported(source, offset)
+        && table.getReservations().size() < MAX_RESERVATION_COUNT
+        && !hasReservation(each -> each.source().equals(source) && each.offset() >= offset);
+  }
+
   /**
-   * Reserves an entry for the record at {@code offset}, unless that would not shorten its delivery.
-   * The inbox of {@code session} must have room for a live record of {@code source}.
+   * Reserves an entry if {@code session} is connected. It requires {@link #canReserve}, and room in
+   * the inbox for a live record of {@code source}.
    */
   void reserveEntry(
       ShardId source, long offset, int leaderEpoch, Session session, DeliveryOptions options) {
     Receiver receiver = receivers.findActiveReceiver(session);
-    if (receiver == null
-        || !receiver.isEstablished()
-        || dispatcher.isBulkRate()
-        || findPosition(source) > offset
-        || !outcomes.isReported(source, offset)
-        || table.getReservations().size() >= MAX_RESERVATION_COUNT
-        || hasReservation(each -> each.source().equals(source) && each.offset() >= offset)) {
+    if (receiver == null || !receiver.isEstablished()) {
       return;
     }
     timeoutTicksByRecord.put(new RecordId(source, offset), tickCount + TIMEOUT_TICKS);

@@ -130,6 +130,7 @@ public final class InboxRouter implements RouteTarget {
             .mergeSubscriptions(List.of(subscription));
     if (options != null
         && options.qos() > 0
+        && reserver.canReserve(source, record.offset())
         && session.findBacklogCursor(source) == null
         && FilterQueues.findFirstQueuedOffset(session, source) == Long.MAX_VALUE
         && hasRoom(subscription, source)) {

@@ -1,0 +1,378 @@
+package io.onelog.session;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.core.ShardId;
+import io.onelog.session.testing.Device;
+import io.onelog.session.testing.InMemoryEvents;
+import io.onelog.session.testing.InMemoryShard;
+import io.onelog.session.testing.SessionCluster;
+import io.onelog.stream.mapping.MessageProperties;
+import io.onelog.stream.mapping.MqttMessage;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A command's inbox entry commits together with its record, which may be truncated. */
+class EntryReservationTest {
+  private static final String TOPIC = "devices/d1/commands";
+  private static final long NO_EXPIRY = MessageProperties.NO_EXPIRY;
+
+  private SessionCluster cluster;
+  private InMemoryEvents events;
+  private Device device;
+  private InMemoryShard sessions;
+  private InMemoryShard commands;
+  private ShardId source;
+  private ShardId otherSource;
+
+  @BeforeEach
+  void startCluster() {
+    startCluster(1);
+  }
+
+  private void startCluster(long seed) {
+    cluster = new SessionCluster(seed, SessionConfig.DEFAULT);
+    events = cluster.enableEvents();
+    device = new Device(cluster, "d1").connect(0).subscribe(TOPIC, 2);
+    // Only a live poll gets notices, and the first one after a subscription is eager.
+    cluster.runForSeconds(2);
+    sessions = cluster.getSessionShard("d1");
+    source = cluster.getStreams().resolveShard(createCommand("", 1, NO_EXPIRY));
+    otherSource = new ShardId(source.streamId(), (source.index() + 1) % SessionCluster.SHARD_COUNT);
+    commands = cluster.getShard(source);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void shouldSendAtCommitOfRecordWithoutFurtherCommitOfSession(int qos) {
+    reserveEntry(createCommand("a", qos, NO_EXPIRY));
+    assertThat(device.payloads).isEmpty();
+
+    commitOnlyRecord();
+
+    assertThat(device.payloads).containsExactly("a");
+  }
+
+  @Test
+  void shouldNotSendBeforeReservationIsCommitted() {
+    sessions.setCommitsHeld(true);
+    cluster.publish(createCommand("a", 1, NO_EXPIRY));
+    cluster.settle();
+    assertThat(device.payloads).isEmpty();
+
+    sessions.setCommitsHeld(false);
+
+    assertDelivered("a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void shouldNotRepeatCommandWhoseRoutingIsLost(int qos) {
+    reserveEntry(createCommand("a", qos, NO_EXPIRY));
+    commitOnlyRecord();
+
+    cluster.failOver(sessions, 0);
+
+    assertDelivered("a");
+  }
+
+  @Test
+  void shouldResendWithSamePacketIdAfterLossOfLeaderAndGateway() {
+    device.acknowledging = false;
+    reserveEntry(createCommand("a", 2, NO_EXPIRY));
+    commitOnlyRecord();
+    loseLeaderAndGatewayWithoutRouting();
+    device.acknowledging = true;
+    device.connect(1);
+
+    commands.setAvailable(true, true);
+    cluster.runForSeconds(5);
+
+    assertThat(device.payloads).containsExactly("a");
+    assertThat(device.deliveries).hasSize(2);
+    assertThat(device.deliveries.getLast().packetId())
+        .isEqualTo(device.deliveries.getFirst().packetId());
+    assertThat(device.deliveries.getLast().duplicate()).isTrue();
+    assertThat(events.formatOutcomes()).containsExactly("d1 a delivered");
+  }
+
+  @Test
+  void shouldNotReportSentCommandAsNeverSent() {
+    device.acknowledging = false;
+    reserveEntry(createCommand("a", 1, 1));
+    commitOnlyRecord();
+    loseLeaderAndGatewayWithoutRouting();
+    device.connect(1);
+    cluster.runForSeconds(2);
+
+    commands.setAvailable(true, true);
+    cluster.runForSeconds(5);
+
+    assertThat(events.formatOutcomes()).containsExactly("d1 a unconfirmed expired");
+  }
+
+  @Test
+  void shouldReportEndOfSessionOnceRecordIsRouted() {
+    device.acknowledging = false;
+    reserveEntry(createCommand("a", 1, NO_EXPIRY));
+    commitOnlyRecord();
+    loseLeaderAndGatewayWithoutRouting();
+    device.cleanStart = true;
+    device.connect(1);
+    // The deferred outcome passes through a snapshot.
+    for (int count = 0; count < SessionCluster.STORAGE_NODE_COUNT; count++) {
+      cluster.settle();
+      cluster.failOver(sessions, 0);
+    }
+
+    commands.setAvailable(true, true);
+    cluster.runForSeconds(5);
+
+    assertThat(events.formatOutcomes()).containsExactly("d1 a unconfirmed session_ended");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldReportNothingForTruncatedRecordOfEndedSession(boolean isInherited) {
+    reserveEntry(createCommand("a", 1, NO_EXPIRY), isInherited);
+    device.cleanStart = true;
+    device.connect(1);
+
+    cluster.failOverWithTruncation(commands, 0);
+
+    assertDelivered();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldUseOptionsOfRecordThatReplacesTruncatedOne(boolean isInherited) {
+    reserveEntry(createCommand("a", 1, NO_EXPIRY), isInherited);
+
+    cluster.failOverWithTruncation(commands, 0);
+    cluster.publish(createCommand("b", 2, NO_EXPIRY));
+
+    assertDelivered("b");
+    assertThat(device.deliveries.getFirst().qos()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldNotSendOtherKeyAtReservedOffset(boolean isInherited) {
+    reserveEntry(createCommand("a", 1, NO_EXPIRY), isInherited);
+
+    cluster.failOverWithTruncation(commands, 0);
+    cluster.produce(source, List.of(SessionCluster.createMessage("devices/d2/commands", 1, "x")));
+    cluster.publish(createCommand("b", 1, NO_EXPIRY));
+    cluster.runForSeconds(3);
+
+    assertThat(device.payloads).containsExactly("b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldContinueIfNoRecordReplacesTruncatedOne(boolean isInherited) {
+    reserveEntry(createCommand("a", 1, NO_EXPIRY), isInherited);
+
+    cluster.failOverWithTruncation(commands, 0);
+    cluster.produce(otherSource, List.of(createCommand("b", 1, NO_EXPIRY)));
+
+    assertDelivered("b");
+  }
+
+  @Test
+  void shouldKeepInheritedReservationWhileItsRecordMayCommit() {
+    reserveEntry(createCommand("a", 1, NO_EXPIRY), true);
+    cluster.runForSeconds(3);
+
+    commitOnlyRecord();
+
+    assertThat(device.payloads).containsExactly("a");
+  }
+
+  @Test
+  void shouldKeepOrderBehindRecordWithoutReservation() {
+    commands.setCommitsHeld(true);
+    cluster.publish(createCommand("a", 0, NO_EXPIRY));
+    reserveEntry(createCommand("b", 1, NO_EXPIRY));
+
+    commands.setCommitsHeld(false);
+    cluster.settle();
+
+    assertThat(device.payloads).containsExactly("a", "b");
+  }
+
+  @Test
+  void shouldNotPassCanceledEntryBeforeCancellationIsCommitted() {
+    reserveEntry(createCommand("a", 1, NO_EXPIRY));
+    cluster.produce(otherSource, List.of(createCommand("b", 1, NO_EXPIRY)));
+    runForMillis(20);
+    sessions.setCommitsHeld(true);
+    cluster.runForSeconds(1);
+
+    cluster.failOver(sessions, 0);
+    cluster.settle();
+    commands.setCommitsHeld(false);
+
+    assertDelivered("a", "b");
+  }
+
+  @Test
+  void shouldNotWaitForStalledStreamShard() {
+    reserveEntry(createCommand("a", 1, NO_EXPIRY));
+    cluster.produce(otherSource, List.of(createCommand("b", 1, NO_EXPIRY)));
+    assertDelivered("b");
+
+    commands.setCommitsHeld(false);
+
+    assertDelivered("b", "a");
+  }
+
+  @Test
+  void shouldAlsoServeSubscriptionThatFollowsReservation() {
+    String clientId =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "monitor" + index)
+            .filter(id -> cluster.getSessionShard(id).equals(sessions))
+            .findFirst()
+            .orElseThrow();
+    reserveEntry(createCommand("a", 1, NO_EXPIRY), true);
+    Device monitor = new Device(cluster, clientId).connect(1).subscribe(TOPIC, 1);
+
+    commands.setCommitsHeld(false);
+    cluster.runForSeconds(2);
+
+    assertThat(device.payloads).containsExactly("a");
+    assertThat(monitor.payloads).containsExactly("a");
+    assertThat(events.formatOutcomes())
+        .containsExactlyInAnyOrder("d1 a delivered", clientId + " a delivered");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldNotReadReservedRecordAgainAfterRetainedScan(boolean isInherited) {
+    cluster.publishRetained(TOPIC, 1, "old");
+    cluster.settle();
+    reserveEntry(createCommand("new", 1, NO_EXPIRY), isInherited);
+    device.handle.subscribe(List.of(Subscription.of(TOPIC, 2)), _ -> {});
+    runForMillis(100);
+
+    commands.setCommitsHeld(false);
+    cluster.runForSeconds(2);
+
+    assertThat(device.payloads).startsWith("old").containsOnlyOnce("new");
+  }
+
+  @Test
+  void shouldCountGapIfStreamOfInheritedReservationIsDeleted() {
+    reserveEntry(createCommand("a", 1, NO_EXPIRY), true);
+
+    cluster.deleteStream(SessionCluster.COMMANDS);
+    cluster.runForSeconds(2);
+
+    assertThat(device.payloads).isEmpty();
+    assertThat(cluster.getCount("onelog.session.events.lost")).isOne();
+  }
+
+  static LongStream streamSeeds() {
+    return LongStream.range(0, Long.getLong("seedCount", 40));
+  }
+
+  @ParameterizedTest
+  @MethodSource("streamSeeds")
+  void shouldDeliverExactlyCommittedCommandsThroughFailovers(long seed) {
+    startCluster(seed);
+    Random random = new Random(seed);
+    List<String> expected = new ArrayList<>();
+    for (int step = 0; step < 200; step++) {
+      switch (random.nextInt(14)) {
+        case 0 -> cluster.failOver(sessions, random.nextInt(sessions.getUncommittedCount() + 1));
+        case 1 -> {
+          int lostCount = random.nextInt(commands.getUncommittedCount() + 1);
+          cluster.failOverWithTruncation(commands, commands.getUncommittedCount() - lostCount);
+          expected.subList(expected.size() - lostCount, expected.size()).clear();
+        }
+        case 2 -> sessions.commitDelay = Duration.ofMillis(1 << random.nextInt(9));
+        case 3 -> commands.commitDelay = Duration.ofMillis(1 << random.nextInt(10));
+        case 4 -> {
+          if (device.session != null && device.closeReason == null && random.nextInt(3) == 0) {
+            device.dropConnection();
+            device.startConnect(random.nextInt(2));
+          }
+        }
+        default -> {
+          expected.add("c" + step);
+          cluster.publish(createCommand(expected.getLast(), 2, NO_EXPIRY));
+        }
+      }
+      runForMillis(1 << random.nextInt(8));
+    }
+    cluster.runForSeconds(20);
+
+    assertThat(device.payloads).isEqualTo(expected);
+    assertThat(events.formatOutcomes())
+        .containsExactlyInAnyOrderElementsOf(
+            expected.stream().map(name -> "d1 " + name + " delivered").toList());
+  }
+
+  /** Appends {@code command} and commits only its reservation. */
+  private void reserveEntry(MqttMessage command) {
+    commands.setCommitsHeld(true);
+    cluster.publish(command);
+    runForMillis(20);
+  }
+
+  private void reserveEntry(MqttMessage command, boolean isInherited) {
+    reserveEntry(command);
+    if (isInherited) {
+      cluster.failOver(sessions, 0);
+      cluster.settle();
+    }
+  }
+
+  private void commitOnlyRecord() {
+    sessions.setCommitsHeld(true);
+    commands.setCommitsHeld(false);
+    runForMillis(50);
+  }
+
+  private void loseLeaderAndGatewayWithoutRouting() {
+    commands.setAvailable(false, false);
+    cluster.restartGateway(0);
+    cluster.failOver(sessions, 0);
+  }
+
+  private void runForMillis(long millis) {
+    cluster.getSimulator().runFor(Duration.ofMillis(millis));
+  }
+
+  private void assertDelivered(String... names) {
+    cluster.runForSeconds(3);
+    assertThat(device.closeReason).isNull();
+    assertThat(device.deliveries).hasSameSizeAs(names);
+    assertThat(device.payloads).containsExactly(names);
+    assertThat(events.formatOutcomes())
+        .isEqualTo(List.of(names).stream().map(name -> "d1 " + name + " delivered").toList());
+  }
+
+  /** Returns a message with {@code name} as its payload and its correlation data. */
+  private static MqttMessage createCommand(String name, int qos, long expirySeconds) {
+    byte[] bytes = name.getBytes(UTF_8);
+    return new MqttMessage(
+        TOPIC,
+        qos,
+        false,
+        bytes,
+        new MessageProperties(
+            false, expirySeconds, null, null, bytes, List.of(), MessageProperties.NO_PUBLISHER));
+  }
+}
