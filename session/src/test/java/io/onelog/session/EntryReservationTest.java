@@ -149,8 +149,10 @@ class EntryReservationTest {
     device.connect(1);
 
     cluster.failOverWithTruncation(commands, 0);
+    device.subscribe(TOPIC, 1);
+    cluster.publish(createCommand("b", 1, NO_EXPIRY));
 
-    assertDelivered();
+    assertDelivered("b");
   }
 
   @ParameterizedTest
@@ -218,6 +220,9 @@ class EntryReservationTest {
     runForMillis(20);
     sessions.setCommitsHeld(true);
     cluster.runForSeconds(1);
+    device.handle.setWritable(false);
+    device.handle.setWritable(true);
+    cluster.settle();
 
     cluster.failOver(sessions, 0);
     cluster.settle();
@@ -259,17 +264,19 @@ class EntryReservationTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void shouldNotReadReservedRecordAgainAfterRetainedScan(boolean isInherited) {
+  void shouldNotSendOlderRetainedMessageAfterReservedOne(boolean isInherited) {
     cluster.publishRetained(TOPIC, 1, "old");
-    cluster.settle();
-    reserveEntry(createCommand("new", 1, NO_EXPIRY), isInherited);
+    cluster.runForSeconds(2);
+    reserveEntry(
+        new MqttMessage(TOPIC, 1, true, "new".getBytes(UTF_8), MessageProperties.NONE),
+        isInherited);
     device.handle.subscribe(List.of(Subscription.of(TOPIC, 2)), _ -> {});
     runForMillis(100);
 
     commands.setCommitsHeld(false);
     cluster.runForSeconds(2);
 
-    assertThat(device.payloads).startsWith("old").containsOnlyOnce("new");
+    assertThat(device.payloads).containsExactly("old", isInherited ? "new" : "old", "new");
   }
 
   @Test
@@ -284,7 +291,7 @@ class EntryReservationTest {
   }
 
   static LongStream streamSeeds() {
-    return LongStream.range(0, Long.getLong("seedCount", 40));
+    return LongStream.range(0, 40);
   }
 
   @ParameterizedTest
