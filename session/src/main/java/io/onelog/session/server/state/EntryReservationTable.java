@@ -41,6 +41,21 @@ public final class EntryReservationTable {
     reservations.add(reservation);
   }
 
+  void reserveEntry(SessionOperation.ReserveEntry reserve, SessionShardState state) {
+    Session session = state.getSession(reserve.recipient().sessionId());
+    addReservation(
+        new EntryReservation(
+            reserve.source(),
+            reserve.offset(),
+            reserve.leaderEpoch(),
+            session.getSessionId(),
+            session.getInbox().getEndSequence(),
+            null));
+    state.addEntry(
+        session,
+        new InboxEntry(reserve.source(), reserve.offset(), reserve.recipient().options(), false));
+  }
+
   void deferOutcome(SessionOperation.DeferOutcome defer) {
     EntryReservation previous = getReservation(defer.source(), defer.offset());
     reservations.set(

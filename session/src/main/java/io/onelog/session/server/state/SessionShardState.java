@@ -174,7 +174,7 @@ public final class SessionShardState {
   public void apply(SessionOperation operation) {
     switch (operation) {
       case SessionOperation.Route route -> applyRoute(route);
-      case SessionOperation.ReserveEntry reserve -> reserveEntry(reserve);
+      case SessionOperation.ReserveEntry reserve -> entryReservations.reserveEntry(reserve, this);
       case SessionOperation.DeferOutcome defer -> entryReservations.deferOutcome(defer);
       case SessionOperation.EndReservation end ->
           entryReservations.removeReservation(end.source(), end.offset());
@@ -535,21 +535,6 @@ public final class SessionShardState {
       session.putBacklogCursor(BacklogCursor.of(route.source(), route.offset()));
       trackUnreadMessages(session, session.getInbox().getReferenceCount());
     }
-  }
-
-  private void reserveEntry(SessionOperation.ReserveEntry reserve) {
-    Session session = getSession(reserve.recipient().sessionId());
-    entryReservations.addReservation(
-        new EntryReservation(
-            reserve.source(),
-            reserve.offset(),
-            reserve.leaderEpoch(),
-            session.getSessionId(),
-            session.getInbox().getEndSequence(),
-            null));
-    addEntry(
-        session,
-        new InboxEntry(reserve.source(), reserve.offset(), reserve.recipient().options(), false));
   }
 
   private void applyRefill(SessionOperation.Refill refill) {
