@@ -100,9 +100,17 @@ final class AgeChecker extends Checker {
         cluster.getNodes().stream()
             .filter(node -> node.getNode() != null && node.isRunning())
             .toList();
+    // The clocks may have stepped, and the rebooted nodes agreed, since the last poll.
+    recordRebootWithWrongClock();
     runningNodes.stream()
         .filter(node -> node.getProcess().getClock().hasSeenAgreement())
         .forEach(this::recordAgreement);
+    recordRebootWithWrongClock();
+    runningNodes.forEach(this::checkElapsedTime);
+    runningNodes.forEach(this::checkRetention);
+  }
+
+  private void recordRebootWithWrongClock() {
     hadRebootWithWrongClock |=
         countHosts(host -> host.isClockWrong() || steppedHosts.contains(host)) > 1
             && countHosts(
@@ -111,8 +119,6 @@ final class AgeChecker extends Checker {
                             .getOrDefault(host, host.getBootId())
                             .equals(host.getBootId()))
                 > 1;
-    runningNodes.forEach(this::checkElapsedTime);
-    runningNodes.forEach(this::checkRetention);
   }
 
   private void recordAgreement(SimulatedNode node) {
