@@ -7,8 +7,7 @@ import java.time.Duration;
  * gateways' relays, where they share the packets of other traffic. A node starts that at both of
  * the first two limits, and ends it below half of either.
  *
- * @param minPeerCount the least number of gateways to which the node sends small frames of those
- *     kinds
+ * @param minPeerCount the least number of peers to which the node sends small forwardable frames
  * @param minPacketsPerSecond the least rate of the packets that those frames would need
  * @param maxDelay how long a forwarded frame may wait for another frame, on each of its two hops
  * @param minResendTimeout the least time after which an unacknowledged frame is resent directly
