@@ -86,9 +86,8 @@ final class OffloadPlanner {
     NodeInfo node = requireNonNull(directory.getMetadata().getNode(nodeId));
     SiteView site = directory.getSiteView(node.descriptor().rack());
     Map<ShardId, Integer> targetIds = new TreeMap<>(node.getFetchOffload().targetIds());
-    targetIds
-        .entrySet()
-        .removeIf(entry -> !isMovable(site, entry.getKey()) || !site.isServing(entry.getValue()));
+    targetIds.keySet().removeIf(shardId -> !isMovable(site, shardId));
+    replaceLostTargets(site, targetIds);
     if (!isCongested) {
       returnShards(nowNanos, targetIds);
     } else if (!node.getFetchOffload().isCongested()) {
@@ -160,14 +159,35 @@ final class OffloadPlanner {
       if (movedBytes * STEP_DIVISOR >= totalBytes) {
         break;
       }
-      targetIds.put(
-          shardId,
-          Collections.min(
-              neighborIds,
-              Comparator.comparing(id -> Collections.frequency(targetIds.values(), id))));
+      assignTarget(shardId, neighborIds, targetIds);
       movedBytes += requireNonNull(bytesByShard.get(shardId));
     }
     return movedBytes > 0;
+  }
+
+  /** The shards of a target that no longer serves return only if no other neighbor takes them. */
+  private void replaceLostTargets(SiteView site, Map<ShardId, Integer> targetIds) {
+    List<ShardId> orphanIds =
+        targetIds.entrySet().stream()
+            .filter(entry -> !site.isServing(entry.getValue()))
+            .map(Map.Entry::getKey)
+            .toList();
+    for (ShardId shardId : orphanIds) {
+      targetIds.remove(shardId);
+      List<Integer> neighborIds = listNeighborsWithCapacity(site);
+      if (site.isServing(nodeId) && !neighborIds.isEmpty()) {
+        assignTarget(shardId, neighborIds, targetIds);
+      }
+    }
+  }
+
+  private static void assignTarget(
+      ShardId shardId, List<Integer> neighborIds, Map<ShardId, Integer> targetIds) {
+    targetIds.put(
+        shardId,
+        Collections.min(
+            neighborIds,
+            Comparator.comparing(id -> Collections.frequency(targetIds.values(), id))));
   }
 
   private List<Integer> listNeighborsWithCapacity(SiteView site) {

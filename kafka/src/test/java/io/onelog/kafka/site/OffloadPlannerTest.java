@@ -118,6 +118,18 @@ class OffloadPlannerTest {
     assertThat(listServedShards(3)).allMatch(id -> getShard(id).replicas().contains(3));
   }
 
+  @Test
+  void shouldPassShardsOfLostTargetToOtherNeighbor() {
+    runFor(Duration.ofSeconds(20), id -> id == 3 ? SLOW_MS : FAST_MS);
+    FetchOffload previous = getOffload(3);
+
+    view.publish(builder.updateNode(6, node -> node.withAlive(false)).build());
+    runFor(TICK, _ -> FAST_MS);
+
+    assertThat(getOffload(3).targetIds()).containsOnlyKeys(previous.targetIds().keySet());
+    assertThat(getOffload(3).targetIds().values()).containsOnly(0);
+  }
+
   private void runFor(Duration duration, IntToLongFunction transferMsByNode) {
     for (long count = duration.dividedBy(TICK); count > 0; count--) {
       nowNanos += TICK.toNanos();
