@@ -147,7 +147,7 @@ final class OffloadPlanner {
     List<ShardId> candidates =
         bytesByShard.keySet().stream()
             .filter(shardId -> !targetIds.containsKey(shardId) && isMovable(site, shardId))
-            .filter(shardId -> 3 * bytesByShard.get(shardId) <= 2 * totalBytes)
+            .filter(shardId -> 3 * bytesByShard.getOrDefault(shardId, 0L) <= 2 * totalBytes)
             .sorted(
                 Comparator.comparing(this::hasLocalReplica)
                     .thenComparing(bytesByShard::get, Comparator.reverseOrder())
@@ -187,7 +187,7 @@ final class OffloadPlanner {
         shardId,
         Collections.min(
             neighborIds,
-            Comparator.comparing(id -> Collections.frequency(targetIds.values(), id))));
+            Comparator.comparingInt(id -> Collections.frequency(targetIds.values(), id))));
   }
 
   private List<Integer> listNeighborsWithCapacity(SiteView site) {
