@@ -144,8 +144,13 @@ public sealed interface Command {
    *
    * @param endOffset above every record that the shard can ever have served
    * @param holdsPacketIds false to have the shard removed
+   * @param needsBackup true to keep the shard as it is, until a later report
    */
-  record SealedShard(ShardId shardId, long endOffset, boolean holdsPacketIds) {}
+  record SealedShard(
+      ShardId shardId,
+      long endOffset,
+      boolean holdsPacketIds,
+      @Since(ClusterVersion.V5) boolean needsBackup) {}
 
   /**
    * Replaces a stream's settings. The template must stay the same.
@@ -199,6 +204,14 @@ public sealed interface Command {
   @Since(ClusterVersion.V4)
   @TypeId(2370)
   record ReportRecordEnds(ShardId parent, long handoffOffset, RecordEnds ends) implements Command {}
+
+  /**
+   * Stores the {@link LostOffsets} that the leader of {@code leaderEpoch} will skip before its
+   * first record. It is refused unless the sender still leads in that epoch.
+   */
+  @Since(ClusterVersion.V5)
+  @TypeId(2401)
+  record ReportLostOffsets(ShardId shardId, int leaderEpoch, long endOffset) implements Command {}
 
   /** Adds streams to the {@link ReadIntent} of each session shard index. */
   @TypeId(1151)

@@ -82,6 +82,20 @@ class OverloadTest {
   }
 
   @Test
+  void shouldSendOnlyNeededAndPeriodicEndReportsWhileThrottled() {
+    cluster.getGateway(0).throttleEndReports(Duration.ofSeconds(3));
+    devices.forEach(Device::dropConnection);
+
+    new Device(cluster, clientIds.getLast()).connect(1);
+    assertThat(wills).anyMatch(will -> will.contains(clientIds.getLast()));
+    cluster.runForSeconds(2);
+    assertThat(wills).hasSizeBetween(3, 4);
+
+    cluster.runForSeconds(5);
+    assertThat(wills).hasSize(DEVICE_COUNT).doesNotHaveDuplicates();
+  }
+
+  @Test
   void shouldKeepQueuedWillsThroughFailover() {
     devices.forEach(Device::dropConnection);
 
@@ -222,6 +236,22 @@ class OverloadTest {
     shard.setCommitsHeld(false);
     cluster.runForSeconds(1);
     assertThat(cluster.getGateway(0).flushEndReports()).isTrue();
+  }
+
+  @Test
+  void shouldAwaitReportOfNormalDisconnectThroughFailoverBeforeStop() {
+    devices.subList(1, DEVICE_COUNT).forEach(Device::disconnect);
+    shard.setCommitsHeld(true);
+    devices.getFirst().disconnect();
+    assertThat(cluster.getGateway(0).flushEndReports()).isFalse();
+
+    cluster.failOver(shard, 0);
+    shard.setCommitsHeld(false);
+    cluster.runUntil(() -> cluster.getGateway(0).flushEndReports());
+    cluster.restartGateway(0);
+    cluster.runForSeconds(60);
+
+    assertThat(wills).isEmpty();
   }
 
   @Test

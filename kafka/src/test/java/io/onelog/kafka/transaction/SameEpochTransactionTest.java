@@ -2,6 +2,7 @@ package io.onelog.kafka.transaction;
 
 import static io.onelog.kafka.testing.KafkaCluster.TOPIC;
 import static io.onelog.kafka.testing.TransactionalProducer.TIMEOUT_MS;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.kafka.testing.GroupClient;
@@ -109,6 +110,21 @@ class SameEpochTransactionTest {
   }
 
   @Test
+  void shouldDiscardBatchOfConnectionWhoseCloseProxyHides() {
+    producer.sendValue(0, "aborted");
+    WireClient abandoned = connectAndIdle(cluster.getShard(0).leaderId());
+    beginNextTransaction(false, 1);
+    producer.sendValue(0, "committed");
+
+    var _ = abandoned.send(producer.createProduce(0, "late"), 11);
+    cluster.runFor(SILENCE);
+
+    List<String> values = commitAndRead();
+    expectFailure(
+        "late-close-joins-transaction", () -> assertThat(values).containsExactly("committed"));
+  }
+
+  @Test
   void shouldStorePipelinedBatchesAfterSilenceInOrder() {
     WireClient client = connectAndIdle(cluster.getShard(0).leaderId());
     assertThat(producer.addPartitions(TOPIC, 0)).containsExactly(Errors.NONE);
@@ -133,6 +149,20 @@ class SameEpochTransactionTest {
 
     assertThat(commitAndRead()).isEmpty();
     assertThat(producer.fetchOffset(true).committedOffset()).isEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldBeginNoTransactionForClosedConnection(boolean addsGroup) {
+    WireClient abandoned = connectAndIdle(producer.findCoordinatorId());
+
+    var _ =
+        abandoned.send(
+            addsGroup ? producer.createAddGroup() : producer.createAddPartitions(TOPIC, 0), 3);
+    abandoned.closeGracefully();
+    cluster.runFor(SILENCE);
+
+    assertThat(producer.describeId().transactionState()).isEqualTo("Empty");
   }
 
   @Test

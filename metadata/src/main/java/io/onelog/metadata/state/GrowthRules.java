@@ -98,9 +98,10 @@ final class GrowthRules {
       ControllerState state, int nodeId, Command.CompleteHandoff command) {
     int index = command.parent().index();
     StreamInfo stream = state.getStream(command.parent().streamId());
+    GrowthStep step = stream == null ? null : stream.getRouting().findNextHandoff(index);
     if (stream == null
-        || stream.getShardCount() != command.shardCount()
-        || !stream.getRouting().isPendingParent(index)
+        || step == null
+        || step.shardCount() != command.shardCount()
         || !isLeader(stream.getShard(index), nodeId, command.leaderEpoch())) {
       return CommandResult.createFailure(
           Status.CONFLICT,
@@ -108,7 +109,7 @@ final class GrowthRules {
               .formatted(command.parent(), command.leaderEpoch()));
     }
     List<GrowthStep> steps = new ArrayList<>(stream.growthSteps());
-    steps.add(steps.removeLast().withHandoffOffset(index, command.endOffset()));
+    steps.set(steps.indexOf(step), step.withHandoffOffset(index, command.endOffset()));
     state.putStream(stream.withGrowth(steps, stream.growthRequest()));
     return CommandResult.OK;
   }
@@ -285,6 +286,24 @@ final class GrowthRules {
               group.getOffsetTable().withOffsets(OffsetTable.copyOf(offsets)),
               group.lastActiveMs()));
     }
+  }
+
+  /**
+   * Returns what {@code group} stores for {@code requested}. A coordinator chooses a waiting offset
+   * from its own image, so another group may have got the same one since.
+   */
+  static CommittedOffset resolveWaitingOffset(
+      ControllerState state, GroupInfo group, ShardId shardId, CommittedOffset requested) {
+    StreamInfo stream = requireNonNull(state.getStream(shardId.streamId()));
+    // The directory is rebuilt after each commit, so a repeated offset must not need it.
+    if (!state.getClusterVersion().isAtLeast(ClusterVersion.V5)
+        || !GroupOrder.isReservedOffset(stream, shardId.index(), requested.offset())
+        || group.getFirstUnreadOffset(shardId) == requested.offset()) {
+      return requested;
+    }
+    return requested.withOffset(
+        GroupOrder.selectOwnOffset(
+            state.getGroups(), stream, shardId.index(), group.groupId(), requested.offset()));
   }
 
   private static CommandResult createRefusal(String reason) {

@@ -281,8 +281,13 @@ final class ShardReplica implements Replica {
         recordCount,
         role.getEpoch(),
         shardId);
-    return requireNonNull(leaderState)
-        .appendData(state, records, recordCount, maxTimestamp, appendTime);
+    long index =
+        requireNonNull(leaderState)
+            .appendData(state, records, recordCount, maxTimestamp, appendTime);
+    for (int i = 0; recordCount > 0 && i < services.appendListeners().size(); i++) {
+      services.appendListeners().get(i).onAppended(this, records, recordCount);
+    }
+    return index;
   }
 
   @Override
@@ -395,7 +400,7 @@ final class ShardReplica implements Replica {
 
   @Override
   public SkippedOffsets getSkippedOffsets() {
-    return EpochHistories.findSkippedOffsets(log.getStoredLog(), gaps);
+    return EpochHistories.findSkippedOffsets(log.getStoredLog(), context.getMetadata());
   }
 
   private @Nullable LeaderState getReadyLeadership() {

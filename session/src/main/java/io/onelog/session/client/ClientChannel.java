@@ -14,6 +14,7 @@ import io.onelog.session.protocol.SessionFrameBatcher;
 import io.onelog.session.protocol.SessionRequest;
 import io.onelog.session.protocol.ShardFrame;
 import io.onelog.transport.Endpoint;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -79,8 +80,6 @@ final class ClientChannel {
       int shardIndex,
       EventLoop loop,
       SessionConfig config,
-      AdmissionWindow connectWindow,
-      AdmissionWindow endWindow,
       RequestSender sender,
       VersionGate versionGate,
       Counter staleConnects,
@@ -93,8 +92,8 @@ final class ClientChannel {
     pendingAttachments =
         new PendingAttachments(
             loop, config.timeouts().heartbeatInterval(), this::sendRequest, this::confirmOwnership);
-    connects = new AdmissionQueue(loop, connectWindow, this::isOpen, this::sendConnect);
-    endReports = new AdmissionQueue(loop, endWindow, this::isOpen, this::sendEndReport);
+    connects = new AdmissionQueue(loop, this::isOpen, this::sendConnect);
+    endReports = new AdmissionQueue(loop, this::isOpen, this::sendEndReport);
     waitingConnects =
         new WaitingConnectReporter(
             connects::findOldestDueNanos,
@@ -247,18 +246,23 @@ final class ClientChannel {
     endReports.addRequest(connection, loop.getMonotonicNanos());
   }
 
-  /** Sends all queued end reports, and returns whether all are answered. */
+  /** Sends all queued end reports, and returns whether the end of every connection is answered. */
   boolean flushEndReports() {
-    return endReports.flushRequests();
+    return endReports.flushRequests() && connections.isEmpty();
   }
 
-  /**
-   * Takes the queuing delay of a heartbeat, which waits for the leader's loop but for no commit.
-   */
+  void throttleEndReports(Duration duration) {
+    endReports.throttleRequests(duration);
+  }
+
   void recordHeartbeatDelay(long queueNanos) {
-    boolean isLeaderPrompt = queueNanos <= AdmissionWindow.MAX_QUEUE_NANOS;
-    connects.endMeasurement(isLeaderPrompt);
-    endReports.endMeasurement(isLeaderPrompt);
+    connects.recordHeartbeatDelay(queueNanos);
+    endReports.recordHeartbeatDelay(queueNanos);
+  }
+
+  void setWindowBounds(AdmissionWindow.Bounds connectBounds, AdmissionWindow.Bounds endBounds) {
+    connects.setWindowBounds(connectBounds);
+    endReports.setWindowBounds(endBounds);
   }
 
   /** Call it once per heartbeat interval. */

@@ -17,4 +17,7 @@ import java.nio.ByteBuffer;
 @Since(V4)
 @TypeId(2450)
 public record RelayRequest(ByteBuffer addressedBatches, long maxDelayNanos)
-    implements GatewayMessage {}
+    implements GatewayMessage {
+  /** The relay and the leader each get an equal part of {@code maxDelayNanos}. */
+  public static final int STAGE_COUNT = 2;
+}

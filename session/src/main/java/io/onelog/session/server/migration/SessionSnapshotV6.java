@@ -56,7 +56,8 @@ public final class SessionSnapshotV6 {
           0,
           List.of(),
           Map.of(),
-          null);
+          null,
+          List.of());
     }
   }
 
@@ -108,7 +109,8 @@ public final class SessionSnapshotV6 {
               .map(cursor -> cursor.toCurrent(connect.sessionId(), filters, deferredStarts))
               .toList(),
           replacedOptions,
-          lastUnsubscribe);
+          lastUnsubscribe,
+          null);
     }
   }
 

@@ -23,6 +23,7 @@ import io.onelog.stream.server.retained.RetainedRemover;
 import io.onelog.stream.server.retained.RetainedSource;
 import io.onelog.stream.server.retained.RetainedTable;
 import io.onelog.stream.server.state.RecordTimes;
+import io.onelog.stream.server.transaction.OpenTransaction;
 import io.onelog.stream.server.transaction.TransactionReader;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
@@ -233,6 +234,7 @@ final class StreamShard
   public void onLeadershipAcquired() {
     deferredChanges.applyTo(state);
     if (context.view().getMetadata().isStreamDeleted(replica.getShardId().streamId())
+        && !context.view().getMetadata().awaitsLastBackup(replica.getShardId())
         && replica.isAvailableForRemovals()) {
       replica.appendState(SealChange.encodeChange());
       state.apply(SealChange.encodeChange());
@@ -358,6 +360,12 @@ final class StreamShard
   @Override
   public RecordSource isolateRecords(RecordSource records, ReadIsolation isolation) {
     return transactionReader.isolateRecords(records, isolation);
+  }
+
+  @Override
+  public long getOpenTransactionStartMillis() {
+    OpenTransaction oldest = state.getTransactions().findOldestOpenTransaction();
+    return oldest == null ? 0 : oldest.startTimeMillis();
   }
 
   @Override

@@ -28,9 +28,18 @@ public final class Receiver extends InboxOwner {
   /** Those of {@link #inFlightCount} that have QoS 2. */
   private int qos2InFlightCount;
 
+  /**
+   * The reserved entries whose removal is uncommitted. Nothing is sent meanwhile, because a new
+   * leader would take an entry that the gateway's position has passed for a delivered one.
+   */
+  int uncommittedCancelCount;
+
   public boolean writable = true;
 
   boolean readingPayloads;
+
+  /** Whether the {@link PacketIdConfirmer} awaits the gateway's answer or its commit. */
+  boolean isConfirmingPacketIds;
 
   /** Null unless a rule has denied an entry since the last one that a retry sent. */
   @Nullable WithheldEntries withheld;
