@@ -1,7 +1,9 @@
-# A node that cannot send its share passes partitions to its neighbors
+# A node that cannot send its share can pass partitions to its neighbors
+
+**It is off by default** (`offloads_partitions`), because [the one comparison at full size](#at-full-size) showed no gain.
 
 **Problem.** At full size, one machine of the consumers' site sent 130 MB/s where its third of five groups needs 150. Its neighbors could send 550, and all groups fell 27 s behind.
-The node's round trips were too good for a demotion. With one replica per site, a neighbor can serve its partitions only by forwarding.
+With one replica per site, a neighbor can serve its partitions only by forwarding.
 
 ## Options
 
@@ -53,7 +55,21 @@ Other clients, at a third of that rate, in a run with three moves and no return:
 | Sarama 1.22.1 | 5.8 s, then 0.2 | none |
 | KafkaJS | 13 s, then 2.1 | 3 rewinds to a committed offset, since it joins its group again at a change of leader |
 
-Only Java was run through a return. franz-go was not run: the machine has no Go module proxy. **No run at full size had a slow link.**
+Only Java was run through a return. franz-go was not run: the machine has no Go module proxy.
+
+## At full size
+
+`fleet` with five groups, and one machine of their site capped near 130 MB/s. One run each, with different steal time:
+
+| Build | Publish to consumer, p99 | Command p99 | Steal on the capped machine in the warm-up |
+|---|---|---|---|
+| 6f6be70f | 3.1 s | 162 ms | 0.3 to 2.9 cores |
+| With offloads (7efa3836) | **6.0 s** | 102 ms | 1.8 to 3.7 cores |
+
+**The emulation was wrong in one respect:** it limited only the site ports. A cap on the machine also delays its heartbeats, so in both runs the node was demoted three times. Idle, it was restored after 12 to 24 s,
+got its whole share, and was demoted again within 6 to 12 s. An offload needs 4 s for its first step, and a demotion erases it. While the node was demoted, one busy neighbor also gave six partitions to the other.
+
+The next attempt should keep the offload across a demotion, so that the node returns with a smaller share, and emulate a cap on all of a node's ports.
 
 ## A missing node
 

@@ -177,7 +177,10 @@ public final class KafkaService {
     if (siteRouter != null) {
       registry.setRouter(siteRouter);
     }
-    fetchBalancer = siteRouter == null ? null : new FetchBalancer(environment, cluster);
+    fetchBalancer =
+        siteRouter == null || !config.fetch().offloadsPartitions()
+            ? null
+            : new FetchBalancer(environment, cluster);
     SitePortAnnouncer announcer =
         new SitePortAnnouncer(environment.getVersionGate(), metadata, sitePorts);
 
@@ -211,7 +214,7 @@ public final class KafkaService {
     TopicDirectory directory = new TopicDirectory(loopView);
     ApiRegistry registry = new ApiRegistry(mainLoopApis);
     SiteAffinity affinity = new SiteAffinity(directory, nodeId, cluster::wasIsolated);
-    if (siteRouter != null && fetchBalancer != null) {
+    if (siteRouter != null) {
       registry.setRouter(
           new FetchRouter(environment.loop(), directory, affinity, siteRouter, fetchBalancer));
     }

@@ -15,6 +15,8 @@ import java.time.Duration;
  * @param parentCommitTimeout how long a group's fetches in a split's child wait while that group
  *     commits no record from before the split. Zero sets no limit. A limit is for groups that never
  *     commit, and can give a slow group a key out of order.
+ * @param offloadsPartitions whether a node that cannot send its share of a site's reads passes
+ *     partitions to its neighbors; set it alike on all nodes of a site
  */
 public record FetchConfig(
     Duration minPacingInterval,
@@ -23,7 +25,8 @@ public record FetchConfig(
     int maxResponseBytes,
     int maxColdFetches,
     int maxColdPartitions,
-    Duration parentCommitTimeout) {
+    Duration parentCommitTimeout,
+    boolean offloadsPartitions) {
   public static final FetchConfig DEFAULT =
       new FetchConfig(
           Duration.ofMillis(20),
@@ -33,5 +36,21 @@ public record FetchConfig(
           4,
           8,
           // See journal/3532-timeout-reorders-slow-group.md.
-          Duration.ZERO);
+          Duration.ZERO,
+          // It cuts a lag of 20 s to 0.3 s beside a node that sends slowly and is not demoted, so
+          // turn it on for that case. Beside one that is demoted repeatedly it gained nothing. See
+          // journal/3460-slow-nodes-offload-fetches.md.
+          false);
+
+  public FetchConfig withOffload() {
+    return new FetchConfig(
+        minPacingInterval,
+        maxPacingInterval,
+        maxWait,
+        maxResponseBytes,
+        maxColdFetches,
+        maxColdPartitions,
+        parentCommitTimeout,
+        true);
+  }
 }

@@ -21,13 +21,15 @@ import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves the Fetch requests of site ports on one I/O loop. The local in-sync replicas serve their
  * partitions. The leaders serve the others, and whatever a local replica could not answer.
  *
- * <p>A partition that has moved to another node of the site gets an error now and then, which makes
- * the client refresh its metadata. Between those it is served, so a client that stays advances.
+ * <p>With offloads, a partition that has moved to another node of the site gets an error now and
+ * then, which makes the client refresh its metadata. Between those it is served, so a client that
+ * stays advances.
  */
 public final class FetchRouter implements RequestRouter {
   /** The node that answers the client's refresh must have learned of the move. */
@@ -56,15 +58,17 @@ public final class FetchRouter implements RequestRouter {
   private final TopicDirectory directory;
   private final SiteAffinity affinity;
   private final SiteRouter mainLoopRouter;
-  private final TransferMonitor monitor;
+
+  /** Null unless partitions are offloaded. */
+  private final @Nullable TransferMonitor monitor;
 
   public FetchRouter(
       EventLoop loop,
       TopicDirectory directory,
       SiteAffinity affinity,
       SiteRouter mainLoopRouter,
-      FetchBalancer balancer) {
-    this.monitor = balancer.createMonitor(loop, directory);
+      @Nullable FetchBalancer balancer) {
+    this.monitor = balancer == null ? null : balancer.createMonitor(loop, directory);
     this.directory = directory;
     this.affinity = affinity;
     this.mainLoopRouter = mainLoopRouter;
@@ -79,7 +83,7 @@ public final class FetchRouter implements RequestRouter {
       localHandler.accept(body);
     } else if (affinity.isMisdirected(request)) {
       request.respond(FetchParts.createRefusal(fetch));
-    } else if (checkRefusalDue(request, fetch)) {
+    } else if (monitor != null && checkRefusalDue(request, fetch)) {
       splitFetch(request, fetch, (topic, query) -> !hasMoved(request, topic, query), localHandler);
     } else if (!FetchParts.hasPartition(fetch, (topic, query) -> !isLocal(topic, query))) {
       request.interceptResponse(
@@ -206,7 +210,9 @@ public final class FetchRouter implements RequestRouter {
   }
 
   private void sendResponse(KafkaRequest request, FetchResponseData response) {
-    monitor.recordResponse(request.getOrigin(), response);
+    if (monitor != null) {
+      monitor.recordResponse(request.getOrigin(), response);
+    }
     request.respond(response);
   }
 
