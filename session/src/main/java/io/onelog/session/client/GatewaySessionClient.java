@@ -153,6 +153,12 @@ public final class GatewaySessionClient implements SessionClient {
           maxWindowSize,
           sessionStream.getShardCount());
       endWindow.setBounds(1, maxWindowSize, sessionStream.getShardCount());
+      if (System.getenv("X_CONNECT") != null) {
+        int size = Integer.parseInt(System.getenv("X_CONNECT"));
+        int endSize = Integer.parseInt(System.getenv("X_END"));
+        connectWindow.setBounds(size, size, sessionStream.getShardCount());
+        endWindow.setBounds(endSize, endSize, sessionStream.getShardCount());
+      }
       IntStream.range(0, sessionStream.getShardCount()).forEach(this::getChannel);
     }
     channels.forEach(this::followLeader);
@@ -237,7 +243,7 @@ public final class GatewaySessionClient implements SessionClient {
   /** Counts heartbeats and not time, so that a pause of this process resets no channel. */
   private void sendHeartbeats() {
     largePayloads.removeIdlePayloads();
-    sender.setPaced(congestion.endInterval() && versionGate.isActive(ClusterVersion.V4));
+    sender.setPaced((congestion.endInterval() || System.getenv("X_PACED") != null) && versionGate.isActive(ClusterVersion.V4));
     checkUnreachableLeaders();
     SessionConfig.Timeouts timeouts = config.timeouts();
     long maxUnanswered = timeouts.requestTimeout().dividedBy(timeouts.heartbeatInterval());
