@@ -18,7 +18,7 @@ The storage nodes were frozen, whereas the release's run cut them off, so that f
 | 6f6be70f | 1,000,000 | 8 | 10 | 15 | 457, 350 |
 | All changes below | 1,000,000 | 7 | 10 | 17 | 481, 393 |
 
-In all five, the device machines were about 90% busy until most devices were back, and the storage machines 65 to 85%. Devices that are back miss their gates, and with the changes by more.
+The runs with 1,000,000 devices had `-Xmx8g` on the storage nodes, whose main loops then never paused for 500 ms. In all five, the device machines were about 90% busy until most devices were back, and the storage machines 65 to 85%. Devices that are back miss their gates, and with the changes by more.
 
 | Seconds on 6f6be70f | Resumes/s | What limits them |
 |---|---|---|
