@@ -33,7 +33,7 @@ final class GatewayContext {
 
   final CongestionMonitor congestion = new CongestionMonitor();
   final FloodPacer floodPacer = new FloodPacer(congestion);
-  final ResumePacer resumePacer;
+  final ResumePacer resumePacer = new ResumePacer();
   final BufferBudget bufferBudget;
   final ConnectSequencer sequencer;
   final ConnectAdmission admission;
@@ -81,7 +81,6 @@ final class GatewayContext {
         new RateLimiter.Shared(loop, config.client().rate(), metrics.throttledConnections);
     deviceRateLimiting =
         new RateLimiter.Shared(loop, config.client().deviceRate(), metrics.throttledConnections);
-    resumePacer = new ResumePacer(sessionClient::throttleEndReports);
     admission =
         new ConnectAdmission(
             loop, config.capacity(), pauseDetector, congestion, resumePacer, metrics.pacedConnects);

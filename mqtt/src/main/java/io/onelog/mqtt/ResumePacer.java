@@ -1,7 +1,6 @@
 package io.onelog.mqtt;
 
 import java.time.Duration;
-import java.util.function.Consumer;
 
 /**
  * Paces connects while this gateway's publishes wait and its devices time out. A device that
@@ -29,31 +28,12 @@ final class ResumePacer {
   /** The factor on the interval for each window that is not backlogged. */
   private static final double DECAY = 0.9;
 
-  /** A window whose publishes all took at most this long shows that the backlog has drained. */
-  private static final long DRAINED_LATENCY_NANOS = MAX_LATENCY_NANOS / 2;
-
-  /** The factor for such a window. */
-  private static final double DRAINED_DECAY = 0.5;
-
-  /** Spans the gaps between the results of a backlog. */
-  private static final Duration THROTTLE_DURATION = Duration.ofMillis(500);
-
-  private final Consumer<Duration> endReportThrottle;
   private long pacingEndNanos = Long.MIN_VALUE;
   private long windowStartNanos;
   private int slowCount;
   private int fastCount;
-  private long maxLatencyNanos;
   private long intervalNanos;
   private long nextTurnNanos = Long.MIN_VALUE;
-
-  /**
-   * A backlog also calls {@code endReportThrottle}: the wills of the lost connections would delay
-   * it, and no device can resume before it has drained.
-   */
-  ResumePacer(Consumer<Duration> endReportThrottle) {
-    this.endReportThrottle = endReportThrottle;
-  }
 
   /** Records that a client has closed its socket after waiting {@code waitNanos} for a reply. */
   void recordClientClose(long nowNanos, long waitNanos) {
@@ -64,7 +44,6 @@ final class ResumePacer {
 
   void recordLatency(long nowNanos, long latencyNanos) {
     endWindowIfDue(nowNanos);
-    maxLatencyNanos = Math.max(maxLatencyNanos, latencyNanos);
     if (latencyNanos > MAX_LATENCY_NANOS) {
       slowCount++;
     } else {
@@ -91,15 +70,11 @@ final class ResumePacer {
       intervalNanos = 0;
     } else if (slowCount > fastCount) {
       intervalNanos = Math.clamp(2 * intervalNanos, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
-      endReportThrottle.accept(THROTTLE_DURATION);
     } else {
-      boolean isDrained = fastCount > 0 && maxLatencyNanos <= DRAINED_LATENCY_NANOS;
-      double decay = isDrained ? DRAINED_DECAY : DECAY;
-      intervalNanos = (long) (intervalNanos * Math.pow(decay, windowCount));
+      intervalNanos = (long) (intervalNanos * Math.pow(DECAY, windowCount));
     }
     windowStartNanos = nowNanos;
     slowCount = 0;
     fastCount = 0;
-    maxLatencyNanos = 0;
   }
 }

@@ -5,7 +5,6 @@ import io.onelog.session.ConnectOptions;
 import io.onelog.session.SessionClient;
 import io.onelog.session.SessionHandle;
 import io.onelog.session.SessionListener;
-import java.time.Duration;
 import java.util.List;
 
 /** Records connects and announcements. */
@@ -34,7 +33,4 @@ record FakeSessionClient(
   public boolean flushEndReports() {
     return true;
   }
-
-  @Override
-  public void throttleEndReports(Duration duration) {}
 }

@@ -3,16 +3,13 @@ package io.onelog.mqtt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ResumePacerTest {
   private static final int OFFERED_PER_SECOND = 1000;
   private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(3);
 
-  private final List<Duration> throttles = new ArrayList<>();
-  private final ResumePacer pacer = new ResumePacer(throttles::add);
+  private final ResumePacer pacer = new ResumePacer();
   private long nowNanos;
 
   @Test
@@ -20,7 +17,6 @@ class ResumePacerTest {
     pacer.recordClientClose(nowNanos, Duration.ofMillis(100).toNanos());
 
     assertThat(countAdmissionsInLastSecond(2, 100)).isEqualTo(OFFERED_PER_SECOND);
-    assertThat(throttles).isEmpty();
   }
 
   @Test
@@ -28,7 +24,6 @@ class ResumePacerTest {
     pacer.recordClientClose(nowNanos, CLIENT_TIMEOUT.toNanos());
 
     assertThat(countAdmissionsInLastSecond(2, 40)).isEqualTo(OFFERED_PER_SECOND);
-    assertThat(throttles).isEmpty();
   }
 
   @Test
@@ -36,24 +31,7 @@ class ResumePacerTest {
     pacer.recordClientClose(nowNanos, CLIENT_TIMEOUT.toNanos());
 
     assertThat(countAdmissionsInLastSecond(2, 100)).isEqualTo(50);
-    assertThat(throttles).isNotEmpty();
     assertThat(countAdmissionsInLastSecond(4, 0)).isEqualTo(OFFERED_PER_SECOND);
-  }
-
-  @Test
-  void shouldEndPacingWithinSecondOfLastSlowPublish() {
-    pacer.recordClientClose(nowNanos, CLIENT_TIMEOUT.toNanos());
-    countAdmissionsInLastSecond(2, 100);
-
-    assertThat(countAdmissionsInLastSecond(2, 0)).isEqualTo(OFFERED_PER_SECOND);
-  }
-
-  @Test
-  void shouldRelaxPacingSlowlyWhileSomePublishesAreSlow() {
-    pacer.recordClientClose(nowNanos, CLIENT_TIMEOUT.toNanos());
-    countAdmissionsInLastSecond(2, 100);
-
-    assertThat(countAdmissionsInLastSecond(2, 10)).isBetween(100, OFFERED_PER_SECOND / 2);
   }
 
   /** Offers a connect and completes a publish in every millisecond. */

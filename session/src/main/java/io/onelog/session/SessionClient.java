@@ -1,7 +1,6 @@
 package io.onelog.session;
 
 import io.onelog.core.loop.Cancellable;
-import java.time.Duration;
 
 /**
  * Attaches device connections to their sessions. Failover of a session shard shows only as a delay:
@@ -36,10 +35,4 @@ public interface SessionClient {
    * whatever its reason.
    */
   boolean flushEndReports();
-
-  /**
-   * Slows the reports of lost connections to one per shard and second, for {@code duration}. A
-   * report that a shard needs is still sent at once.
-   */
-  void throttleEndReports(Duration duration);
 }

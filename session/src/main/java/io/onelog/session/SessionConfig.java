@@ -24,8 +24,8 @@ public record SessionConfig(Limits limits, Timeouts timeouts, Routing routing) {
    *     room. It is at most 65,535, which keeps the packet ids of one inbox distinct.
    * @param maxShardReferences references per session shard, above which an inbox takes only 16
    * @param maxSubscriptions subscriptions per session
-   * @param maxConnectsInFlight unanswered connects per gateway and session shard, with up to 24
-   *     gateways. More gateways share the same sum.
+   * @param maxConnectsInFlight unanswered connects per gateway and session shard, with up to three
+   *     gateways; see {@link #computeConnectWindow}
    * @param maxWaitingConnects further connects that wait in the gateway, per session shard
    * @param channelWindowBytes delivery bytes on their way from one session shard to one gateway
    * @param nodeWindowBytes the same from one node to all gateways, apart from a small reserve per
@@ -54,6 +54,18 @@ public record SessionConfig(Limits limits, Timeouts timeouts, Routing routing) {
         throw new IllegalArgumentException(
             "inboxCapacity=" + inboxCapacity + " is not between 1 and 65535");
       }
+    }
+
+    /**
+     * Returns the unanswered connects that each of {@code gatewayCount} gateways may have per
+     * session shard. Their sum is nearly constant, so a storm waits in the gateways, and not in
+     * front of the requests of connected devices. See journal/28-fleet-scale-layout.md.
+     */
+    public int computeConnectWindow(int gatewayCount) {
+      return (int)
+          Math.min(
+              maxConnectsInFlight,
+              Math.ceilDiv(3L * maxConnectsInFlight, Math.max(1, gatewayCount)));
     }
   }
 

@@ -82,20 +82,6 @@ class OverloadTest {
   }
 
   @Test
-  void shouldSendOnlyNeededAndPeriodicEndReportsWhileThrottled() {
-    cluster.getGateway(0).throttleEndReports(Duration.ofSeconds(3));
-    devices.forEach(Device::dropConnection);
-
-    new Device(cluster, clientIds.getLast()).connect(1);
-    assertThat(wills).anyMatch(will -> will.contains(clientIds.getLast()));
-    cluster.runForSeconds(2);
-    assertThat(wills).hasSizeBetween(3, 4);
-
-    cluster.runForSeconds(5);
-    assertThat(wills).hasSize(DEVICE_COUNT).doesNotHaveDuplicates();
-  }
-
-  @Test
   void shouldKeepQueuedWillsThroughFailover() {
     devices.forEach(Device::dropConnection);
 

@@ -40,14 +40,6 @@ final class AdmissionQueue {
    */
   private static final Duration BATCH_PERIOD = Duration.ofMillis(50);
 
-  /**
-   * A heartbeat that has queued for longer shows a congestion, whatever the base round trips say.
-   * They may have been measured in it.
-   */
-  private static final Duration MAX_HEARTBEAT_DELAY = Duration.ofMillis(100);
-
-  private static final Duration THROTTLED_INTERVAL = Duration.ofSeconds(1);
-
   private static final class Admission {
     final long dueNanos;
     final long admittedAtNanos;
@@ -60,7 +52,7 @@ final class AdmissionQueue {
   }
 
   private final EventLoop loop;
-  private final AdmissionWindow window = new AdmissionWindow();
+  private final AdmissionWindow window;
   private final BooleanSupplier isChannelOpen;
   private final Consumer<SessionConnection> requestSender;
   private final SequencedMap<SessionConnection, Admission> admissions = new LinkedHashMap<>();
@@ -70,14 +62,10 @@ final class AdmissionQueue {
 
   private final AdaptiveLifoQueue<SessionConnection> waiting = new AdaptiveLifoQueue<>();
   private final AlignedTimer batchTimer;
-  private final BaseRoundTrip commitRoundTrip = new BaseRoundTrip();
+  private long minRoundTripNanos = Long.MAX_VALUE;
 
-  /** That of the answer that a connect waits for a takeover, which follows no commit. */
-  private final BaseRoundTrip holdRoundTrip = new BaseRoundTrip();
-
-  private boolean isHeartbeatLate;
-  private long throttleEndNanos = Long.MIN_VALUE;
-  private long nextThrottledTurnNanos = Long.MIN_VALUE;
+  /** The least round trip since {@link #endMeasurement}. */
+  private long recentRoundTripNanos = Long.MAX_VALUE;
 
   /** Whether nothing was pending at the last {@link #checkProgress}, or an answer has followed. */
   private boolean hasProgressed = true;
@@ -85,15 +73,15 @@ final class AdmissionQueue {
   private boolean isStalled;
 
   AdmissionQueue(
-      EventLoop loop, BooleanSupplier isChannelOpen, Consumer<SessionConnection> requestSender) {
+      EventLoop loop,
+      AdmissionWindow window,
+      BooleanSupplier isChannelOpen,
+      Consumer<SessionConnection> requestSender) {
     this.loop = loop;
+    this.window = window;
     this.isChannelOpen = isChannelOpen;
     this.requestSender = requestSender;
     batchTimer = new AlignedTimer(loop, BATCH_PERIOD, this::admitBatch);
-  }
-
-  void setWindowBounds(AdmissionWindow.Bounds bounds) {
-    window.setBounds(bounds);
   }
 
   int getWaitingCount() {
@@ -125,7 +113,7 @@ final class AdmissionQueue {
     if (isStalled) {
       reportBlocked(connection);
     }
-    if (waiting.isEmpty() && !window.isCongested(loop.getCycleNanos()) && tryTakeTurn()) {
+    if (waiting.isEmpty() && !window.isCongested(loop.getCycleNanos()) && canAdmit()) {
       admitRequest(connection, dueNanos);
       return false;
     }
@@ -154,9 +142,6 @@ final class AdmissionQueue {
     boolean wasStalled = isStalled;
     isStalled = !hasProgressed;
     hasProgressed = waiting.isEmpty() && admissions.isEmpty();
-    if (hasProgressed) {
-      window.recordIdleness();
-    }
     if (isStalled && !wasStalled) {
       Stream.concat(admissions.keySet().stream(), waiting.listRequests().stream())
           .toList()
@@ -165,20 +150,14 @@ final class AdmissionQueue {
   }
 
   /**
-   * Takes the queuing delay of a heartbeat, which waits for the leader's loop but for no commit. If
-   * that is short and the window is at its floor, the recent round trips show what a commit takes
-   * now. That can rise, as with slower disks or the loss of a near site.
+   * If {@code isLeaderPrompt}, nothing queues in front of the leader, so the recent round trips
+   * show what a commit takes now. That can rise, as with slower disks or the loss of a near site.
    */
-  void recordHeartbeatDelay(long queueNanos) {
-    isHeartbeatLate = queueNanos > MAX_HEARTBEAT_DELAY.toNanos();
-    boolean mayRise = queueNanos <= AdmissionWindow.MAX_QUEUE_NANOS && window.isAtFloor();
-    commitRoundTrip.endInterval(mayRise);
-    holdRoundTrip.endInterval(mayRise);
-  }
-
-  /** Admits one request per {@link #THROTTLED_INTERVAL}, for {@code duration}. */
-  void throttleRequests(Duration duration) {
-    throttleEndNanos = loop.getCycleNanos() + duration.toNanos();
+  void endMeasurement(boolean isLeaderPrompt) {
+    if (isLeaderPrompt && recentRoundTripNanos != Long.MAX_VALUE) {
+      minRoundTripNanos = recentRoundTripNanos;
+    }
+    recentRoundTripNanos = Long.MAX_VALUE;
   }
 
   void cancelWaitingRequest(SessionConnection connection) {
@@ -198,7 +177,7 @@ final class AdmissionQueue {
     Admission admission = admissions.get(connection);
     if (admission != null && !admission.isHeld) {
       admission.isHeld = true;
-      recordAnswer(admission, awaitsStream ? commitRoundTrip : holdRoundTrip);
+      recordAnswer(admission);
     }
     if (admission != null && awaitsStream) {
       loop.schedule(MAX_HELD_TIME, () -> moveOutOfWindow(connection, admission));
@@ -227,35 +206,32 @@ final class AdmissionQueue {
     hasProgressed |= admission != null && isCommitted;
     isStalled &= !hasProgressed;
     if (admission != null && !admission.isHeld && isCommitted) {
-      recordAnswer(admission, commitRoundTrip);
+      recentRoundTripNanos =
+          Math.min(recentRoundTripNanos, loop.getMonotonicNanos() - admission.admittedAtNanos);
+      minRoundTripNanos = Math.min(minRoundTripNanos, recentRoundTripNanos);
+      recordAnswer(admission);
     }
   }
 
   void onLeaderChanged() {
-    commitRoundTrip.reset();
-    holdRoundTrip.reset();
+    minRoundTripNanos = Long.MAX_VALUE;
+    recentRoundTripNanos = Long.MAX_VALUE;
   }
 
-  private void recordAnswer(Admission admission, BaseRoundTrip base) {
+  private void recordAnswer(Admission admission) {
     long nowNanos = loop.getMonotonicNanos();
-    long queueNanos = base.recordRoundTrip(nowNanos - admission.admittedAtNanos);
+    long roundTripNanos = nowNanos - admission.admittedAtNanos;
+    long baseNanos = minRoundTripNanos == Long.MAX_VALUE ? 0 : minRoundTripNanos;
+    // A request may wait for the commit in progress, which is no queue even if commits are slow.
+    long commitWaitNanos = Math.max(0, baseNanos - AdmissionWindow.MAX_QUEUE_NANOS);
     window.recordAnswer(
-        admission.admittedAtNanos, isHeartbeatLate ? Long.MAX_VALUE : queueNanos, nowNanos);
-  }
-
-  private boolean tryTakeTurn() {
-    long nowNanos = loop.getCycleNanos();
-    if (nowNanos < Math.min(throttleEndNanos, nextThrottledTurnNanos) || !canAdmit()) {
-      return false;
-    }
-    nextThrottledTurnNanos = nowNanos + THROTTLED_INTERVAL.toNanos();
-    return true;
+        admission.admittedAtNanos, roundTripNanos - baseNanos - commitWaitNanos, nowNanos);
   }
 
   private boolean canAdmit() {
     return isChannelOpen.getAsBoolean()
         && (window.hasCapacity(admissions.size())
-            || (admissions.size() < window.getMaxBlockedCount()
+            || (admissions.size() < window.getMaxSize()
                 && hasBlockedTooLong(admissions.lastEntry().getValue())));
   }
 
@@ -270,7 +246,7 @@ final class AdmissionQueue {
   }
 
   private void admitBatch() {
-    while (!waiting.isEmpty() && tryTakeTurn()) {
+    while (!waiting.isEmpty() && canAdmit()) {
       expediteRequest(waiting.selectRequest(loop.getMonotonicNanos()));
     }
     scheduleAdmission();

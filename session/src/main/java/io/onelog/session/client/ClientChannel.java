@@ -14,7 +14,6 @@ import io.onelog.session.protocol.SessionFrameBatcher;
 import io.onelog.session.protocol.SessionRequest;
 import io.onelog.session.protocol.ShardFrame;
 import io.onelog.transport.Endpoint;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -80,6 +79,8 @@ final class ClientChannel {
       int shardIndex,
       EventLoop loop,
       SessionConfig config,
+      AdmissionWindow connectWindow,
+      AdmissionWindow endWindow,
       RequestSender sender,
       VersionGate versionGate,
       Counter staleConnects,
@@ -92,8 +93,8 @@ final class ClientChannel {
     pendingAttachments =
         new PendingAttachments(
             loop, config.timeouts().heartbeatInterval(), this::sendRequest, this::confirmOwnership);
-    connects = new AdmissionQueue(loop, this::isOpen, this::sendConnect);
-    endReports = new AdmissionQueue(loop, this::isOpen, this::sendEndReport);
+    connects = new AdmissionQueue(loop, connectWindow, this::isOpen, this::sendConnect);
+    endReports = new AdmissionQueue(loop, endWindow, this::isOpen, this::sendEndReport);
     waitingConnects =
         new WaitingConnectReporter(
             connects::findOldestDueNanos,
@@ -251,18 +252,13 @@ final class ClientChannel {
     return endReports.flushRequests() && connections.isEmpty();
   }
 
-  void throttleEndReports(Duration duration) {
-    endReports.throttleRequests(duration);
-  }
-
+  /**
+   * Takes the queuing delay of a heartbeat, which waits for the leader's loop but for no commit.
+   */
   void recordHeartbeatDelay(long queueNanos) {
-    connects.recordHeartbeatDelay(queueNanos);
-    endReports.recordHeartbeatDelay(queueNanos);
-  }
-
-  void setWindowBounds(AdmissionWindow.Bounds connectBounds, AdmissionWindow.Bounds endBounds) {
-    connects.setWindowBounds(connectBounds);
-    endReports.setWindowBounds(endBounds);
+    boolean isLeaderPrompt = queueNanos <= AdmissionWindow.MAX_QUEUE_NANOS;
+    connects.endMeasurement(isLeaderPrompt);
+    endReports.endMeasurement(isLeaderPrompt);
   }
 
   /** Call it once per heartbeat interval. */

@@ -26,11 +26,11 @@ import io.onelog.session.protocol.ShardFrame;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Messenger;
 import io.onelog.transport.PeerListener;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +38,12 @@ import org.jspecify.annotations.Nullable;
  * and replaces the channel when the leader changes, resets it or falls silent.
  */
 public final class GatewaySessionClient implements SessionClient {
+  /**
+   * A backlog of readings keeps the connect window at its floor, and a device gets no command until
+   * it has resumed. The floors of all gateways together leave resumes about a third of the cluster.
+   */
+  private static final int MIN_CONNECT_WINDOW_DIVISOR = 32;
+
   private final EventLoop loop;
   private final SessionConfig config;
   private final Messenger messenger;
@@ -50,6 +56,8 @@ public final class GatewaySessionClient implements SessionClient {
   private final Counter channelResets;
   private final Counter staleConnects;
   private final Counter expiredDeliveries;
+  private final AdmissionWindow connectWindow = new AdmissionWindow();
+  private final AdmissionWindow endWindow = new AdmissionWindow();
   private final CongestionDetector congestion = new CongestionDetector();
   private long lastConnectionId;
   private boolean reopenScheduled;
@@ -133,25 +141,19 @@ public final class GatewaySessionClient implements SessionClient {
     return isComplete;
   }
 
-  @Override
-  public void throttleEndReports(Duration duration) {
-    channels.values().forEach(channel -> channel.throttleEndReports(duration));
-  }
-
   private void onMetadataChanged(ClusterMetadata metadata) {
     // A CONNECT needs an epoch limit from before its arrival, so no channel waits for its first
     // use.
     StreamInfo sessionStream = metadata.getSessionStream();
     if (sessionStream != null) {
-      int shardCount = sessionStream.getShardCount();
-      AdmissionWindow.Bounds bounds =
-          AdmissionWindow.Bounds.createForConnects(
-              config.limits().maxConnectsInFlight(),
-              metadata.getLiveNodes(NodeRole.GATEWAY).size(),
-              shardCount);
-      for (int index = 0; index < shardCount; index++) {
-        getChannel(index).setWindowBounds(bounds, bounds.withoutFloor());
-      }
+      int maxWindowSize =
+          config.limits().computeConnectWindow(metadata.getLiveNodes(NodeRole.GATEWAY).size());
+      connectWindow.setBounds(
+          Math.ceilDiv(maxWindowSize, MIN_CONNECT_WINDOW_DIVISOR),
+          maxWindowSize,
+          sessionStream.getShardCount());
+      endWindow.setBounds(1, maxWindowSize, sessionStream.getShardCount());
+      IntStream.range(0, sessionStream.getShardCount()).forEach(this::getChannel);
     }
     channels.forEach(this::followLeader);
   }
@@ -168,7 +170,15 @@ public final class GatewaySessionClient implements SessionClient {
     if (channel == null) {
       channel =
           new ClientChannel(
-              shardIndex, loop, config, sender, versionGate, staleConnects, expiredDeliveries);
+              shardIndex,
+              loop,
+              config,
+              connectWindow,
+              endWindow,
+              sender,
+              versionGate,
+              staleConnects,
+              expiredDeliveries);
       channels.put(shardIndex, channel);
       followLeader(shardIndex, channel);
     }

@@ -14,7 +14,7 @@ class AdmissionWindowTest {
 
   @Test
   void shouldGrowWithoutQueueAndFallToOneConnectWithQueue() {
-    window.setBounds(new AdmissionWindow.Bounds(1, 3, MAX_SIZE, MAX_SIZE));
+    window.setBounds(1, MAX_SIZE, 48);
 
     assertThat(runRoundTrips(Duration.ZERO)).isEqualTo(MAX_SIZE);
     assertThat(runRoundTrips(Duration.ofMillis(1))).isOne();
@@ -22,7 +22,7 @@ class AdmissionWindowTest {
 
   @Test
   void shouldReportCongestionOnlyAtItsFloor() {
-    window.setBounds(new AdmissionWindow.Bounds(4, 3, MAX_SIZE, MAX_SIZE));
+    window.setBounds(4, MAX_SIZE, 48);
 
     assertThat(runRoundTrips(Duration.ofMillis(1))).isEqualTo(4);
     assertThat(window.isCongested(nowNanos)).isTrue();
@@ -34,7 +34,7 @@ class AdmissionWindowTest {
 
   @Test
   void shouldKeepQueueNearItsLimit() {
-    window.setBounds(new AdmissionWindow.Bounds(1, 3, MAX_SIZE, MAX_SIZE));
+    window.setBounds(1, MAX_SIZE, 48);
 
     assertThat(runRoundTrips(Duration.ofNanos(20_000))).isBetween(10, 31);
   }

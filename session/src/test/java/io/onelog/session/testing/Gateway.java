@@ -6,7 +6,6 @@ import io.onelog.session.client.CredentialClient;
 import io.onelog.session.client.GatewaySessionClient;
 import io.onelog.testkit.Simulator;
 import io.onelog.transport.Endpoint;
-import java.time.Duration;
 
 /** A process that runs only the session client. */
 public final class Gateway extends ClusterMember {
@@ -23,9 +22,5 @@ public final class Gateway extends ClusterMember {
 
   public boolean flushEndReports() {
     return client.flushEndReports();
-  }
-
-  public void throttleEndReports(Duration duration) {
-    client.throttleEndReports(duration);
   }
 }
