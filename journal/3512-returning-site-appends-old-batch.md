@@ -12,6 +12,6 @@ The first version probed on every port. `OffsetLookupTest.shouldSearchWhileClien
 **Cost.** On a site port, such a batch waits for a round trip to its client. With the first version on loopback, the median of 12 sporadic writes rose from 2.6 to 4.6 ms, and the worst from 12 to 191 ms, in one run each on shared cores.
 A producer that sends after a silence and closes without awaiting its response can lose that batch.
 
-**Left.** A client whose timeout is below 1 s is not covered. Nor is a retransmission that reaches an ordinary port ahead of its close, while that node leads the shard.
+**Left.** A client whose timeout is below 1 s is not covered. Nor is a retransmission that reaches an ordinary port ahead of its close, while that node leads the shard (`late-batch-follows-newer-ones`).
 
-**Tests.** Two in `ForwardedProduceTest`, which failed before the fix. The tester's script then showed 0 of 6, in one run.
+**Tests.** `ForwardedProduceTest.shouldDiscardLateBatchWithoutSequenceThatItsClientHasRepeated` and `shouldDiscardBatchWithoutSequenceWhoseClientClosesWhileItAwaitsLeader` failed before the fix. The tester's script then showed 0 of 6, in one run.

@@ -8,6 +8,7 @@ import static io.onelog.kafka.testing.Requests.fetch;
 import static io.onelog.kafka.testing.Requests.getResult;
 import static io.onelog.kafka.testing.Requests.getValues;
 import static io.onelog.kafka.testing.Requests.produce;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.kafka.testing.KafkaCluster;
@@ -116,19 +117,39 @@ class ForwardedProduceTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, -1, false", "false, 1, false", "true, 0, true"})
-  void shouldDiscardLateBatchWithoutSequenceThatItsClientHasRepeated(
-      boolean usesSitePort, short acks, boolean isStored) {
-    WireClient abandoned =
-        usesSitePort ? cluster.connectInSite(entryId) : cluster.connect(leaderId);
-    cluster.runFor(Duration.ofSeconds(2));
-    produce(client, 0, createBatch("first", "second"));
+  @CsvSource({"-1, 2", "1, 2", "0, 3"})
+  void shouldDiscardLateBatchWithoutSequenceThatItsClientHasRepeated(short acks, int valueCount) {
+    assertThat(sendLateBatch(cluster.connectInSite(entryId), acks, false)).hasSize(valueCount);
+  }
 
+  @Test
+  void shouldDiscardLateBatchThatOrdinaryPortReadsWithItsClose() {
+    assertThat(sendLateBatch(cluster.connect(leaderId), (short) 1, true)).hasSize(2);
+  }
+
+  @Test
+  void shouldDiscardLateBatchThatReachesOrdinaryPortBeforeItsClose() {
+    List<String> values = sendLateBatch(cluster.connect(leaderId), (short) 1, false);
+
+    expectFailure("late-batch-follows-newer-ones", () -> assertThat(values).hasSize(2));
+  }
+
+  /** Returns the values of the shard, after two batches and a late copy of the first. */
+  private List<String> sendLateBatch(WireClient abandoned, short acks, boolean pausesLeader) {
+    cluster.runFor(Duration.ofSeconds(2));
+    produce(client, 0, createBatch("first"));
+    produce(client, 0, createBatch("second"));
+    if (pausesLeader) {
+      cluster.getProcess(leaderId).pause();
+    }
     abandoned.send(createProduce(0, createBatch("first")).setAcks(acks), PRODUCE_VERSION);
     abandoned.closeGracefully();
+    cluster.runFor(Duration.ofMillis(20));
+    if (pausesLeader) {
+      cluster.getProcess(leaderId).resume();
+    }
     cluster.runFor(Duration.ofSeconds(1));
-
-    assertThat(getValues(fetch(client, 0))).hasSize(isStored ? 3 : 2);
+    return getValues(fetch(client, 0));
   }
 
   @Test
