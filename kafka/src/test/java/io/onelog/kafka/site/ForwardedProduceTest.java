@@ -129,9 +129,14 @@ class ForwardedProduceTest {
 
   @Test
   void shouldDiscardLateBatchThatReachesOrdinaryPortBeforeItsClose() {
-    List<String> values = sendLateBatch(cluster.connect(leaderId), (short) 1, false);
+    // The network draws the delay of each close.
+    int roundCount = 30;
+    for (int round = 0; round < roundCount; round++) {
+      sendLateBatch(cluster.connect(leaderId), (short) 1, false);
+    }
+    List<String> values = getValues(fetch(client, 0));
 
-    expectFailure("late-batch-follows-newer-ones", () -> assertThat(values).hasSize(2));
+    expectFailure("late-batch-follows-newer-ones", () -> assertThat(values).hasSize(2 * roundCount));
   }
 
   /** Returns the values of the shard, after two batches and a late copy of the first. */
