@@ -1,7 +1,6 @@
 package io.onelog.session;
 
 import static io.onelog.session.testing.SessionCluster.createMessage;
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.metadata.capacity.HeapShare;
@@ -39,16 +38,33 @@ class WillTest {
 
   @Test
   void shouldPublishDelayedWillOnTimeAcrossChangeOfLeader() {
-    connectWithWill(3);
-    device.dropConnection();
-    cluster.runForSeconds(1);
+    dropConnectionWithDelayedWill();
 
     cluster.failOver(cluster.getSessionShard("d1"), 0);
     cluster.runForSeconds(6);
 
-    expectFailure("leader-change-postpones-wills", () -> assertThat(wills).hasSize(1));
+    assertThat(wills).hasSize(1);
     cluster.runForSeconds(15);
     assertThat(wills).hasSize(1);
+  }
+
+  @Test
+  void shouldHoldInheritedWillWhileLiveGatewayHasYetToReachNewLeader() {
+    dropConnectionWithDelayedWill();
+    cluster.setStaleGateway(1);
+
+    cluster.failOver(cluster.getSessionShard("d1"), 0);
+    cluster.runForSeconds(12);
+
+    assertThat(wills).isEmpty();
+  }
+
+  private void dropConnectionWithDelayedWill() {
+    cluster.activateNewestVersion();
+    cluster.registerGateways();
+    connectWithWill(3);
+    device.dropConnection();
+    cluster.runForSeconds(1);
   }
 
   @Test

@@ -136,7 +136,8 @@ class ForwardedProduceTest {
     }
     List<String> values = getValues(fetch(client, 0));
 
-    expectFailure("late-batch-follows-newer-ones", () -> assertThat(values).hasSize(2 * roundCount));
+    expectFailure(
+        "late-batch-follows-newer-ones", () -> assertThat(values).hasSize(2 * roundCount));
   }
 
   /** Returns the values of the shard, after two batches and a late copy of the first. */

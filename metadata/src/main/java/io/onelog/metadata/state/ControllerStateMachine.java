@@ -225,11 +225,13 @@ public final class ControllerStateMachine {
       case Command.MembershipCommand change -> MembershipRules.applyCommand(state, nodeId, change);
       case Command.RegisterNode register -> NodeRules.registerNode(state, batch.bootId(), register);
       case Command.SetKafkaSitePorts set -> NodeRules.setKafkaSitePorts(state, nodeId, set.ports());
+      case Command.SetFetchOffload set -> NodeRules.setFetchOffload(state, nodeId, set.offload());
       case Command.ChangeIsr change -> ShardRules.changeIsrs(state, nodeId, change);
       case Command.ReportDamagedReplicas report -> ShardRules.reportDamage(state, nodeId, report);
       case Command.ReportUnreadableReplica report ->
           ShardRules.reportUnreadable(state, nodeId, report.shardId());
       case Command.RaiseLogStart raise -> ShardRules.raiseLogStart(state, nodeId, raise);
+      case Command.ReportLostOffsets report -> ShardRules.storeLostOffsets(state, nodeId, report);
       case Command.ResignLeadership resign -> ShardRules.resignLeadership(state, nodeId, resign);
       case Command.CreateStream create -> StreamRules.createStream(state, create);
       case Command.DeleteStream delete -> StreamRules.deleteStream(state, delete);

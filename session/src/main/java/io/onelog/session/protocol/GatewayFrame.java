@@ -15,6 +15,11 @@ import java.util.List;
  */
 @TypeId(400)
 public record GatewayFrame(long gatewayId, List<RequestBatch> batches) implements GatewayMessage {
+  @Override
+  public boolean isForwardable() {
+    return true;
+  }
+
   /**
    * The next requests of one channel.
    *

@@ -9,6 +9,11 @@ import java.util.List;
 public record ShardFrame(List<EventBatch> batches) implements Message {
   private static final int MAX_WINDOW_STEP_BYTES = 4096;
 
+  @Override
+  public boolean isForwardable() {
+    return true;
+  }
+
   /**
    * Returns the delivery bytes after which a gateway confirms them without waiting for a request.
    */

@@ -259,6 +259,19 @@ public final class SessionCluster {
     publishMetadata();
   }
 
+  /** Makes the metadata name exactly this cluster's gateways in that role, all of them alive. */
+  public void registerGateways() {
+    for (int nodeId = 0; nodeId < shape.storageNodeCount(); nodeId++) {
+      metadata.putNode(
+          new NodeInfo(
+              ClusterMetadataBuilder.createDescriptor(
+                  nodeId, NodeRole.STORAGE, NodeRole.CONTROLLER),
+              1,
+              true));
+    }
+    IntStream.range(0, gateways.size()).forEach(index -> setGatewayAlive(index, true));
+  }
+
   /** Registers gateway {@code index} in the metadata. */
   public void setGatewayAlive(int index, boolean isAlive) {
     int nodeId = shape.storageNodeCount() + index;
@@ -355,6 +368,12 @@ public final class SessionCluster {
     publishMetadata();
   }
 
+  /** As {@link #failOver}, but a stream shard too loses its other uncommitted entries. */
+  public void failOverWithTruncation(InMemoryShard shard, int keptCount) {
+    electNextNode(shard, keptCount);
+    publishMetadata();
+  }
+
   /**
    * Loses the entries of {@code shard} after {@code entryCount}, as an operator's acceptance does.
    */
@@ -424,10 +443,13 @@ public final class SessionCluster {
   }
 
   private void changeLeader(InMemoryShard shard, int keptCount) {
-    int newLeaderId = (shard.leaderId + 1) % shape.storageNodeCount();
     // Published records count as acknowledged, so a stream shard keeps them all.
-    shard.changeLeader(
-        newLeaderId, shard.shardId.streamId() == 0 ? keptCount : shard.getUncommittedCount());
+    electNextNode(shard, shard.shardId.streamId() == 0 ? keptCount : shard.getUncommittedCount());
+  }
+
+  private void electNextNode(InMemoryShard shard, int keptCount) {
+    int newLeaderId = (shard.leaderId + 1) % shape.storageNodeCount();
+    shard.changeLeader(newLeaderId, keptCount);
     metadata.updateShard(shard.shardId, info -> info.withElection(-1, -1).withLeader(newLeaderId));
   }
 

@@ -1,6 +1,7 @@
 package io.onelog.stream.client;
 
 import static io.onelog.core.codec.ClusterVersion.V4;
+import static io.onelog.core.codec.ClusterVersion.V5;
 
 import io.onelog.core.Environment;
 import io.onelog.core.codec.Since;
@@ -12,6 +13,7 @@ import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
+import io.onelog.stream.protocol.PhaseProbe;
 import io.onelog.stream.protocol.RelayConfig;
 import io.onelog.stream.protocol.RelayProbe;
 import io.onelog.stream.protocol.RelayRequest;
@@ -54,6 +56,7 @@ final class RelayClient {
   private final MetadataView view;
   private final BatchingDelays delays;
   private final InFlightLimit inFlightLimit;
+  private final SendSchedule sendSchedule;
   private final WriteFrameBatcher frames;
   private final Consumer<Frame> failureListener;
   private final int nodeId;
@@ -63,6 +66,7 @@ final class RelayClient {
   private @Nullable Frame relayFrame;
   private boolean isChoiceStale = true;
   private boolean isSparse;
+  private int sharedRelayId = Messenger.NO_RELAY;
 
   private long windowStartNanos;
   private long windowRoundCount;
@@ -82,6 +86,7 @@ final class RelayClient {
       MetadataView view,
       BatchingDelays delays,
       InFlightLimit inFlightLimit,
+      SendSchedule sendSchedule,
       int frameBytes,
       Consumer<Frame> failureListener) {
     this.loop = environment.loop();
@@ -91,6 +96,7 @@ final class RelayClient {
     this.view = view;
     this.delays = delays;
     this.inFlightLimit = inFlightLimit;
+    this.sendSchedule = sendSchedule;
     this.failureListener = failureListener;
     nodeId = messenger.getLocalEndpoint().nodeId();
     frames = new WriteFrameBatcher(messenger, this::createRequest, frameBytes);
@@ -143,9 +149,20 @@ final class RelayClient {
     return isSparse && relayFrame != null ? 2 * config.maxResultDelay().toNanos() : 0;
   }
 
+  /** Aligns the sends with the relay, unless they go directly or cannot wait for its period. */
+  void alignSends(long maxIntervalNanos) {
+    long maxPeriodNanos =
+        isSparse && relayFrame != null
+            ? Math.min(maxIntervalNanos, delays.getFlushDelayNanos() / RelayRequest.STAGE_COUNT)
+            : 0;
+    sendSchedule.updateAlignment(
+        config.minPeriod().toNanos(), maxPeriodNanos, inFlightLimit.getMeanRoundTripNanos());
+  }
+
   /** Ends a round of sends. */
   void sendFrames(long nowNanos) {
     frames.sendAll();
+    probePhase();
     windowRoundCount++;
     if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
       isSparse = meetsLimits(nowNanos - windowStartNanos, isSparse);
@@ -155,6 +172,27 @@ final class RelayClient {
       windowBytes = 0;
       isChoiceStale |= relayFrame == null || !exclusionEndsByNodeId.isEmpty();
       probeNextSite();
+    }
+    shareRelay();
+  }
+
+  /** Lets session frames share the packets to and from a relay that carries all writes. */
+  private void shareRelay() {
+    int relayId =
+        isSparse && relayFrame != null ? relayFrame.getPeer().nodeId() : Messenger.NO_RELAY;
+    if (relayId != sharedRelayId) {
+      sharedRelayId = relayId;
+      messenger.setRelayId(relayId);
+    }
+  }
+
+  @Since(V5)
+  private void probePhase() {
+    if (isSparse && relayFrame != null && versionGate.isActive(V5)) {
+      PhaseProbe probe = sendSchedule.createProbeIfDue();
+      if (probe != null) {
+        messenger.send(relayFrame.getPeer(), probe);
+      }
     }
   }
 
@@ -269,7 +307,10 @@ final class RelayClient {
       sendProbe(relay);
       probeTimeout = loop.schedule(Duration.ofNanos(silenceNanos / 2), () -> excludeRelay(relay));
     }
-    return new RelayRequest(addressedBatches, delays.getFlushDelayNanos());
+    long periodNanos = sendSchedule.getPeriodNanos();
+    return new RelayRequest(
+        addressedBatches,
+        periodNanos == 0 ? delays.getFlushDelayNanos() : RelayRequest.STAGE_COUNT * periodNanos);
   }
 
   private void stopWaiting() {
