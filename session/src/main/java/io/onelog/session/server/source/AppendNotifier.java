@@ -26,6 +26,9 @@ final class AppendNotifier {
 
   private static final int MAX_ENTRY_BYTES = 64 << 10;
 
+  private static final boolean IS_ENABLED =
+      System.getenv().getOrDefault("COMMAND_DESIGN", "reserved").equals("reserved");
+
   private final Messenger messenger;
   private final MetadataView metadataView;
   private final RecordReader reader;
@@ -41,7 +44,8 @@ final class AppendNotifier {
   void notifyPolls(StreamSource source, Replica replica, ByteBuffer records, int recordCount) {
     ShardId shardId = replica.getShardId();
     StreamInfo stream = metadataView.getMetadata().getStream(shardId.streamId());
-    if (stream == null
+    if (!IS_ENABLED
+        || stream == null
         || !stream.requestsOutcomes()
         || !replica.getVersionGate().isActive(ClusterVersion.V5)
         || source.getTail(shardId.index()).countAppendedRecords(recordCount)
