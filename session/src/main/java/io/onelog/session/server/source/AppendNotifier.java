@@ -26,9 +26,6 @@ final class AppendNotifier {
 
   private static final int MAX_ENTRY_BYTES = 64 << 10;
 
-  private static final boolean IS_ENABLED =
-      System.getenv().getOrDefault("COMMAND_DESIGN", "reserved").equals("reserved");
-
   private final Messenger messenger;
   private final MetadataView metadataView;
   private final RecordReader reader;
@@ -44,8 +41,7 @@ final class AppendNotifier {
   void notifyPolls(StreamSource source, Replica replica, ByteBuffer records, int recordCount) {
     ShardId shardId = replica.getShardId();
     StreamInfo stream = metadataView.getMetadata().getStream(shardId.streamId());
-    if (!IS_ENABLED
-        || stream == null
+    if (stream == null
         || !stream.requestsOutcomes()
         || !replica.getVersionGate().isActive(ClusterVersion.V5)
         || source.getTail(shardId.index()).countAppendedRecords(recordCount)

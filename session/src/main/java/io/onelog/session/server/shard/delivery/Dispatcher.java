@@ -42,10 +42,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends committed inbox entries to their connections in order, and records acknowledgments. */
 public final class Dispatcher {
-  /** Unsafe prototype: sends before the entry commits. A failover then loses commands. */
-  private static final boolean SENDS_UNCOMMITTED =
-      "uncommitted".equals(System.getenv("COMMAND_DESIGN"));
-
   private final SessionShardContext context;
   private final DeliveryWindow window;
   private final ReceiverTable receivers;
@@ -128,13 +124,7 @@ public final class Dispatcher {
     context.metrics().commitStage.startStage(receiver, sequence);
     boolean isKept = cache.reserveMessage(receiver, message);
     Runnable dispatch = () -> dispatchRoutedMessage(receiver, sequence, isKept ? message : null);
-    if (SENDS_UNCOMMITTED
-        && Objects.requireNonNull(receiver.session.getInbox().getEntry(sequence)).options().qos()
-            < 2
-        && receiver.sendSequence == sequence) {
-      context.loop().execute(dispatch);
-      log.runAfterCommit(() -> {});
-    } else if (mayWaitForBulkCommit(receiver, sequence)) {
+    if (mayWaitForBulkCommit(receiver, sequence)) {
       log.runAfterBulkCommit(dispatch);
     } else {
       log.runAfterCommit(dispatch);
@@ -217,7 +207,7 @@ public final class Dispatcher {
 
   private void dispatchRoutedMessage(
       Receiver receiver, long sequence, @Nullable SourceMessage message) {
-    receiver.committedSequence = Math.max(receiver.committedSequence, sequence + 1);
+    receiver.committedSequence = sequence + 1;
     context.metrics().commitStage.finishStage(receiver, sequence);
     if (message == null) {
       dispatchInbox(receiver);
