@@ -2,6 +2,7 @@
 
 **Problem.** T22: after 20 s without storage nodes, 90% of `fleet` should be back in 8 s and all in 12 s. The release took 38 and 58 s, with idle brokers.
 **The target is missed, and these changes gain nothing at full size**, where the device machines' CPU is now the limit. With spare CPU they gain about a second.
+**They are not shipped:** devices that were back waited twice as long with them, and a lasting rise of the round trip would have kept the windows at their floor. 9e312bc2 has them, and 18bca613 reverts them.
 
 ## Where the time goes
 
@@ -85,4 +86,4 @@ Neither build stayed collapsed, so the new base round trip of [entry 3213](3213-
 - Dropping the unsent reading of a device that has timed out would save a fifth of the readings, and 1,600,000 QoS 1 duplicates. A device that never returns would lose a message that is stored today.
 - Sending a will together with the opening of its session saves a commit, but the will could then not be discarded while its shard is unavailable.
 
-**Tests.** `ResumeStormTest`, `ResumePacerTest`, `OverloadTest.shouldSendOnlyNeededAndPeriodicEndReportsWhileThrottled`.
+**Tests**, in 9e312bc2: `ResumeStormTest`, `ResumePacerTest`, `OverloadTest.shouldSendOnlyNeededAndPeriodicEndReportsWhileThrottled`.

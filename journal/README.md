@@ -172,6 +172,16 @@ After adding an entry, run `scripts/index-journal`. To change an entry's section
 - 3322 [Six misleading views of the console](3322-misleading-console-views.md)
 - 3340 [Review of the changed tests, promises and formats](3340-review-of-changed-tests.md)
 - 3373 [A stale producer after an increase that is no split stays open](3373-stale-producer-after-plain-increase.md)
+- 3400 [Resumes after an outage](3400-resumes-after-an-outage.md)
+- 3420 [A command's two commits overlap](3420-overlapping-commits.md)
+- 3440 [A reading waits for one timer](3440-aligned-publish-path.md)
+- 3460 [A node that cannot send its share can pass partitions to its neighbors](3460-slow-nodes-offload-fetches.md)
+- 3463 [Catch-up has the floor of historical reads](3463-catch-up-floor.md)
+- 3480 [Session frames and heartbeats share the packets of the write relay](3480-forwarded-session-frames.md)
+- 3532 [A timeout gave a slow group the children out of order](3532-timeout-reorders-slow-group.md)
+- 3534 [Two outcomes of moved retained commands still named no record](3534-replaced-inherited-command-outcome.md)
+- 3536 [A second look at four open bugs](3536-four-orders-that-stay-open.md)
+- 3600 [Where the time goes at full size](3600-where-the-time-goes.md)
 
 ## Measurements and reviews
 
@@ -847,3 +857,23 @@ After adding an entry, run `scripts/index-journal`. To change an entry's section
 - 3370 [A group that never committed a parent's last record never got the children](3370-uncommitted-parent-stalls-children.md)
 - 3371 [A replay read parent and child side by side](3371-reset-waits-for-parents.md)
 - 3372 [An old consumer never reached the end of an empty child](3372-old-consumer-below-empty-child.md)
+- 3461 [One unavailable shard could take all held bytes](3461-one-shard-took-all-held-bytes.md)
+- 3462 [The heap's growth paused storage nodes](3462-heap-growth-paused-nodes.md)
+- 3500 [A session expired while its CONNECT waited for a retained will's reservation](3500-session-expires-behind-reservation.md)
+- 3501 [A group whose members left before its first commit held no retention](3501-group-without-commit-holds-nothing.md)
+- 3502 [A restore after two splits repeated only the second hand-off](3502-restore-skips-earlier-handoff.md)
+- 3503 [A restore from backups of cluster version 3 reverted the retained messages of siblings](3503-version-3-restore-reverts-siblings.md)
+- 3504 [A restored stream could lack more than its last two minutes](3504-deleted-stream-lacks-last-records.md)
+- 3505 [After a loss, a device could discard the resend of a new QoS 2 message](3505-resend-with-held-packet-id.md)
+- 3506 [The collector could delete a listed range without records](3506-collector-deletes-empty-range.md)
+- 3507 [A stopping gateway did not await the reports of normal disconnects](3507-stop-abandons-disconnect-reports.md)
+- 3508 [A restore with `--latest` reported a time after a transaction that it had lost](3508-restored-time-passes-open-transaction.md)
+- 3509 [Batches with `acks=0` that wait for a quota are lost when memory is full](3509-quota-wait-in-full-memory.md)
+- 3510 [A resumed node staged the forwarded offsets of an aborted transaction in the next one](3510-resumed-node-stages-aborted-offsets.md)
+- 3511 [An abandoned AddPartitionsToTxn began a transaction that fenced its producer](3511-abandoned-request-begins-transaction.md)
+- 3512 [A returning site appended an abandoned batch after newer ones](3512-returning-site-appends-old-batch.md)
+- 3513 [A resumed node executed an abandoned HTTP deletion on a newer stream](3513-abandoned-http-change.md)
+- 3530 [A reset group inherited an expired wait](3530-reset-inherits-expired-wait.md)
+- 3531 [Concurrent resets shared a waiting offset](3531-concurrent-resets-share-offset.md)
+- 3533 [The offsets of lost records counted as records](3533-lost-offsets-counted-as-records.md)
+- 3535 [Each change of leader postponed delayed wills by 15 s](3535-leader-change-postpones-wills.md)
