@@ -211,13 +211,7 @@ public final class SessionShardState {
       case SessionOperation.StartDrain start -> endedConnections.addDrain(start.drain());
       case SessionOperation.CompleteDrain complete ->
           endedConnections.removeDrain(complete.connectionEpoch());
-      case SessionOperation.RecordFinalPosition position -> {
-        Session session = getSession(position.sessionId());
-        session.limitLatestConnection(position.endSequence());
-        if (!session.isConnected()) {
-          shares.returnLeases(session, session.getStartedSequence());
-        }
-      }
+      case SessionOperation.RecordFinalPosition position -> recordFinalPosition(position);
       case SessionOperation.MarkSent sent ->
           updateInbox(sent.sessionId(), inbox -> inbox.markSent(sent.sequences()));
       case SessionOperation.CountExpiredEntry count ->
@@ -262,6 +256,14 @@ public final class SessionShardState {
       case SessionOperation.DropBacklog drop ->
           dropBacklog(getSession(drop.sessionId()), drop.streamId());
       case SessionOperation.DropCursors drop -> cursorsByStreamId.remove(drop.streamId());
+    }
+  }
+
+  private void recordFinalPosition(SessionOperation.RecordFinalPosition position) {
+    Session session = getSession(position.sessionId());
+    session.limitLatestConnection(position.endSequence());
+    if (!session.isConnected()) {
+      shares.returnLeases(session, session.getStartedSequence());
     }
   }
 
