@@ -124,6 +124,24 @@ class StreamRestoreTest extends RestoreFixture {
   }
 
   @Test
+  void shouldRestoreLastRetainedMessageOfLocalStream() {
+    createTopic(Map.of("remote.storage.enable", "false"));
+    String topic = "$streams/" + TOPIC + "/meter";
+    ScriptedDevice device = connectDevice("meter");
+    assertThat(device.publish(topic, "old", true)).isZero();
+    waitForBackups();
+    assertThat(device.publish(topic, "new", true)).isZero();
+    kafka.deleteTopic(TOPIC);
+
+    assertThat(restoreStream(-1).status()).isEqualTo(CommandResult.Status.OK);
+
+    ScriptedDevice reader = connectDevice("reader");
+    reader.subscribe(topic);
+    runUntil(() -> !reader.getPayloads().isEmpty());
+    assertThat(reader.getPayloads()).containsExactly("new");
+  }
+
+  @Test
   void shouldRefuseRestoreBeforeFirstObjectIsCollected() {
     createEvictedTopic();
     String backupPrefix = getBackupPrefix();

@@ -121,7 +121,10 @@ public final class LeaderUploads implements UploadableLog {
         || log.getStateMachine().getRetentionPolicy().keepsCompactedRecords();
   }
 
-  /** A deletion frees full disks at once, whatever the state of the store. */
+  /**
+   * A backup without records still has the retained messages. A deletion frees full disks at once,
+   * whatever the state of the store.
+   */
   @Override
   public boolean needsLastBackup() {
     RemoteStore store = context.getRemoteStore();
@@ -129,7 +132,6 @@ public final class LeaderUploads implements UploadableLog {
         && store != null
         && !store.isReadOnly()
         && lastBackupEndOffset < storedLog.getEndOffset()
-        && isContentBackedUp()
         && leaderState.haveAllReplicasDiskSpace();
   }
 
