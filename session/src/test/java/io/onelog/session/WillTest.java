@@ -38,6 +38,7 @@ class WillTest {
 
   @Test
   void shouldPublishDelayedWillOnTimeAcrossChangeOfLeader() {
+    cluster.activateNewestVersion();
     dropConnectionWithDelayedWill();
 
     cluster.failOver(cluster.getSessionShard("d1"), 0);
@@ -50,6 +51,7 @@ class WillTest {
 
   @Test
   void shouldHoldInheritedWillWhileLiveGatewayHasYetToReachNewLeader() {
+    cluster.activateNewestVersion();
     dropConnectionWithDelayedWill();
     cluster.setStaleGateway(1);
 
@@ -59,8 +61,19 @@ class WillTest {
     assertThat(wills).isEmpty();
   }
 
+  @Test
+  void shouldHoldInheritedWillForGracePeriodBeforeVersion4() {
+    dropConnectionWithDelayedWill();
+
+    cluster.failOver(cluster.getSessionShard("d1"), 0);
+    cluster.runForSeconds(12);
+
+    assertThat(wills).isEmpty();
+    cluster.runForSeconds(9);
+    assertThat(wills).hasSize(1);
+  }
+
   private void dropConnectionWithDelayedWill() {
-    cluster.activateNewestVersion();
     cluster.registerGateways();
     connectWithWill(3);
     device.dropConnection();
