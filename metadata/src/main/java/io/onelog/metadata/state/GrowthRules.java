@@ -114,15 +114,19 @@ final class GrowthRules {
     return CommandResult.OK;
   }
 
-  /** The ends follow from the committed log, so a deposed leader's report is right too. */
+  /**
+   * The ends follow from the committed log, so they change only if records are lost. From cluster
+   * version 5 a report replaces them, and the present leader corrects a deposed leader's report.
+   */
   static CommandResult storeRecordEnds(ControllerState state, Command.ReportRecordEnds command) {
     int index = command.parent().index();
     StreamInfo stream = state.getStream(command.parent().streamId());
     if (stream != null) {
+      boolean mayReplace = state.getClusterVersion().isAtLeast(ClusterVersion.V5);
       List<GrowthStep> steps = new ArrayList<>(stream.growthSteps());
       steps.replaceAll(
           step ->
-              step.lacksRecordEnds(index)
+              (step.lacksRecordEnds(index) || (mayReplace && step.recordEnds().containsKey(index)))
                       && step.handoffOffsets().get(index) == command.handoffOffset()
                   ? step.withRecordEnds(index, command.ends())
                   : step);

@@ -25,6 +25,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class GrowthRulesTest extends StateMachineTestBase {
   private static final String NAME = "readings";
@@ -155,6 +157,21 @@ class GrowthRulesTest extends StateMachineTestBase {
     assertThat(mustWait(waitingOffset, false)).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({"4, true", "5, false"})
+  void shouldReplaceRecordEndsFromVersion5(int version, boolean isWaitExpected) {
+    prepareCluster(version);
+    commitOffset(SHARD, 5);
+    decideRequest(6, true, false);
+    electLeaders();
+    completeHandoff(getShard().leaderEpoch(), 9);
+    executeCommand(0, new Command.ReportRecordEnds(SHARD, 9, new RecordEnds(9, 9)));
+
+    executeCommand(0, new Command.ReportRecordEnds(SHARD, 9, new RecordEnds(5, 5)));
+
+    assertThat(mustWait(getCommittedOffset(CHILD))).isEqualTo(isWaitExpected);
+  }
+
   @Test
   void shouldStoreDistinctWaitingOffsetsForConcurrentResets() {
     long chosenOffset = resetTwoGroupsFromOneImage(5);
@@ -175,6 +192,7 @@ class GrowthRulesTest extends StateMachineTestBase {
     long sharedOffset = resetTwoGroupsFromOneImage(4);
     assertThat(getCommittedOffset(OTHER_GROUP_ID, CHILD)).isEqualTo(sharedOffset);
     commitOffset(SHARD, 9);
+    assertThat(mustWait(sharedOffset)).as("while no group has members").isFalse();
     addMember(GROUP_ID);
     assertThat(mustWait(sharedOffset)).as("while the slower group is stopped").isFalse();
 

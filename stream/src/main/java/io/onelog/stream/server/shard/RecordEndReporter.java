@@ -6,20 +6,32 @@ import io.onelog.metadata.Command;
 import io.onelog.metadata.GrowthStep;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.RecordEnds;
+import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.Replica;
 import io.onelog.replication.VisibleRecords;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reports a parent's {@link RecordEnds}, so that a group which commits its last record's offset
- * plus one is not held in the children. See journal/2723-groups-wait-for-records.md.
+ * plus one is not held in the children. See journal/2723-groups-wait-for-records.md. After a
+ * restore or an accepted loss, each leader verifies the stored ends, because the last records may
+ * be gone.
  */
 final class RecordEndReporter {
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
 
   private final EventLoop loop;
   private final Replica replica;
+
+  /** The results of this leader's searches, by hand-off offset. */
+  private final Map<Long, RecordEnds> foundEnds = new HashMap<>();
+
+  private @Nullable MetadataClient lastController;
+  private boolean hasLostEntries;
   private boolean isRunning;
   private boolean isClosed;
 
@@ -28,25 +40,54 @@ final class RecordEndReporter {
     this.replica = replica;
   }
 
-  /** Starts a report, unless one is running or the metadata lacks none. */
+  /** Starts a report, unless one is running or the metadata needs none. */
   void reportIfDue(MetadataClient controller) {
-    StreamInfo stream = controller.getMetadata().getStream(replica.getShardId().streamId());
-    if (isRunning || isClosed || stream == null) {
-      return;
+    lastController = controller;
+    GrowthStep step = isRunning || isClosed ? null : findDueStep(controller);
+    if (step != null) {
+      isRunning = true;
+      searchEnds(controller, step.handoffOffsets().get(replica.getShardId().index()));
     }
-    int shardIndex = replica.getShardId().index();
-    for (GrowthStep step : stream.growthSteps()) {
-      if (step.lacksRecordEnds(shardIndex)
-          && replica.getVersionGate().isActive(ClusterVersion.V4)) {
-        isRunning = true;
-        searchEnds(controller, step.handoffOffsets().get(shardIndex));
-        return;
-      }
+  }
+
+  /** A search that needs a lost entry fails, and is repeated until the entry has been replaced. */
+  void onEntriesLost() {
+    hasLostEntries = true;
+    foundEnds.clear();
+    if (lastController != null) {
+      reportIfDue(lastController);
     }
   }
 
   void close() {
     isClosed = true;
+  }
+
+  private @Nullable GrowthStep findDueStep(MetadataClient controller) {
+    StreamInfo stream = controller.getMetadata().getStream(replica.getShardId().streamId());
+    if (stream != null) {
+      for (GrowthStep step : stream.growthSteps()) {
+        if (needsSearch(stream, step, replica.getShardId().index())) {
+          return step;
+        }
+      }
+    }
+    return null;
+  }
+
+  private boolean needsSearch(StreamInfo stream, GrowthStep step, int shardIndex) {
+    RecordEnds storedEnds = step.recordEnds().get(shardIndex);
+    if (storedEnds == null) {
+      return step.lacksRecordEnds(shardIndex)
+          && replica.getVersionGate().isActive(ClusterVersion.V4);
+    }
+    boolean mayLackRecords =
+        hasLostEntries
+            || !stream.gaps().isEmpty()
+            || replica.getLeaderEpoch() >= ShardInfo.LOSS_EPOCH_STEP;
+    return mayLackRecords
+        && replica.getVersionGate().isActive(ClusterVersion.V5)
+        && !storedEnds.equals(foundEnds.get(step.handoffOffsets().get(shardIndex)));
   }
 
   /** The first search fails while a transaction from before {@code handoffOffset} is open. */
@@ -69,6 +110,11 @@ final class RecordEndReporter {
 
   private void submitEnds(MetadataClient controller, long handoffOffset, RecordEnds ends) {
     if (isClosed || ends.uncommittedOffset() == RecordEndSearch.FAILED) {
+      scheduleCheck(controller);
+      return;
+    }
+    foundEnds.put(handoffOffset, ends);
+    if (findDueStep(controller) == null) {
       scheduleCheck(controller);
     } else {
       controller.submit(

@@ -108,6 +108,10 @@ final class ShardGrowth {
     }
   }
 
+  void onEntriesLost() {
+    recordEnds.onEntriesLost();
+  }
+
   /** Returns whether {@link GrowthDriver} has work to do for this shard. */
   boolean isActive() {
     return openRequest != null

@@ -26,6 +26,7 @@ final class StreamRetention implements RetentionPolicy, LossRecovery {
   private final Supplier<StreamShardState> state;
   private final Supplier<@Nullable EntryAppender> appender;
   private final Supplier<StreamConfig> config;
+  private final Runnable lossListener;
   private long compactionIndex;
 
   /** {@code appender} supplies null unless the replica is a ready leader. */
@@ -34,11 +35,13 @@ final class StreamRetention implements RetentionPolicy, LossRecovery {
       Replica replica,
       Supplier<StreamShardState> state,
       Supplier<@Nullable EntryAppender> appender,
-      Supplier<StreamConfig> config) {
+      Supplier<StreamConfig> config,
+      Runnable lossListener) {
     this.context = context;
     this.replica = replica;
     this.state = state;
     this.appender = appender;
+    this.lossListener = lossListener;
     this.config = () -> protectTombstones(config.get());
   }
 
@@ -107,6 +110,7 @@ final class StreamRetention implements RetentionPolicy, LossRecovery {
     } else {
       createChunkAppender(current).appendLossRecord();
     }
+    lossListener.run();
   }
 
   /**

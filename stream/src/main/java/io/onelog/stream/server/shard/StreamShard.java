@@ -95,7 +95,12 @@ final class StreamShard
             replica,
             () -> state,
             () -> leadership == null ? null : leadership.appender(),
-            this::getConfig);
+            this::getConfig,
+            () -> {
+              if (leadership != null) {
+                leadership.growth().onEntriesLost();
+              }
+            });
     transactionReader =
         new TransactionReader(
             replica,
