@@ -1,5 +1,6 @@
 package io.onelog.session;
 
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -204,6 +205,16 @@ class FinalOutcomeTest {
         .satisfies(event -> assertThat(event).containsEntry("count", "1"));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldReportGapForUnroutedCommandsOfDeletedStream(boolean hasFailover) {
+    deleteStreamWithUnroutedCommands(1, hasFailover);
+
+    expectFailure(
+        "deleted-stream-lacks-outcomes",
+        () -> assertThat(events.formatOutcomes()).isNotEmpty().containsOnly("gap"));
+  }
+
   @Test
   void shouldReportOversizedQos0CommandAsDropped() {
     Device device = new Device(cluster, "d1");
@@ -255,6 +266,26 @@ class FinalOutcomeTest {
         .forEach(delivery -> device.handle.acknowledge(delivery.packetId()));
     cluster.runForSeconds(5);
     return device;
+  }
+
+  private void deleteStreamWithUnroutedCommands(int commandCount, boolean hasFailover) {
+    Device device = new Device(cluster, "d1").connect(0).subscribe(TOPIC, 1);
+    InMemoryShard sessionShard = cluster.getSessionShard("d1");
+    sessionShard.setWritable(false);
+    IntStream.range(0, commandCount).forEach(index -> sendCommand("c" + index, 1, NO_EXPIRY));
+    sessionShard.setCommitsHeld(hasFailover);
+    cluster.deleteStream(SessionCluster.COMMANDS);
+    cluster.settle();
+    sessionShard.setWritable(true);
+    if (hasFailover) {
+      cluster.settle();
+      cluster.failOver(sessionShard, 0);
+      sessionShard.setCommitsHeld(false);
+    }
+    cluster.runForSeconds(20);
+    failOverSessionShards();
+    cluster.runForSeconds(20);
+    assertThat(device.payloads).isEmpty();
   }
 
   private String findIdInOtherShard(String clientId) {
