@@ -287,7 +287,9 @@ class EntryReservationTest {
     cluster.runForSeconds(2);
 
     assertThat(device.payloads).isEmpty();
-    assertThat(cluster.getCount("onelog.session.events.lost")).isOne();
+    // The deletion itself counts 1 in each session shard.
+    assertThat(cluster.getCount("onelog.session.events.lost"))
+        .isEqualTo(SessionCluster.SHARD_COUNT + 1);
   }
 
   static LongStream streamSeeds() {

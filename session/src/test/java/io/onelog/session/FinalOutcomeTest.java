@@ -171,7 +171,10 @@ class FinalOutcomeTest {
     cluster.failOver(sessionShard, 0);
     cluster.runForSeconds(10);
 
-    assertThat(events.formatOutcomes()).containsExactly("x no_subscriber");
+    assertThat(events.formatOutcomes())
+        .filteredOn(text -> !text.equals("gap"))
+        .containsExactly("x no_subscriber");
+    assertThat(sumGapCounts()).isEqualTo(SessionCluster.SHARD_COUNT);
   }
 
   @Test
@@ -194,15 +197,18 @@ class FinalOutcomeTest {
 
   @Test
   void shouldCountUnmatchedCommandOfDeletedStream() {
-    cluster.getSessionShard(findIdInOtherShard("d1")).setWritable(false);
+    InMemoryShard otherShard = cluster.getSessionShard(findIdInOtherShard("d1"));
+    otherShard.setWritable(false);
     sendCommand("a", 1, NO_EXPIRY);
     cluster.runForSeconds(2);
     cluster.deleteStream(SessionCluster.COMMANDS);
     cluster.runForSeconds(5);
+    otherShard.setWritable(true);
+    cluster.runForSeconds(1);
 
-    assertThat(events.getDeliveries())
-        .singleElement()
-        .satisfies(event -> assertThat(event).containsEntry("count", "1"));
+    assertThat(events.formatOutcomes()).containsOnly("gap");
+    // The deletion itself counts 1 in each session shard.
+    assertThat(sumGapCounts()).isEqualTo(SessionCluster.SHARD_COUNT + 1);
   }
 
   @ParameterizedTest
@@ -210,9 +216,48 @@ class FinalOutcomeTest {
   void shouldReportGapForUnroutedCommandsOfDeletedStream(boolean hasFailover) {
     deleteStreamWithUnroutedCommands(1, hasFailover);
 
+    assertThat(events.formatOutcomes()).hasSize(SessionCluster.SHARD_COUNT).containsOnly("gap");
+    assertThat(sumGapCounts()).isEqualTo(SessionCluster.SHARD_COUNT);
+  }
+
+  @Test
+  void shouldReportGapOnceIfCursorsOutlastOutcomes() {
+    // A session shard keeps the cursors until it has started to read the catch-all stream.
+    int catchAllId = cluster.getMetadata().getStreamByName("mqtt").id();
+    List<InMemoryShard> catchAllShards =
+        IntStream.range(0, SessionCluster.SHARD_COUNT)
+            .mapToObj(index -> cluster.getShard(new ShardId(catchAllId, index)))
+            .toList();
+    new Device(cluster, "d1").connect(0).subscribe(TOPIC, 1);
+    catchAllShards.forEach(shard -> shard.setAvailable(false, false));
+    cluster.deleteStream(SessionCluster.COMMANDS);
+    cluster.runForSeconds(1);
+    assertThat(sumGapCounts()).isEqualTo(SessionCluster.SHARD_COUNT - 1);
+
+    cluster.runForSeconds(20);
+    assertThat(sumGapCounts()).isEqualTo(SessionCluster.SHARD_COUNT);
+
+    catchAllShards.forEach(shard -> shard.setAvailable(true, true));
+    cluster.runForSeconds(20);
+    assertThat(sumGapCounts()).isEqualTo(SessionCluster.SHARD_COUNT);
+  }
+
+  @Test
+  void shouldCountEachUnroutedCommandOfDeletedStream() {
+    deleteStreamWithUnroutedCommands(10, false);
+
     expectFailure(
-        "deleted-stream-lacks-outcomes",
-        () -> assertThat(events.formatOutcomes()).isNotEmpty().containsOnly("gap"));
+        "deletion-gap-count-inexact", () -> assertThat(sumGapCounts()).isGreaterThanOrEqualTo(10));
+  }
+
+  @Test
+  void shouldReportNoGapForDeletedStreamWithOutcomesOff() {
+    cluster.runForSeconds(1);
+    cluster.setEvents(SessionCluster.COMMANDS, EventSetting.OFF);
+    cluster.runForSeconds(1);
+    deleteStreamWithUnroutedCommands(1, false);
+
+    assertThat(events.getDeliveries()).isEmpty();
   }
 
   @Test
@@ -286,6 +331,12 @@ class FinalOutcomeTest {
     failOverSessionShards();
     cluster.runForSeconds(20);
     assertThat(device.payloads).isEmpty();
+  }
+
+  private long sumGapCounts() {
+    return events.getDeliveries().stream()
+        .mapToLong(event -> Long.parseLong(event.getOrDefault("count", "0")))
+        .sum();
   }
 
   private String findIdInOtherShard(String clientId) {

@@ -315,8 +315,12 @@ class OutcomeEventTest {
     cluster.deleteStream(SessionCluster.COMMANDS);
     cluster.runForSeconds(20);
 
-    assertThat(events.formatOutcomes()).containsExactly("d1 a dropped deleted");
-    assertThat(events.getDeliveries().getFirst()).containsEntry("stream", "commands");
+    assertThat(events.formatOutcomes())
+        .hasSize(SessionCluster.SHARD_COUNT + 1)
+        .filteredOn(text -> !text.equals("gap"))
+        .containsExactly("d1 a dropped deleted");
+    assertThat(events.getDeliveries())
+        .anySatisfy(event -> assertThat(event).containsEntry("stream", "commands"));
   }
 
   @ParameterizedTest
