@@ -18,7 +18,8 @@
 
 **Cost.** Each deletion of a stream with outcomes gives one gap per session shard, and raises `onelog_session_events_lost_total`, even if no command was in flight.
 
-**Open.** The gap counts 1, and not the commands (`deletion-gap-count-inexact`). Counting them needs the sealed ends in the metadata image.
+**Open.** The gap counts 1, and not the commands (`deletion-gap-count-inexact`). So the tester's script, which adds up the counts, still fails:
+27 of 2,123 commands were not received, with 12 gaps (four deletions, three session shards) and 2 `dropped`. Its control lost none, and had 12 gaps too. Counting them needs the sealed ends in the metadata image.
 A session shard that never learns of a stream, because it has no leader during that stream's whole life, has no cursors to drop.
 
 **Tests.** `FinalOutcomeTest.shouldReportGapForUnroutedCommandsOfDeletedStream`, `shouldReportGapOnceIfCursorsOutlastOutcomes` and `shouldReportNoGapForDeletedStreamWithOutcomesOff`.

@@ -178,6 +178,21 @@ class FinalOutcomeTest {
   }
 
   @Test
+  void shouldReportCommandsOfDeletedStream() {
+    new Device(cluster, "d1").connect(0).subscribe(TOPIC, 1).disconnect();
+    sendCommand("a", 1, NO_EXPIRY);
+    cluster.deleteStream(SessionCluster.COMMANDS);
+    cluster.runForSeconds(20);
+
+    assertThat(events.formatOutcomes())
+        .hasSize(SessionCluster.SHARD_COUNT + 1)
+        .filteredOn(text -> !text.equals("gap"))
+        .containsExactly("d1 a dropped deleted");
+    assertThat(events.getDeliveries())
+        .anySatisfy(event -> assertThat(event).containsEntry("stream", "commands"));
+  }
+
+  @Test
   void shouldReportCompactedBroadcastOfDeletedStream() {
     List<String> clientIds = IntStream.range(0, 12).mapToObj(index -> "s" + index).toList();
     clientIds.forEach(id -> new Device(cluster, id).connect(0).subscribe(TOPIC, 1).disconnect());

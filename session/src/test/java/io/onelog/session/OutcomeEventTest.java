@@ -308,21 +308,6 @@ class OutcomeEventTest {
         .allMatch(text -> text.endsWith(" a dropped session_ended"));
   }
 
-  @Test
-  void shouldReportCommandsOfDeletedStream() {
-    device.disconnect();
-    sendCommand("a", 1, NO_EXPIRY);
-    cluster.deleteStream(SessionCluster.COMMANDS);
-    cluster.runForSeconds(20);
-
-    assertThat(events.formatOutcomes())
-        .hasSize(SessionCluster.SHARD_COUNT + 1)
-        .filteredOn(text -> !text.equals("gap"))
-        .containsExactly("d1 a dropped deleted");
-    assertThat(events.getDeliveries())
-        .anySatisfy(event -> assertThat(event).containsEntry("stream", "commands"));
-  }
-
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void shouldReportBacklogThatRetentionDeletesUnread(boolean isResumed) {
