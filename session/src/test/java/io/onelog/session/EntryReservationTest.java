@@ -287,9 +287,7 @@ class EntryReservationTest {
     cluster.runForSeconds(2);
 
     assertThat(device.payloads).isEmpty();
-    // The deletion itself counts 1 in each session shard.
-    assertThat(cluster.getCount("onelog.session.events.lost"))
-        .isEqualTo(SessionCluster.SHARD_COUNT + 1);
+    assertThat(cluster.getCount("onelog.session.events.lost")).isOne();
   }
 
   static LongStream streamSeeds() {

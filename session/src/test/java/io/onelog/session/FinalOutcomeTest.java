@@ -171,25 +171,7 @@ class FinalOutcomeTest {
     cluster.failOver(sessionShard, 0);
     cluster.runForSeconds(10);
 
-    assertThat(events.formatOutcomes())
-        .filteredOn(text -> !text.equals("gap"))
-        .containsExactly("x no_subscriber");
-    assertThat(sumGapCounts()).isEqualTo(SessionCluster.SHARD_COUNT);
-  }
-
-  @Test
-  void shouldReportCommandsOfDeletedStream() {
-    new Device(cluster, "d1").connect(0).subscribe(TOPIC, 1).disconnect();
-    sendCommand("a", 1, NO_EXPIRY);
-    cluster.deleteStream(SessionCluster.COMMANDS);
-    cluster.runForSeconds(20);
-
-    assertThat(events.formatOutcomes())
-        .hasSize(SessionCluster.SHARD_COUNT + 1)
-        .filteredOn(text -> !text.equals("gap"))
-        .containsExactly("d1 a dropped deleted");
-    assertThat(events.getDeliveries())
-        .anySatisfy(event -> assertThat(event).containsEntry("stream", "commands"));
+    assertThat(events.formatOutcomes()).containsExactly("x no_subscriber");
   }
 
   @Test
@@ -212,18 +194,15 @@ class FinalOutcomeTest {
 
   @Test
   void shouldCountUnmatchedCommandOfDeletedStream() {
-    InMemoryShard otherShard = cluster.getSessionShard(findIdInOtherShard("d1"));
-    otherShard.setWritable(false);
+    cluster.getSessionShard(findIdInOtherShard("d1")).setWritable(false);
     sendCommand("a", 1, NO_EXPIRY);
     cluster.runForSeconds(2);
     cluster.deleteStream(SessionCluster.COMMANDS);
     cluster.runForSeconds(5);
-    otherShard.setWritable(true);
-    cluster.runForSeconds(1);
 
-    assertThat(events.formatOutcomes()).containsOnly("gap");
-    // The deletion itself counts 1 in each session shard.
-    assertThat(sumGapCounts()).isEqualTo(SessionCluster.SHARD_COUNT + 1);
+    assertThat(events.getDeliveries())
+        .singleElement()
+        .satisfies(event -> assertThat(event).containsEntry("count", "1"));
   }
 
   @ParameterizedTest
@@ -231,48 +210,9 @@ class FinalOutcomeTest {
   void shouldReportGapForUnroutedCommandsOfDeletedStream(boolean hasFailover) {
     deleteStreamWithUnroutedCommands(1, hasFailover);
 
-    assertThat(events.formatOutcomes()).hasSize(SessionCluster.SHARD_COUNT).containsOnly("gap");
-    assertThat(sumGapCounts()).isEqualTo(SessionCluster.SHARD_COUNT);
-  }
-
-  @Test
-  void shouldReportGapOnceIfCursorsOutlastOutcomes() {
-    // A session shard keeps the cursors until it has started to read the catch-all stream.
-    int catchAllId = cluster.getMetadata().getStreamByName("mqtt").id();
-    List<InMemoryShard> catchAllShards =
-        IntStream.range(0, SessionCluster.SHARD_COUNT)
-            .mapToObj(index -> cluster.getShard(new ShardId(catchAllId, index)))
-            .toList();
-    new Device(cluster, "d1").connect(0).subscribe(TOPIC, 1);
-    catchAllShards.forEach(shard -> shard.setAvailable(false, false));
-    cluster.deleteStream(SessionCluster.COMMANDS);
-    cluster.runForSeconds(1);
-    assertThat(sumGapCounts()).isEqualTo(SessionCluster.SHARD_COUNT - 1);
-
-    cluster.runForSeconds(20);
-    assertThat(sumGapCounts()).isEqualTo(SessionCluster.SHARD_COUNT);
-
-    catchAllShards.forEach(shard -> shard.setAvailable(true, true));
-    cluster.runForSeconds(20);
-    assertThat(sumGapCounts()).isEqualTo(SessionCluster.SHARD_COUNT);
-  }
-
-  @Test
-  void shouldCountEachUnroutedCommandOfDeletedStream() {
-    deleteStreamWithUnroutedCommands(10, false);
-
     expectFailure(
-        "deletion-gap-count-inexact", () -> assertThat(sumGapCounts()).isGreaterThanOrEqualTo(10));
-  }
-
-  @Test
-  void shouldReportNoGapForDeletedStreamWithOutcomesOff() {
-    cluster.runForSeconds(1);
-    cluster.setEvents(SessionCluster.COMMANDS, EventSetting.OFF);
-    cluster.runForSeconds(1);
-    deleteStreamWithUnroutedCommands(1, false);
-
-    assertThat(events.getDeliveries()).isEmpty();
+        "deleted-stream-lacks-outcomes",
+        () -> assertThat(events.formatOutcomes()).isNotEmpty().containsOnly("gap"));
   }
 
   @Test
@@ -346,12 +286,6 @@ class FinalOutcomeTest {
     failOverSessionShards();
     cluster.runForSeconds(20);
     assertThat(device.payloads).isEmpty();
-  }
-
-  private long sumGapCounts() {
-    return events.getDeliveries().stream()
-        .mapToLong(event -> Long.parseLong(event.getOrDefault("count", "0")))
-        .sum();
   }
 
   private String findIdInOtherShard(String clientId) {

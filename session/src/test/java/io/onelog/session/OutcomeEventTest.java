@@ -308,6 +308,17 @@ class OutcomeEventTest {
         .allMatch(text -> text.endsWith(" a dropped session_ended"));
   }
 
+  @Test
+  void shouldReportCommandsOfDeletedStream() {
+    device.disconnect();
+    sendCommand("a", 1, NO_EXPIRY);
+    cluster.deleteStream(SessionCluster.COMMANDS);
+    cluster.runForSeconds(20);
+
+    assertThat(events.formatOutcomes()).containsExactly("d1 a dropped deleted");
+    assertThat(events.getDeliveries().getFirst()).containsEntry("stream", "commands");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void shouldReportBacklogThatRetentionDeletesUnread(boolean isResumed) {

@@ -10,7 +10,6 @@ import io.onelog.session.server.shard.OperationLog;
 import io.onelog.session.server.shard.SessionShardContext;
 import io.onelog.session.server.state.ActiveSubscription;
 import io.onelog.session.server.state.BacklogCursor;
-import io.onelog.session.server.state.EventChange;
 import io.onelog.session.server.state.FilterQueues;
 import io.onelog.session.server.state.Membership;
 import io.onelog.session.server.state.QueuedDelivery;
@@ -78,9 +77,6 @@ public final class DiscardRecorder {
           recordStaleRecords(getSession(dequeue.sessionId()), dequeue.maxCount());
       case SessionOperation.DropBacklog drop ->
           recordDeletedBacklog(getSession(drop.sessionId()), drop.streamId());
-      case SessionOperation.DropCursors drop -> recordUnroutedRecords(drop.streamId());
-      case SessionOperation.ChangeEvents(EventChange.StopOutcomes stop) ->
-          recordUnroutedRecords(stop.streamId());
       case SessionOperation.Share(ShareChange.DiscardQueue discard) ->
           recordInbox(getSession(discard.groupSessionId()), DeliveryResult.UNSUBSCRIBED);
       default -> {}
@@ -260,18 +256,6 @@ public final class DiscardRecorder {
         outcomes.recordRange(
             session, source, cursor.offset(), getPosition(source), DeliveryResult.DELETED, null);
       }
-    }
-  }
-
-  /**
-   * A deleted stream may have acknowledged records beyond the cursors. Its cursors and its outcomes
-   * end in either order, and only the first of the two operations finds both in the state.
-   */
-  private void recordUnroutedRecords(int streamId) {
-    if (state.getCursors().containsKey(streamId)
-        && state.getEvents().isReporting(streamId)
-        && context.metadataView().getMetadata().isStreamDeleted(streamId)) {
-      outcomes.recordDeletionGap();
     }
   }
 

@@ -184,14 +184,6 @@ public final class OutcomeRecorder {
     }
   }
 
-  /**
-   * Counts one lost event for all unrouted records of a deleted stream, whose end offsets are
-   * unknown here. See journal/3560-deleted-stream-lacks-outcomes.md.
-   */
-  void recordDeletionGap() {
-    outbox.countLostEvents(EventQueue.Id.DELIVERIES, 1);
-  }
-
   /** Precedes the operation by which {@code session} loses a record that was never in its inbox. */
   public void recordUnsent(Session session, ShardId source, long offset, DeliveryResult result) {
     recordOutcome(session, source, offset, null, result, 0, false);
