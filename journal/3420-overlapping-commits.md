@@ -59,4 +59,4 @@ The random test there passed 3,000 seeds. Simulator seeds 0 to 259 passed with 2
 - Commands in bulk rounds, as in `grid`, gain nothing: both commits wait for the same 20 ms rounds, so an earlier notice would only add work.
 - Concentrators, broadcasts, transactions and streams without outcomes keep both commits in series.
 - A poll is not live from a SUBSCRIBE's barrier until its next record, which therefore gets no reservation.
-- An inherited reservation holds its session's later entries and SUBSCRIBEs while its stream shard is unavailable.
+- An inherited reservation holds its session's later entries while its stream shard is unavailable. It held SUBSCRIBEs too, until [entry 3424](3424-inherited-reservation-blocks-subscribe.md).

@@ -27,6 +27,9 @@ class EntryReservationTest {
   private static final String TOPIC = "devices/d1/commands";
   private static final long NO_EXPIRY = MessageProperties.NO_EXPIRY;
 
+  private static final Subscription NO_LOCAL_SUBSCRIPTION =
+      new Subscription("devices/+/commands", 2, true, false, 0, 0);
+
   private SessionCluster cluster;
   private InMemoryEvents events;
   private Device device;
@@ -197,8 +200,11 @@ class EntryReservationTest {
     cluster.runForSeconds(3);
 
     commitOnlyRecord();
+    assertThat(device.payloads).isEmpty();
+    sessions.setCommitsHeld(false);
 
-    assertThat(device.payloads).containsExactly("a");
+    assertDelivered("a");
+    assertThat(countCanceledReservations()).isZero();
   }
 
   @Test
@@ -290,6 +296,87 @@ class EntryReservationTest {
     assertThat(cluster.getCount("onelog.session.events.lost")).isOne();
   }
 
+  @Test
+  void shouldNotRepeatCommandAfterEarlierRecordThatLoggedNothing() {
+    subscribeWithNoLocal();
+    publishOwnCommand();
+    runForMillis(20);
+    reserveEntry(createCommand("a", 2, NO_EXPIRY));
+    commitOnlyRecord();
+    assertThat(device.payloads).containsExactly("a");
+
+    cluster.failOver(sessions, 0);
+    cluster.runForSeconds(3);
+
+    assertThat(device.deliveries).hasSize(1);
+  }
+
+  @Test
+  void shouldSendWhileCancellationsOfLaterEntriesAreUncommitted() {
+    sessions.commitDelay = Duration.ofMillis(40);
+    commands.commitDelay = Duration.ofMillis(40);
+    cluster.publish(createCommand("first", 0, NO_EXPIRY));
+    for (int index = 0; index < 100; index++) {
+      runForMillis(10);
+      cluster.publish(createCommand("c" + index, 1, NO_EXPIRY));
+    }
+
+    assertThat(device.payloads).startsWith("first", "c0").contains("c50");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldReportOneOutcomeIfLaterSessionOfClientGetsCommand(boolean isInherited) {
+    reserveEntry(createCommand("a", 1, NO_EXPIRY), isInherited);
+    device.dropConnection();
+    device.cleanStart = true;
+    device.connect(1).subscribe(TOPIC, 1);
+
+    commands.setCommitsHeld(false);
+
+    assertDelivered("a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"alarms/d1", TOPIC})
+  void shouldAnswerSubscribeWhileSourceOfInheritedReservationIsUnavailable(String filter) {
+    device.subscribe(filter, 2);
+    cluster.runForSeconds(2);
+    reserveEntry(createCommand("a", 2, NO_EXPIRY));
+    commitOnlyRecord();
+    commands.setAvailable(false, false);
+    cluster.failOver(sessions, 0);
+    List<SubscribeResult> results = new ArrayList<>();
+
+    device.handle.subscribe(List.of(Subscription.of(filter, 2)), results::addAll);
+    cluster.runForSeconds(10);
+
+    assertThat(results).containsExactly(SubscribeResult.GRANTED);
+    commands.setAvailable(true, true);
+    assertDelivered("a");
+    cluster.publish(createCommand("b", 2, NO_EXPIRY));
+    assertDelivered("a", "b");
+  }
+
+  @Test
+  void shouldFreePacketIdOfEntryThatReplacesCanceledOneAfterLoss() {
+    cluster.acceptLoss(sessions, sessions.getEntryCount());
+    cluster.runForSeconds(3);
+    device.connect(0);
+    cluster.runForSeconds(3);
+    // The first record makes the new leader's poll live.
+    cluster.publish(createCommand("first", 1, NO_EXPIRY));
+    cluster.settle();
+    IntStream.rangeClosed(1, 100).forEach(device::holdPacketId);
+    reserveEntry(createCommand("a", 2, NO_EXPIRY));
+    cluster.runForSeconds(1);
+    assertThat(countCanceledReservations()).isOne();
+
+    commands.setCommitsHeld(false);
+
+    assertDelivered("first", "a");
+  }
+
   static LongStream streamSeeds() {
     return LongStream.range(0, 40);
   }
@@ -299,9 +386,14 @@ class EntryReservationTest {
   void shouldDeliverExactlyCommittedCommandsThroughFailovers(long seed) {
     startCluster(seed);
     Random random = new Random(seed);
+    if (seed % 2 == 0) {
+      subscribeWithNoLocal();
+    }
+    Subscription subscription = seed % 2 == 0 ? NO_LOCAL_SUBSCRIPTION : Subscription.of(TOPIC, 2);
+    // Has one element per record, which is empty if the device must not get that record.
     List<String> expected = new ArrayList<>();
     for (int step = 0; step < 200; step++) {
-      switch (random.nextInt(14)) {
+      switch (random.nextInt(18)) {
         case 0 -> cluster.failOver(sessions, random.nextInt(sessions.getUncommittedCount() + 1));
         case 1 -> {
           int lostCount = random.nextInt(commands.getUncommittedCount() + 1);
@@ -316,6 +408,17 @@ class EntryReservationTest {
             device.startConnect(random.nextInt(2));
           }
         }
+        case 5, 6 -> {
+          if (device.session != null) {
+            expected.add("");
+            publishOwnCommand();
+          }
+        }
+        case 7 -> {
+          if (device.session != null && device.closeReason == null && random.nextInt(3) == 0) {
+            subscribeAgain(subscription, random.nextBoolean());
+          }
+        }
         default -> {
           expected.add("c" + step);
           cluster.publish(createCommand(expected.getLast(), 2, NO_EXPIRY));
@@ -325,10 +428,71 @@ class EntryReservationTest {
     }
     cluster.runForSeconds(20);
 
+    expected.removeIf(String::isEmpty);
     assertThat(device.payloads).isEqualTo(expected);
     assertThat(events.formatOutcomes())
+        .filteredOn(outcome -> !outcome.contains("no_subscriber"))
         .containsExactlyInAnyOrderElementsOf(
             expected.stream().map(name -> "d1 " + name + " delivered").toList());
+  }
+
+  /** Slow commits, timeouts and clean starts give each command one outcome, and starve none. */
+  @ParameterizedTest
+  @MethodSource("streamSeeds")
+  void shouldReportEachCommandOnceAndKeepSendingUnderSteadyLoad(long seed) {
+    startCluster(seed);
+    Random random = new Random(seed);
+    sessions.commitDelay = Duration.ofMillis(10 + random.nextInt(40));
+    commands.commitDelay = Duration.ofMillis(20 + random.nextInt(180));
+    device.cleanStart = true;
+    for (int step = 0; step < 300; step++) {
+      cluster.publish(createCommand("c" + step, random.nextInt(30) == 0 ? 0 : 1, NO_EXPIRY));
+      runForMillis(5 + random.nextInt(10));
+    }
+    assertThat(device.payloads).contains("c0", "c200");
+    for (int step = 0; step < 5; step++) {
+      cluster.runForSeconds(2);
+      cluster.publish(createCommand("d" + step, 1, NO_EXPIRY));
+      runForMillis(random.nextInt(20));
+      device.dropConnection();
+      device.connect(random.nextInt(2)).subscribe(TOPIC, 1);
+    }
+    cluster.runForSeconds(5);
+
+    assertThat(events.formatOutcomes().stream().map(outcome -> outcome.split(" ", -1)[1]))
+        .doesNotHaveDuplicates();
+  }
+
+  /** Fails unless the SUBACK arrives, which must not depend on the shard of the commands. */
+  private void subscribeAgain(Subscription subscription, boolean isSourceUnavailable) {
+    if (isSourceUnavailable) {
+      commands.setAvailable(false, false);
+      cluster.failOver(sessions, sessions.getUncommittedCount());
+    }
+    List<SubscribeResult> results = new ArrayList<>();
+    device.handle.subscribe(List.of(subscription), results::addAll);
+    cluster.runUntil(() -> !results.isEmpty() || device.closeReason != null);
+    commands.setAvailable(true, true);
+  }
+
+  private void subscribeWithNoLocal() {
+    device.handle.unsubscribe(List.of(TOPIC), _ -> {});
+    device.subscribe(NO_LOCAL_SUBSCRIPTION);
+    cluster.runForSeconds(2);
+  }
+
+  /** Appends a record of the device for another key, which has another home shard. */
+  private void publishOwnCommand() {
+    String topic =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "charger" + index)
+            .filter(id -> !cluster.getSessionShard(id).equals(sessions))
+            .map(id -> "devices/" + id + "/commands")
+            .findFirst()
+            .orElseThrow();
+    MessageProperties properties =
+        MessageProperties.NONE.withPublisherId(device.session.sessionId());
+    cluster.produce(source, List.of(new MqttMessage(topic, 1, false, new byte[1], properties)));
   }
 
   /** Appends {@code command} and commits only its reservation. */
@@ -356,6 +520,10 @@ class EntryReservationTest {
     commands.setAvailable(false, false);
     cluster.restartGateway(0);
     cluster.failOver(sessions, 0);
+  }
+
+  private long countCanceledReservations() {
+    return cluster.getCount("onelog.session.inbox.reservations", "result", "canceled");
   }
 
   private void runForMillis(long millis) {

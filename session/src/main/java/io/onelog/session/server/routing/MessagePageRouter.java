@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** Matches each polled record once, and hands it to the session shards that have yet to see it. */
 final class MessagePageRouter {
@@ -121,9 +122,12 @@ final class MessagePageRouter {
     return false;
   }
 
-  private static boolean readsFromBacklog(IndexEntry match, ShardId source) {
+  /** Requires a target for the shard of {@code match}. Only routing can confirm a reservation. */
+  private boolean readsFromBacklog(IndexEntry match, ShardId source) {
     return match instanceof ActiveSubscription subscription
-        && subscription.getSession().findBacklogCursor(source) != null;
+        && subscription.getSession().findBacklogCursor(source) != null
+        && !Objects.requireNonNull(targets.get(match.getShardIndex()))
+            .hasReservation(subscription.getSession(), source);
   }
 
   private void routePage(PollProgress progress, MessagePage page) {

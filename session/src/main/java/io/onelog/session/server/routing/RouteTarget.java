@@ -5,6 +5,7 @@ import io.onelog.session.server.protocol.AppendNotice;
 import io.onelog.session.server.protocol.SourceMessage;
 import io.onelog.session.server.state.ActiveSubscription;
 import io.onelog.session.server.state.IndexEntry;
+import io.onelog.session.server.state.Session;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -51,4 +52,7 @@ public interface RouteTarget {
 
   /** A stream was created or deleted, or has started or finished growing. */
   void onStreamsChanged();
+
+  /** Returns whether {@code session} has a reserved entry for a record of {@code source}. */
+  boolean hasReservation(Session session, ShardId source);
 }

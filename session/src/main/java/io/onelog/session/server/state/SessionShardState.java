@@ -356,7 +356,7 @@ public final class SessionShardState {
     return cursorsByStreamId.containsKey(source.streamId());
   }
 
-  long getCursor(ShardId source) {
+  public long getCursor(ShardId source) {
     return getStreamCursors(source)[source.index()];
   }
 

@@ -192,7 +192,17 @@ public final class BacklogReader<T extends InboxOwner> {
         && !deferBeforeStartOffset(owner, cursor)
         && !deferAtEndOffset(owner, cursor)
         && !deferUnavailableScan(owner, cursor)
-        && !deferBehindCatchAll(owner, cursor);
+        && !deferBehindCatchAll(owner, cursor)
+        && !deferBehindReservation(owner, source);
+  }
+
+  /** A scan would add an older retained message after the reserved entry. */
+  private boolean deferBehindReservation(T owner, ShardId source) {
+    boolean isReserved = cursors.hasReservation(owner.session, source);
+    if (isReserved) {
+      scheduleRefill(owner);
+    }
+    return isReserved;
   }
 
   /**

@@ -36,6 +36,8 @@ import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -161,12 +163,17 @@ public final class Dispatcher {
     context.loop().execute(() -> dispatchInbox(receiver));
   }
 
-  /** Sends nothing until the removal of a reserved entry, which was just logged, is committed. */
-  void awaitCancellation(Receiver receiver) {
-    receiver.uncommittedCancelCount++;
+  /**
+   * Sends and skips no entry from {@code sequence} on until every operation so far is committed.
+   */
+  void holdUntilCommit(Receiver receiver, long sequence) {
+    SortedSet<Long> held = Objects.requireNonNullElseGet(receiver.heldSequences, TreeSet::new);
+    held.add(sequence);
+    receiver.heldSequences = held;
     log.runAfterCommit(
         () -> {
-          receiver.uncommittedCancelCount--;
+          held.remove(sequence);
+          receiver.heldSequences = held.isEmpty() ? null : held;
           context.loop().execute(() -> dispatchInbox(receiver));
         });
   }
@@ -376,9 +383,7 @@ public final class Dispatcher {
     if (receiver.withheld != null) {
       receiver.withheld.retryIfRulesChanged(context.access().getVersion());
     }
-    while (receiver.writable
-        && receiver.uncommittedCancelCount == 0
-        && dispatchNextEntry(receiver)) {
+    while (receiver.writable && dispatchNextEntry(receiver)) {
       context.loop().getWorkBudget().charge(1);
     }
     Inbox inbox = receiver.session.getInbox();
@@ -395,9 +400,10 @@ public final class Dispatcher {
   /** Sends, skips or withholds one entry, and returns false if it has to wait. */
   private boolean dispatchNextEntry(Receiver receiver) {
     long sequence = EntryWithholder.findDueSequence(receiver, 0);
-    if (sequence >= receiver.committedSequence) {
-      // Any remaining entries below committedSequence were completed without being sent.
-      receiver.sendSequence = Math.max(receiver.sendSequence, receiver.committedSequence);
+    long sendLimit = receiver.getSendLimit();
+    if (sequence >= sendLimit) {
+      // Any remaining entries below sendLimit were completed without being sent.
+      receiver.sendSequence = Math.max(receiver.sendSequence, sendLimit);
       return false;
     }
     if (!dispatchEntry(receiver, sequence)) {

@@ -9,14 +9,18 @@ import io.onelog.session.server.shard.OperationLog;
 import io.onelog.session.server.shard.SessionShardContext;
 import io.onelog.session.server.shard.outbox.OutcomeRecorder;
 import io.onelog.session.server.state.ActiveSubscription;
+import io.onelog.session.server.state.BacklogCursor;
 import io.onelog.session.server.state.DeliveryOptions;
 import io.onelog.session.server.state.EntryReservation;
 import io.onelog.session.server.state.EntryReservationTable;
 import io.onelog.session.server.state.InboxEntry;
+import io.onelog.session.server.state.OutboxEvent;
+import io.onelog.session.server.state.RetainedScan;
 import io.onelog.session.server.state.Session;
 import io.onelog.session.server.state.SessionOperation;
 import io.onelog.session.server.state.SessionShardState;
 import io.onelog.stream.mapping.TopicFilter;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -105,6 +109,8 @@ public final class EntryReserver {
       return;
     }
     timeoutTicksByRecord.put(new RecordId(source, offset), tickCount + TIMEOUT_TICKS);
+    // A new leader must not route an earlier record again, which would cancel the reservation.
+    cursors.checkpointSource(source);
     log.appendOperation(
         new SessionOperation.ReserveEntry(
             source,
@@ -131,21 +137,59 @@ public final class EntryReserver {
                 && !each.equals(confirmed)
                 && (each.offset() <= message.offset() || wouldOvertake(each, message, confirmed)));
     if (confirmed != null) {
+      boolean isInherited = isInherited(confirmed);
       endReservation(confirmed);
+      if (isInherited) {
+        // If an UNSUBSCRIBE is lost, the next leader lets an earlier record cancel the reservation.
+        holdUntilCommit(confirmed);
+      }
       context.metrics().confirmedReservations.increment();
       outcomes.cacheCommand(source, message);
-      outcomes.recordDeferredOutcome(confirmed);
+      if (!isSubscribedInLaterSession(confirmed, message)) {
+        outcomes.recordDeferredOutcome(confirmed);
+      }
     }
     return confirmed;
   }
 
-  /** Sends the entry of {@code confirmed} once that entry is committed, which it usually is. */
-  void dispatchEntry(EntryReservation confirmed, SourceMessage message) {
+  /**
+   * Logs {@code route} for the record of {@code confirmed}, and sends its entry once that entry is
+   * committed, which it usually is.
+   */
+  void routeEntry(EntryReservation confirmed, SourceMessage message, SessionOperation.Route route) {
     Session session = state.findSession(confirmed.sessionId());
-    Receiver receiver = session == null ? null : receivers.findActiveReceiver(session);
+    List<SessionOperation> operations = new ArrayList<>(List.of(route));
+    BacklogCursor cursor = session == null ? null : session.findBacklogCursor(route.source());
+    if (session != null && cursor != null) {
+      operations.addAll(createCursorAdvance(session, cursor, route.offset() + 1));
+    }
+    log.appendOperations(operations);
+    Receiver receiver = findReceiver(confirmed);
     if (receiver != null) {
       dispatcher.confirmReservedEntry(receiver, confirmed.sequence(), message);
     }
+  }
+
+  /**
+   * Returns the operations that restart {@code cursor} and its retained scans at {@code offset},
+   * after a confirmed record. The cursor has not been read since a SUBSCRIBE created it, and skips
+   * no other record of {@code session}, because that would have canceled the reservation.
+   */
+  private static List<SessionOperation> createCursorAdvance(
+      Session session, BacklogCursor cursor, long offset) {
+    List<SessionOperation> operations = new ArrayList<>();
+    for (RetainedScan scan : cursor.retainedScans().values()) {
+      operations.add(
+          new SessionOperation.StartRetainedScan(
+              session.getSessionId(),
+              session.getRetainedCallNumber(),
+              scan.filter(),
+              List.of(cursor.source()),
+              scan.shardCount() > 0));
+    }
+    operations.add(
+        new SessionOperation.Refill(session.getSessionId(), cursor.source(), List.of(), offset));
+    return operations;
   }
 
   /** Ends the reservations below {@code endOffset} of {@code source}, whose records are deleted. */
@@ -155,11 +199,6 @@ public final class EntryReserver {
         discardReservation(reservation);
       }
     }
-  }
-
-  /** The subscriptions of {@code session} must not be added to or replaced while this is true. */
-  boolean hasInheritedReservation(Session session) {
-    return hasReservation(each -> each.sessionId() == session.getSessionId() && isInherited(each));
   }
 
   /** Must precede each change to the subscriptions of {@code session}. */
@@ -204,9 +243,26 @@ public final class EntryReserver {
   private boolean wouldOvertake(
       EntryReservation later, SourceMessage message, @Nullable EntryReservation confirmed) {
     Session session = state.findSession(later.sessionId());
-    if (session == null || (confirmed != null && confirmed.sessionId() == later.sessionId())) {
-      return false;
-    }
+    return session != null
+        && (confirmed == null || confirmed.sessionId() != later.sessionId())
+        && isSubscribed(session, message);
+  }
+
+  /**
+   * Returns whether a later session of the same client id gets {@code message}. Its barrier then
+   * preceded the record's commit, so the ended session was never sent it and has no outcome.
+   */
+  private boolean isSubscribedInLaterSession(EntryReservation confirmed, SourceMessage message) {
+    Session session =
+        confirmed.outcome() instanceof OutboxEvent.Outcome outcome
+            ? state.findSession(outcome.clientId())
+            : null;
+    return session != null
+        && session.getSessionId() != confirmed.sessionId()
+        && isSubscribed(session, message);
+  }
+
+  private static boolean isSubscribed(Session session, SourceMessage message) {
     for (ActiveSubscription subscription : session.getSubscriptions()) {
       if (TopicFilter.matches(subscription.getFilter(), message.message().topic())) {
         return true;
@@ -259,9 +315,20 @@ public final class EntryReserver {
         && (receiver == null || receiver.sendSequence <= sequence)) {
       outcomes.dropEntry(session, sequence, DeliveryResult.ABORTED);
     }
+    // A new leader would take an entry that the gateway's position has passed for a delivered one.
+    holdUntilCommit(reservation);
+  }
+
+  private void holdUntilCommit(EntryReservation reservation) {
+    Receiver receiver = findReceiver(reservation);
     if (receiver != null) {
-      dispatcher.awaitCancellation(receiver);
+      dispatcher.holdUntilCommit(receiver, reservation.sequence());
     }
+  }
+
+  private @Nullable Receiver findReceiver(EntryReservation reservation) {
+    Session session = state.findSession(reservation.sessionId());
+    return session == null ? null : receivers.findActiveReceiver(session);
   }
 
   private void endReservation(EntryReservation reservation) {

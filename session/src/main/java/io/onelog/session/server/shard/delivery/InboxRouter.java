@@ -139,6 +139,11 @@ public final class InboxRouter implements RouteTarget {
   }
 
   @Override
+  public boolean hasReservation(Session session, ShardId source) {
+    return cursors.hasReservation(session, source);
+  }
+
+  @Override
   public void routeMessage(
       ShardId source, SourceMessage message, List<IndexEntry> entries, boolean isHome) {
     EntryReservation confirmed = reserver.resolveReservations(source, message);
@@ -180,10 +185,11 @@ public final class InboxRouter implements RouteTarget {
       }
     }
     matches.clear();
-    log.appendOperation(
+    reserver.routeEntry(
+        confirmed,
+        message,
         new SessionOperation.Route(
             source, message.offset(), List.of(), List.copyOf(othersById.keySet())));
-    reserver.dispatchEntry(confirmed, message);
     for (Session session : othersById.values()) {
       Receiver receiver = receivers.findActiveReceiver(session);
       if (receiver != null) {

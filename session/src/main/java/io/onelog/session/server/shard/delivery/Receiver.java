@@ -5,6 +5,7 @@ import io.onelog.session.protocol.DeliveryFailure;
 import io.onelog.session.server.protocol.SourceMessage;
 import io.onelog.session.server.shard.connection.Attachment;
 import io.onelog.session.server.shard.connection.GatewayChannel;
+import java.util.SortedSet;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -29,10 +30,10 @@ public final class Receiver extends InboxOwner {
   private int qos2InFlightCount;
 
   /**
-   * The reserved entries whose removal is uncommitted. Nothing is sent meanwhile, because a new
-   * leader would take an entry that the gateway's position has passed for a delivered one.
+   * The sequences of the ended reservations that await {@link Dispatcher#holdUntilCommit}. Null
+   * instead of empty.
    */
-  int uncommittedCancelCount;
+  @Nullable SortedSet<Long> heldSequences;
 
   public boolean writable = true;
 
@@ -65,6 +66,13 @@ public final class Receiver extends InboxOwner {
   /** See {@link Attachment#isEstablished}. */
   public boolean isEstablished() {
     return attachment.isEstablished();
+  }
+
+  /** Returns the first sequence that must not be sent or skipped before a further commit. */
+  long getSendLimit() {
+    return heldSequences == null
+        ? committedSequence
+        : Math.min(committedSequence, heldSequences.getFirst());
   }
 
   GatewayChannel getChannel() {

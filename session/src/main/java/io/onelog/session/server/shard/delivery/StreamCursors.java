@@ -12,6 +12,7 @@ import io.onelog.session.server.routing.StreamInterest;
 import io.onelog.session.server.routing.StreamInterests;
 import io.onelog.session.server.shard.OperationLog;
 import io.onelog.session.server.shard.SessionShardContext;
+import io.onelog.session.server.state.Session;
 import io.onelog.session.server.state.SessionOperation;
 import io.onelog.session.server.state.SessionShardState;
 import java.util.ArrayDeque;
@@ -173,6 +174,21 @@ public final class StreamCursors {
     if (positions != null && !Arrays.equals(positions, state.getCursors().get(streamId))) {
       log.appendOperation(new SessionOperation.SetCursors(streamId, positions));
     }
+  }
+
+  /** Buffers the position in {@code source} alone, if it is beyond the cursor. */
+  void checkpointSource(ShardId source) {
+    long position = getPosition(source);
+    if (state.getCursor(source) < position) {
+      log.bufferOperation(new SessionOperation.Route(source, position - 1, List.of(), List.of()));
+    }
+  }
+
+  /** Returns whether {@code session} has a reserved entry for a record of {@code source}. */
+  boolean hasReservation(Session session, ShardId source) {
+    return state.getEntryReservations().getReservations().stream()
+        .anyMatch(
+            each -> each.sessionId() == session.getSessionId() && each.source().equals(source));
   }
 
   public void checkpointAllStreams() {

@@ -17,7 +17,6 @@ import io.onelog.session.server.state.Session;
 import io.onelog.session.server.state.SessionOperation;
 import io.onelog.session.server.state.SessionShardState;
 import io.onelog.session.server.state.SubscriptionQuota;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -69,12 +68,7 @@ public final class SubscribeHandler {
         && !request.subscriptions().stream()
             .allMatch(
                 subscription -> context.access().canSubscribe(session, subscription.filter()))) {
-      retrySubscribe(receiver, request, context.config().timeouts().heartbeatInterval());
-      return;
-    }
-    if (reserver.hasInheritedReservation(session)) {
-      // A retained scan would start a cursor below the reserved record, and read that again.
-      retrySubscribe(receiver, request, context.config().timeouts().tickInterval());
+      retrySubscribe(receiver, request);
       return;
     }
     Set<String> newFilters = new HashSet<>();
@@ -147,11 +141,11 @@ public final class SubscribeHandler {
         .start();
   }
 
-  private void retrySubscribe(Receiver receiver, SessionRequest.Subscribe request, Duration delay) {
+  private void retrySubscribe(Receiver receiver, SessionRequest.Subscribe request) {
     context
         .loop()
         .schedule(
-            delay,
+            context.config().timeouts().heartbeatInterval(),
             () -> {
               if (receiver.isActive()) {
                 handleSubscribe(receiver, request);
