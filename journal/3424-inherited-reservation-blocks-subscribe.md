@@ -10,5 +10,6 @@
 A poll does not exclude the topic meanwhile, which has no test of its own. A new filter cannot cancel a sent reservation, because its barrier already waits for every overlapping shard. No format changes.
 
 **Limit.** The session's later deliveries still wait behind the inherited entry, as they do behind a routed one whose payload is unreadable.
+In the rerun, all 20 devices had their SUBACK and PUBACK, and three lacked a message of another stream during the outage. One does without reservations.
 
 **Tests.** In `EntryReservationTest`: `shouldAnswerSubscribeWhileSourceOfInheritedReservationIsUnavailable`, `shouldNotSendOlderRetainedMessageAfterReservedOne`, and the random failover test, which now subscribes during outages.
