@@ -37,9 +37,9 @@ public record FetchConfig(
           8,
           // See journal/3532-timeout-reorders-slow-group.md.
           Duration.ZERO,
-          // It cuts a lag of 20 s to 0.3 s beside a node that sends slowly and is not demoted, so
-          // turn it on for that case. Beside one that is demoted repeatedly it gained nothing. See
-          // journal/3460-slow-nodes-offload-fetches.md.
+          // It cuts a lag of 20 s to 0.3 s beside a node that sends slowly, so turn it on for that
+          // case. It is off because no run at full size has shown the gain. See
+          // journal/3464-offload-outlasts-demotion.md.
           false);
 
   public FetchConfig withOffload() {

@@ -6,6 +6,7 @@ import io.onelog.core.ShardId;
 import io.onelog.kafka.cluster.SiteView;
 import io.onelog.kafka.cluster.TopicDirectory;
 import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.Demotion;
 import io.onelog.metadata.FetchOffload;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.ShardInfo;
@@ -14,7 +15,9 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Decides which shards a node passes to its neighbors in the site, and when it takes them back. See
@@ -43,6 +46,9 @@ final class OffloadPlanner {
   static final Duration MIN_RETURN_DELAY = Duration.ofSeconds(30);
 
   private static final Duration MAX_RETURN_DELAY = Duration.ofMinutes(16);
+
+  /** An idle node takes shards back this many times sooner while a target is congested. */
+  private static final int CONGESTED_TARGET_DELAY_DIVISOR = 10;
 
   /** A step moves about this fraction of the sent bytes, or returns it of the offloaded shards. */
   private static final int STEP_DIVISOR = 4;
@@ -86,6 +92,19 @@ final class OffloadPlanner {
     NodeInfo node = requireNonNull(directory.getMetadata().getNode(nodeId));
     SiteView site = directory.getSiteView(node.descriptor().rack());
     Map<ShardId, Integer> targetIds = new TreeMap<>(node.getFetchOffload().targetIds());
+    Demotion demotion = directory.getMetadata().getMembership().demotions().get(nodeId);
+    if (demotion != null && !site.isServing(nodeId)) {
+      // A saturated link delays the probes too, so the demotion can precede the first step.
+      if (demotion.cause() == Demotion.Cause.ROUND_TRIP
+          && transferNanos >= CONGESTED_TRANSFER_TIME.toNanos()) {
+        assignStandIns(site, bytesByShard.keySet(), targetIds);
+        recordOffloadStep(nowNanos);
+      }
+      assignStandIns(site, targetIds.keySet(), targetIds);
+      // The idle time of a demoted node says nothing about its capacity.
+      busyNanos = nowNanos;
+      return new FetchOffload(isCongested, targetIds);
+    }
     targetIds.keySet().removeIf(shardId -> !isMovable(site, shardId));
     replaceLostTargets(site, targetIds);
     if (!isCongested) {
@@ -95,13 +114,35 @@ final class OffloadPlanner {
     } else if (nowNanos - stepNanos >= STEP_INTERVAL.toNanos()
         && nowNanos - belowOffloadNanos >= CONFIRMATION_TIME.toNanos()
         && offloadShards(site, bytesByShard, targetIds)) {
-      if (wasLastStepReturn) {
-        returnDelayNanos = Math.min(2 * returnDelayNanos, MAX_RETURN_DELAY.toNanos());
-      }
-      wasLastStepReturn = false;
-      stepNanos = nowNanos;
+      recordOffloadStep(nowNanos);
     }
     return new FetchOffload(isCongested, targetIds);
+  }
+
+  private void recordOffloadStep(long nowNanos) {
+    if (wasLastStepReturn) {
+      returnDelayNanos = Math.min(2 * returnDelayNanos, MAX_RETURN_DELAY.toNanos());
+    }
+    wasLastStepReturn = false;
+    stepNanos = nowNanos;
+  }
+
+  /**
+   * Offloads {@code shardIds} to the nodes that serve them during this node's demotion, so that
+   * their consumers stay there when it ends.
+   */
+  private void assignStandIns(
+      SiteView site, Set<ShardId> shardIds, Map<ShardId, Integer> targetIds) {
+    for (ShardId shardId : new TreeSet<>(shardIds)) {
+      ShardInfo shard = directory.getMetadata().getShard(shardId);
+      if (shard != null && (targetIds.size() < MAX_SHARD_COUNT || targetIds.containsKey(shardId))) {
+        int targetId =
+            site.selectDefaultLeaderId(shardId, shard, directory.findLiveLeaderId(shard));
+        if (targetId != ShardInfo.NO_NODE) {
+          targetIds.put(shardId, targetId);
+        }
+      }
+    }
   }
 
   private void updateCongestion(long nowNanos, long transferNanos) {
@@ -123,6 +164,9 @@ final class OffloadPlanner {
     long quietNanos = nowNanos - Math.max(busyNanos, stepNanos);
     // The node has coped with the previous return, so the next one needs no longer delay.
     long delayNanos = wasLastStepReturn ? MIN_RETURN_DELAY.toNanos() : returnDelayNanos;
+    if (targetIds.values().stream().anyMatch(id -> getOffload(id).isCongested())) {
+      delayNanos /= CONGESTED_TARGET_DELAY_DIVISOR;
+    }
     if (targetIds.isEmpty() && quietNanos >= MAX_RETURN_DELAY.toNanos()) {
       returnDelayNanos = MIN_RETURN_DELAY.toNanos();
       wasLastStepReturn = false;
@@ -192,13 +236,12 @@ final class OffloadPlanner {
 
   private List<Integer> listNeighborsWithCapacity(SiteView site) {
     return site.getServingIds().stream()
-        .filter(
-            id ->
-                id != nodeId
-                    && requireNonNull(directory.getMetadata().getNode(id))
-                        .getFetchOffload()
-                        .equals(FetchOffload.NONE))
+        .filter(id -> id != nodeId && getOffload(id).equals(FetchOffload.NONE))
         .toList();
+  }
+
+  private FetchOffload getOffload(int id) {
+    return requireNonNull(directory.getMetadata().getNode(id)).getFetchOffload();
   }
 
   /** Returns whether this node stands in for another one that leads the shard, or will lead it. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.onelog.core.HostPort;
 import io.onelog.core.ShardId;
 import io.onelog.kafka.cluster.TopicDirectory;
+import io.onelog.metadata.Demotion;
 import io.onelog.metadata.FetchOffload;
 import io.onelog.metadata.MutableMetadataView;
 import io.onelog.metadata.NodeDescriptor;
@@ -19,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -130,19 +132,90 @@ class OffloadPlannerTest {
     assertThat(getOffload(3).targetIds().values()).containsOnly(0);
   }
 
+  @Test
+  void shouldReturnFromDemotionWithLedShardsAndTakeOthersBackInSteps() {
+    List<ShardId> share = listServedShards(3);
+    demoteNode(Demotion.Cause.ROUND_TRIP, SLOW_MS);
+    runFor(Duration.ofMinutes(10), _ -> FAST_MS);
+    List<ShardId> neighborShardIds = listServedShards(0);
+
+    setDemotion(null);
+    runFor(OffloadPlanner.MIN_RETURN_DELAY.minusSeconds(1), _ -> FAST_MS);
+
+    List<ShardId> ledShardIds = listServedShards(3);
+    assertThat(ledShardIds).isNotEmpty().allMatch(id -> getShard(id).leaderId() == 3);
+    assertThat(neighborShardIds).containsAll(listServedShards(0));
+
+    runFor(Duration.ofSeconds(2), _ -> FAST_MS);
+    assertThat(listServedShards(3)).hasSizeBetween(ledShardIds.size() + 1, share.size() - 1);
+
+    runFor(Duration.ofMinutes(4), _ -> FAST_MS);
+    assertThat(listServedShards(3)).isEqualTo(share);
+  }
+
+  @Test
+  void shouldKeepOffloadDuringDemotion() {
+    runFor(Duration.ofSeconds(4), id -> id == 3 ? SLOW_MS : FAST_MS);
+    List<ShardId> reducedShare = listServedShards(3);
+    demoteNode(Demotion.Cause.DISK, FAST_MS);
+    runFor(Duration.ofMinutes(10), _ -> FAST_MS);
+
+    setDemotion(null);
+    runFor(TICK, _ -> FAST_MS);
+
+    assertThat(listServedShards(3)).isEqualTo(reducedShare).hasSizeLessThan(SHARD_COUNT / 3);
+  }
+
+  @Test
+  void shouldOffloadNothingForDemotionWithAnotherCauseThanCongestion() {
+    demoteNode(Demotion.Cause.ROUND_TRIP, FAST_MS);
+    setDemotion(null);
+    demoteNode(Demotion.Cause.DISK, SLOW_MS);
+
+    assertThat(moveNanos).isEmpty();
+  }
+
+  @Test
+  void shouldTakeShardsBackSoonerFromCongestedTarget() {
+    runFor(Duration.ofSeconds(4), id -> id == 3 ? SLOW_MS : FAST_MS);
+    assertThat(getOffload(3).targetIds()).isNotEmpty();
+
+    runFor(Duration.ofSeconds(20), id -> id == 3 ? FAST_MS : SLOW_MS);
+
+    assertThat(getOffload(3)).isEqualTo(FetchOffload.NONE);
+  }
+
+  /** Demotes node 3, whose last measurement is of the time in which it still served its shards. */
+  private void demoteNode(Demotion.Cause cause, long transferMs) {
+    Map<ShardId, Long> bytesByShard = measureBytes(3);
+    setDemotion(new Demotion(cause, 50, 5));
+    planOffload(3, transferMs, bytesByShard);
+  }
+
+  private void setDemotion(@Nullable Demotion demotion) {
+    view.publish(builder.updateMembership(current -> current.withDemotion(3, demotion)).build());
+  }
+
   private void runFor(Duration duration, IntToLongFunction transferMsByNode) {
     for (long count = duration.dividedBy(TICK); count > 0; count--) {
       nowNanos += TICK.toNanos();
       for (int nodeId : SITE_NODE_IDS) {
-        Map<ShardId, Long> bytesByShard = new HashMap<>();
-        listServedShards(nodeId).forEach(shardId -> bytesByShard.put(shardId, 1L << 20));
-        long transferNanos = Duration.ofMillis(transferMsByNode.applyAsLong(nodeId)).toNanos();
-        applyOffload(
-            nodeId,
-            requireNonNull(planners.get(nodeId))
-                .planOffload(nowNanos, transferNanos, bytesByShard));
+        planOffload(nodeId, transferMsByNode.applyAsLong(nodeId), measureBytes(nodeId));
       }
     }
+  }
+
+  private Map<ShardId, Long> measureBytes(int nodeId) {
+    Map<ShardId, Long> bytesByShard = new HashMap<>();
+    listServedShards(nodeId).forEach(shardId -> bytesByShard.put(shardId, 1L << 20));
+    return bytesByShard;
+  }
+
+  private void planOffload(int nodeId, long transferMs, Map<ShardId, Long> bytesByShard) {
+    long transferNanos = Duration.ofMillis(transferMs).toNanos();
+    applyOffload(
+        nodeId,
+        requireNonNull(planners.get(nodeId)).planOffload(nowNanos, transferNanos, bytesByShard));
   }
 
   private void applyOffload(int nodeId, FetchOffload offload) {
