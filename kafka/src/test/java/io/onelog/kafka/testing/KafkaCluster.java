@@ -118,11 +118,8 @@ public final class KafkaCluster {
 
   /** Returns a cluster with one node in each of three sites, and with site ports. */
   public static KafkaCluster createWithSites(boolean authenticates) {
-    return createWithSites(KafkaConfig.DEFAULT, authenticates);
-  }
-
-  public static KafkaCluster createWithSites(KafkaConfig config, boolean authenticates) {
-    KafkaCluster cluster = new KafkaCluster(OPTIONS, config, authenticates, SITE_PORTS);
+    KafkaCluster cluster =
+        new KafkaCluster(OPTIONS, KafkaConfig.DEFAULT, authenticates, SITE_PORTS);
     cluster.runFor(Duration.ofSeconds(1));
     return cluster;
   }
