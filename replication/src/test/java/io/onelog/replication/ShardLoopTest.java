@@ -2,6 +2,8 @@ package io.onelog.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.onelog.core.ShardId;
+import io.onelog.metadata.ShardInfo;
 import io.onelog.replication.context.ReplicationEvent;
 import io.onelog.replication.testing.SimulatedReplicationCluster.Options;
 import io.onelog.replication.testing.SimulatedReplicationCluster.StorageNode;
@@ -53,6 +55,33 @@ class ShardLoopTest {
   }
 
   @Test
+  void shouldCountReturnDelayOfIdleShardsFromEndOfCatchUp() {
+    cluster.runFor(Duration.ofSeconds(2));
+    ShardId returningShardId = cluster.listLeaders(2).getFirst().getShardId();
+    cluster.crashNode(2);
+    cluster.runFor(Duration.ofSeconds(5));
+    int leaderId = cluster.getCluster().getShard(returningShardId).leaderId();
+    Replica busyLeader =
+        cluster.listLeaders(leaderId).stream()
+            .filter(leader -> getShard(leader).getPreferredLeaderId() == leaderId)
+            .findFirst()
+            .orElseThrow();
+    for (int i = 0; i < 3000; i++) {
+      cluster.tryWrite(busyLeader);
+      cluster.runFor(Duration.ofMillis(10));
+    }
+    // The delay makes the catch-up outlast every step of the idle shards.
+    cluster.getSimulator().getNetwork().setDelay(Duration.ofMillis(60), Duration.ofMillis(60));
+    cluster.getCluster().startNode(2);
+    cluster.runUntil(() -> getShard(busyLeader).isIntactIsrMember(2));
+
+    cluster.runFor(ReplicationConfig.DEFAULT.timeouts().preferredLeaderDelay().dividedBy(2));
+
+    assertThat(cluster.getEventCount(leaderId, ReplicationEvent.HANDOVERS)).isZero();
+    cluster.runUntil(() -> cluster.getEventCount(leaderId, ReplicationEvent.HANDOVERS) > 0);
+  }
+
+  @Test
   void shouldScrubAtRateOfOneLoopAndCountOnePass() {
     writeToAllShards(100);
     cluster.runFor(Duration.ofSeconds(1));
@@ -65,6 +94,10 @@ class ShardLoopTest {
     assertThat(cluster.getEventCount(2, ReplicationEvent.SCRUB_PASSES)).isZero();
     cluster.runFor(Duration.ofSeconds(60));
     assertThat(cluster.getEventCount(2, ReplicationEvent.SCRUB_PASSES)).isOne();
+  }
+
+  private ShardInfo getShard(Replica replica) {
+    return cluster.getCluster().getShard(replica.getShardId());
   }
 
   /** Writes to the shards that nodes 0 and 1 lead. */

@@ -38,8 +38,11 @@ final class LeaderTransfer {
   private long handoverChangedAtNanos;
   private long healthyAtNanos;
 
-  /** The last time at which the preferred replica was demoted, or the start of the epoch. */
-  private long preferredDemotedAtNanos;
+  /**
+   * The last time at which the preferred replica's node was demoted or catching up, or the start of
+   * the epoch.
+   */
+  private long preferredIneligibleAtNanos;
 
   private long observedDurableIndex;
   private long observedLastIndex;
@@ -53,7 +56,7 @@ final class LeaderTransfer {
     this.diskLagTracker = new LagTracker(context);
     this.handoverChangedAtNanos = context.getTickNanos();
     this.healthyAtNanos = context.getTickNanos();
-    this.preferredDemotedAtNanos = context.getTickNanos();
+    this.preferredIneligibleAtNanos = context.getTickNanos();
   }
 
   boolean isHandingOver() {
@@ -147,15 +150,22 @@ final class LeaderTransfer {
             : computeReturnDelay();
     int intendedLeaderId = selectIntendedLeaderId();
     if (intendedLeaderId == ShardInfo.NO_NODE) {
-      preferredDemotedAtNanos = context.getTickNanos();
+      preferredIneligibleAtNanos = context.getTickNanos();
     }
     ReachabilityMonitor reachability = context.getReachability();
     for (FollowerLink link : inSyncSet.getIntactMembers()) {
+      // Otherwise all idle shards would return at once after a long catch-up.
+      if (link.getNodeId() == intendedLeaderId
+          && link.isNodeCatchingUp()
+          && !inSyncSet.isLeaderReplaced()) {
+        preferredIneligibleAtNanos = context.getTickNanos();
+      }
       if (link.getNodeId() == intendedLeaderId
           && (!link.isNodeCatchingUp() || isMoveEndUrgent())
           && (link.getDisconnectedNodeCount() <= reachability.getDisconnectedNodeCount()
               || inSyncSet.isLeaderReplaced())
-          && context.hasElapsed(Math.max(handoverChangedAtNanos, preferredDemotedAtNanos), delay)) {
+          && context.hasElapsed(
+              Math.max(handoverChangedAtNanos, preferredIneligibleAtNanos), delay)) {
         beginHandover(link, delay);
       }
     }
