@@ -37,5 +37,20 @@ public record FetchConfig(
           8,
           // See journal/3532-timeout-reorders-slow-group.md.
           Duration.ZERO,
-          true);
+          // It cuts a lag of 20 s to 0.3 s beside a node that sends slowly, so turn it on for that
+          // case. It is off because no run at full size has shown the gain. See
+          // journal/3464-offload-outlasts-demotion.md.
+          false);
+
+  public FetchConfig withOffload() {
+    return new FetchConfig(
+        minPacingInterval,
+        maxPacingInterval,
+        maxWait,
+        maxResponseBytes,
+        maxColdFetches,
+        maxColdPartitions,
+        parentCommitTimeout,
+        true);
+  }
 }

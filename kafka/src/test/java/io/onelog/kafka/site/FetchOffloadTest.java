@@ -15,6 +15,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
+import io.onelog.kafka.KafkaConfig;
+import io.onelog.kafka.fetch.FetchConfig;
 import io.onelog.kafka.testing.KafkaCluster;
 import io.onelog.kafka.testing.WireClient;
 import io.onelog.metadata.Command;
@@ -35,7 +37,9 @@ import org.junit.jupiter.api.Test;
 class FetchOffloadTest {
   private static final int RECORD_COUNT = 3;
 
-  private final KafkaCluster cluster = KafkaCluster.createWithSites(false);
+  private final KafkaCluster cluster =
+      KafkaCluster.createWithSites(
+          KafkaConfig.DEFAULT.withFetch(FetchConfig.DEFAULT.withOffload()), false);
   private final int neighborId = cluster.addNodeWithoutReplicas();
   private final WireClient client = cluster.connectInSite(0);
   private final int followedPartition =

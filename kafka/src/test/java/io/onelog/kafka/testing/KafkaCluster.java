@@ -118,8 +118,11 @@ public final class KafkaCluster {
 
   /** Returns a cluster with one node in each of three sites, and with site ports. */
   public static KafkaCluster createWithSites(boolean authenticates) {
-    KafkaCluster cluster =
-        new KafkaCluster(OPTIONS, KafkaConfig.DEFAULT, authenticates, SITE_PORTS);
+    return createWithSites(KafkaConfig.DEFAULT, authenticates);
+  }
+
+  public static KafkaCluster createWithSites(KafkaConfig config, boolean authenticates) {
+    KafkaCluster cluster = new KafkaCluster(OPTIONS, config, authenticates, SITE_PORTS);
     cluster.runFor(Duration.ofSeconds(1));
     return cluster;
   }
