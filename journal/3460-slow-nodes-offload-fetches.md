@@ -69,7 +69,7 @@ Only Java was run through a return. franz-go was not run: the machine has no Go 
 **The emulation was wrong in one respect:** it limited only the site ports. A cap on the machine also delays its heartbeats, so in both runs the node was demoted three times. Idle, it was restored after 12 to 24 s,
 got its whole share, and was demoted again within 6 to 12 s. An offload needs 4 s for its first step, and a demotion erases it. While the node was demoted, one busy neighbor also gave six partitions to the other.
 
-The next attempt should keep the offload across a demotion, so that the node returns with a smaller share, and emulate a cap on all of a node's ports.
+[The next attempt](3464-offload-outlasts-demotion.md) keeps the offload across a demotion, and emulates a cap on all of a node's ports.
 
 ## A missing node
 

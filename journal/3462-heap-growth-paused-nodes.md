@@ -16,6 +16,6 @@ A JVM that selects the serial collector by itself, on one core or with under 2 G
 | Full size, the nine nodes of one run each | 79 to 439 ms | 19 to 39 ms, with up to 380 MB of growth |
 
 **The command p99.9 did not improve:** 356 ms before, and 375 ms after. The second run had twice the steal time, and a node of the clients' site lost up to 3.2 of its 8 cores until it was demoted.
-Three other seconds of the first run and one of the second, near 400 ms each, remain unexplained. A TCP retransmission timeout would fit them, but retransmissions were not recorded.
+Three other seconds of the first run and one of the second, near 400 ms each, are examined in [entry 3465](3465-idle-shards-returned-at-once.md).
 
 **Test.** `HeapPrefaulterTest` shows that the heap is found and populated. No test asserts the pause.

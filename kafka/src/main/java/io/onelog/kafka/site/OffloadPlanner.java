@@ -47,9 +47,6 @@ final class OffloadPlanner {
 
   private static final Duration MAX_RETURN_DELAY = Duration.ofMinutes(16);
 
-  /** An idle node takes shards back this many times sooner while a target is congested. */
-  private static final int CONGESTED_TARGET_DELAY_DIVISOR = 10;
-
   /** A step moves about this fraction of the sent bytes, or returns it of the offloaded shards. */
   private static final int STEP_DIVISOR = 4;
 
@@ -164,9 +161,6 @@ final class OffloadPlanner {
     long quietNanos = nowNanos - Math.max(busyNanos, stepNanos);
     // The node has coped with the previous return, so the next one needs no longer delay.
     long delayNanos = wasLastStepReturn ? MIN_RETURN_DELAY.toNanos() : returnDelayNanos;
-    if (targetIds.values().stream().anyMatch(id -> getOffload(id).isCongested())) {
-      delayNanos /= CONGESTED_TARGET_DELAY_DIVISOR;
-    }
     if (targetIds.isEmpty() && quietNanos >= MAX_RETURN_DELAY.toNanos()) {
       returnDelayNanos = MIN_RETURN_DELAY.toNanos();
       wasLastStepReturn = false;

@@ -175,16 +175,6 @@ class OffloadPlannerTest {
     assertThat(moveNanos).isEmpty();
   }
 
-  @Test
-  void shouldTakeShardsBackSoonerFromCongestedTarget() {
-    runFor(Duration.ofSeconds(4), id -> id == 3 ? SLOW_MS : FAST_MS);
-    assertThat(getOffload(3).targetIds()).isNotEmpty();
-
-    runFor(Duration.ofSeconds(20), id -> id == 3 ? FAST_MS : SLOW_MS);
-
-    assertThat(getOffload(3)).isEqualTo(FetchOffload.NONE);
-  }
-
   /** Demotes node 3, whose last measurement is of the time in which it still served its shards. */
   private void demoteNode(Demotion.Cause cause, long transferMs) {
     Map<ShardId, Long> bytesByShard = measureBytes(3);
