@@ -24,6 +24,11 @@ So the steps of all command and session shards expired during a long catch-up of
 
 **Fix.** The steps count from the end of that leader's catch-up. A leader that a move replaces waits no longer than before.
 
-**Test.** `ShardLoopTest.shouldCountReturnDelayOfIdleShardsFromEndOfCatchUp`. **The gain in latency was not measured.** Even without seconds 60 and 61, this run would have missed 200 ms.
+**Test.** `ShardLoopTest.shouldCountReturnDelayOfIdleShardsFromEndOfCatchUp`.
+
+**Result.** One run of 72bfe701 at full size had a command p99.9 of **185 ms**, a longest wait of 303 ms and a clean audit. In the two seconds of the first handover the longest wait was 206 ms, against 520.
+
+That does not isolate the fix. The machines differed, no node was demoted during the measurement, and the build had other changes that shorten commands. Even without seconds 60 and 61, the earlier run would have missed 200 ms.
+The follower's machine lost 1 to 3.5 cores to steal time, `transfers_per_peer` was 4 instead of 8, and the follower needed 83 s instead of 38. So its last leaderships returned after the measurement.
 
 **Remains.** A leader knows only of its own transfers, so one with nothing to send hands over while the node still receives from others. The first shard still meets cold code.
