@@ -74,7 +74,10 @@ final class SendSchedule {
     unalignedTimer.setMinInterval(Duration.ofNanos(nanos));
   }
 
-  /** Aligns the schedule if the relay's period is known and at most {@code maxPeriodNanos}. */
+  /**
+   * Aligns the schedule if the relay's period is known and at most {@code maxPeriodNanos}. Its own
+   * period is then at least {@code minPeriodNanos}.
+   */
   void updateAlignment(long minPeriodNanos, long maxPeriodNanos, long roundTripNanos) {
     periodNanos = estimator.getPeriodNanos() <= maxPeriodNanos ? estimator.getPeriodNanos() : 0;
     long expectedNanos = Math.max(minPeriodNanos, roundTripNanos / MAX_PERIODS_PER_ROUND_TRIP);
@@ -82,6 +85,9 @@ final class SendSchedule {
       periodNanos *= 2;
     } else if (expectedNanos <= periodNanos / 2) {
       periodNanos /= 2;
+    }
+    while (periodNanos > 0 && periodNanos < minPeriodNanos) {
+      periodNanos *= 2;
     }
     loop.alignPolls(periodNanos, estimator.getPhaseNanos());
   }

@@ -11,8 +11,9 @@ import java.time.Duration;
  * @param maxBytesPerSecondPerNode the rate per storage node from which direct frames are so large
  *     that they cost less than a relay's copies. With 0, a relay only replaces a cut link.
  * @param silenceTimeout how long a relay may leave requests unanswered before another one is used
- * @param minPeriod the least time between two of a gateway's frames to its relay. With 10 ms,
- *     acknowledgments take longer, and gateways and storage nodes have half as many frames.
+ * @param minPeriod the least period of a gateway's frames while they are aligned with its relay.
+ *     With 10 ms, acknowledgments take longer, and gateways and storage nodes have half as many
+ *     frames.
  * @param forwardAdvance how long before the leaders' commit round a relay forwards its batches,
  *     until it has measured the delay
  * @param maxResultDelay how long a relay may hold results to complete the answer to a request

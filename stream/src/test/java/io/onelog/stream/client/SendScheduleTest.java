@@ -66,6 +66,15 @@ class SendScheduleTest {
   }
 
   @Test
+  void shouldKeepMinPeriodThatExceedsTwiceTheRelayPeriod() {
+    schedule.recordReply(new PhaseProbe.Reply(0, 0, PERIOD_NANOS / 4, 0));
+
+    schedule.updateAlignment(2 * PERIOD_NANOS, PERIOD_NANOS, 0);
+
+    assertThat(schedule.getPeriodNanos()).isEqualTo(2 * PERIOD_NANOS);
+  }
+
+  @Test
   void shouldKeepThePhaseWithADoubledPeriod() {
     schedule.updateAlignment(0, PERIOD_NANOS, 9 * PERIOD_NANOS);
 
