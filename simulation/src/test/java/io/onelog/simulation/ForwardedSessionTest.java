@@ -22,7 +22,7 @@ class ForwardedSessionTest {
   private static final int DEVICE_COUNT = 12;
   private static final int STORAGE_NODE_COUNT = 3;
 
-  private final ScriptedScenario scenario = new ScriptedScenario(createShape());
+  private final ScriptedScenario scenario = new ScriptedScenario(createShape(STORAGE_NODE_COUNT));
   private final ScriptedDevice meter = scenario.resumeSession(GATEWAY_ID, "meter");
   private final ScriptedDevice dispatcher = scenario.resumeSession(7, "dispatcher");
   private final List<String> commands = new ArrayList<>();
@@ -74,14 +74,14 @@ class ForwardedSessionTest {
     return scenario.cluster.getNodes().get(nodeId);
   }
 
-  private static ClusterShape createShape() {
-    ClusterShape separated = ClusterShape.createSeparatedShape(STORAGE_NODE_COUNT);
+  static ClusterShape createShape(int storageNodeCount) {
+    ClusterShape separated = ClusterShape.createSeparatedShape(storageNodeCount);
     SortedMap<String, String> tuning = new TreeMap<>(separated.tuning());
     tuning.put("relay.min_publish_gap", "0ms");
     tuning.put("relay.min_batches_per_round", "0");
     tuning.put("transport.forwarding.min_peer_count", "1");
     tuning.put("transport.forwarding.min_packets_per_second", "0");
     tuning.put("transport.forwarding.invitation_interval", "2s");
-    return new ClusterShape(separated.nodeRoles(), 3, 3, 0, tuning);
+    return new ClusterShape(separated.nodeRoles(), storageNodeCount, storageNodeCount, 0, tuning);
   }
 }

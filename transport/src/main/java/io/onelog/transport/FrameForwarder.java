@@ -38,6 +38,9 @@ final class FrameForwarder {
   private final NavigableMap<Integer, Integer> relayIdsByInstance = new TreeMap<>();
   private int ownRelayId = NO_RELAY;
 
+  /** Such a node never follows its peer's relay, or each would keep the other on that relay. */
+  private boolean hasHadOwnRelay;
+
   FrameForwarder(NetworkMessenger messenger, MeterRegistry metrics) {
     this.messenger = messenger;
     inviter = new ForwardingInviter(messenger);
@@ -62,6 +65,7 @@ final class FrameForwarder {
       relayIdsByInstance.remove(instance);
     } else {
       relayIdsByInstance.put(instance, relayId);
+      hasHadOwnRelay = true;
     }
     ownRelayId =
         relayIdsByInstance.isEmpty() ? NO_RELAY : relayIdsByInstance.firstEntry().getValue();
@@ -69,7 +73,8 @@ final class FrameForwarder {
 
   /** Returns the connection to the relay of {@code route}, or null for the direct path. */
   @Nullable PeerConnection findRelay(ForwardingRoute route, int peerId, long nowNanos) {
-    int relayId = route.selectRelayId(ownRelayId, inviter.isInviting(), nowNanos);
+    int relayId =
+        route.selectRelayId(ownRelayId, inviter.isInviting() && !hasHadOwnRelay, nowNanos);
     return relayId == NO_RELAY || relayId == peerId ? null : findUsableConnection(relayId);
   }
 

@@ -8,8 +8,9 @@ public interface Message {
   int CLOCK_RESPONSE_TYPE = 181;
 
   /**
-   * Returns whether this message tolerates twice {@link ForwardingConfig#maxDelay}, so that a relay
-   * may forward it. The guarantees of {@link Messenger} hold on either path.
+   * Returns whether this message tolerates twice {@link ForwardingConfig#maxDelay}, and at times
+   * {@link ForwardingConfig#maxResendTimeout}, so that a relay may forward it. The guarantees of
+   * {@link Messenger} hold on either path.
    */
   default boolean isForwardable() {
     return false;

@@ -15,9 +15,30 @@ import java.util.List;
  */
 @TypeId(400)
 public record GatewayFrame(long gatewayId, List<RequestBatch> batches) implements GatewayMessage {
+  /**
+   * A failed relay would delay the start, takeover or end of a connection beyond {@link
+   * SessionRequest.Connect#UNORDERED_WINDOW_NANOS}, and admission would count any deferral as
+   * queuing. See journal/3482-frozen-relay-delays-connects.md.
+   */
   @Override
   public boolean isForwardable() {
+    for (RequestBatch batch : batches) {
+      for (SessionRequest request : batch.requests()) {
+        if (requiresDirectPath(request)) {
+          return false;
+        }
+      }
+    }
     return true;
+  }
+
+  private static boolean requiresDirectPath(SessionRequest request) {
+    return request instanceof SessionRequest.Connect
+        || request instanceof SessionRequest.AnnounceConnect
+        || request instanceof SessionRequest.AllowTakeover
+        || request instanceof SessionRequest.DelayTakeover
+        || request instanceof SessionRequest.Drain
+        || request instanceof SessionRequest.Disconnect;
   }
 
   /**

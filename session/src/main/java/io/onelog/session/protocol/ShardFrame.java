@@ -9,9 +9,28 @@ import java.util.List;
 public record ShardFrame(List<EventBatch> batches) implements Message {
   private static final int MAX_WINDOW_STEP_BYTES = 4096;
 
+  /** Follows the rule of {@link GatewayFrame#isForwardable}. */
   @Override
   public boolean isForwardable() {
+    for (EventBatch batch : batches) {
+      for (SessionEvent event : batch.events()) {
+        if (requiresDirectPath(event)) {
+          return false;
+        }
+      }
+    }
     return true;
+  }
+
+  private static boolean requiresDirectPath(SessionEvent event) {
+    return event instanceof SessionEvent.Connected
+        || event instanceof SessionEvent.ConnectHeld
+        || event instanceof SessionEvent.ConnectConflict
+        || event instanceof SessionEvent.RepeatRequest
+        || event instanceof SessionEvent.PrepareTakeover
+        || event instanceof SessionEvent.QueryDrain
+        || event instanceof SessionEvent.ResumePublishes
+        || event instanceof SessionEvent.Closed;
   }
 
   /**

@@ -47,6 +47,9 @@ final class RelayClient {
   /** Congestion delays a probe as it does a commit, and must not cause resends. */
   private static final int ROUND_TRIPS_PER_SILENCE = 2;
 
+  /** A gateway without a round of sends in such an interval has no packets to share. */
+  private static final Duration IDLE_CHECK_INTERVAL = Duration.ofSeconds(1);
+
   private static final long NEVER = Long.MAX_VALUE;
 
   private final EventLoop loop;
@@ -67,6 +70,8 @@ final class RelayClient {
   private boolean isChoiceStale = true;
   private boolean isSparse;
   private int sharedRelayId = Messenger.NO_RELAY;
+  private boolean hasSentSinceIdleCheck;
+  private boolean isIdleCheckScheduled;
 
   private long windowStartNanos;
   private long windowRoundCount;
@@ -173,17 +178,30 @@ final class RelayClient {
       isChoiceStale |= relayFrame == null || !exclusionEndsByNodeId.isEmpty();
       probeNextSite();
     }
+    hasSentSinceIdleCheck = true;
     shareRelay();
   }
 
   /** Lets session frames share the packets to and from a relay that carries all writes. */
   private void shareRelay() {
     int relayId =
-        isSparse && relayFrame != null ? relayFrame.getPeer().nodeId() : Messenger.NO_RELAY;
+        hasSentSinceIdleCheck && isSparse && relayFrame != null
+            ? relayFrame.getPeer().nodeId()
+            : Messenger.NO_RELAY;
     if (relayId != sharedRelayId) {
       sharedRelayId = relayId;
       messenger.setRelayId(relayId);
     }
+    if (relayId != Messenger.NO_RELAY && !isIdleCheckScheduled) {
+      isIdleCheckScheduled = true;
+      loop.schedule(IDLE_CHECK_INTERVAL, this::checkIdleness);
+    }
+  }
+
+  private void checkIdleness() {
+    isIdleCheckScheduled = false;
+    shareRelay();
+    hasSentSinceIdleCheck = false;
   }
 
   @Since(V5)

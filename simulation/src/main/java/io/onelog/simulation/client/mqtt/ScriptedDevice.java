@@ -130,6 +130,15 @@ public final class ScriptedDevice implements ConnectionHandler {
     socket.close();
   }
 
+  /** Publishes at QoS 0, and closes the socket. */
+  public void publishQos0AndClose(String topic, String payload) {
+    WireWriter body = Packets.writeString(new WireWriter(), topic).writeByte(0);
+    body.writeRaw(payload.getBytes(UTF_8));
+    requireNonNull(socket).write(Packets.encodePacket(Packets.PUBLISH, 0, body));
+    isClosed = true;
+    socket.close();
+  }
+
   /** Sends the PUBREL of a QoS 2 exchange. */
   public int finishExchange(int packetId) {
     return exchangePacket(Packets.encodeAcknowledgment(Packets.PUBREL, packetId));
@@ -155,6 +164,11 @@ public final class ScriptedDevice implements ConnectionHandler {
   /** Takes each QoS 2 PUBLISH with {@code packetId} for a resend, until a PUBREL releases it. */
   public void holdPacketId(int packetId) {
     heldPacketIds.add(packetId);
+  }
+
+  /** Returns whether the response to a request that did not wait has arrived. */
+  public boolean hasResponse() {
+    return !reasonCodes.isEmpty();
   }
 
   public boolean isSessionPresent() {
