@@ -177,6 +177,7 @@ After adding an entry, run `scripts/index-journal`. To change an entry's section
 - 3440 [A reading waits for one timer](3440-aligned-publish-path.md)
 - 3460 [A node that cannot send its share can pass partitions to its neighbors](3460-slow-nodes-offload-fetches.md)
 - 3463 [Catch-up has the floor of historical reads](3463-catch-up-floor.md)
+- 3464 [An offload outlasts a demotion](3464-offload-outlasts-demotion.md)
 - 3480 [Session frames and heartbeats share the packets of the write relay](3480-forwarded-session-frames.md)
 - 3532 [A timeout gave a slow group the children out of order](3532-timeout-reorders-slow-group.md)
 - 3534 [Two outcomes of moved retained commands still named no record](3534-replaced-inherited-command-outcome.md)
@@ -857,8 +858,16 @@ After adding an entry, run `scripts/index-journal`. To change an entry's section
 - 3370 [A group that never committed a parent's last record never got the children](3370-uncommitted-parent-stalls-children.md)
 - 3371 [A replay read parent and child side by side](3371-reset-waits-for-parents.md)
 - 3372 [An old consumer never reached the end of an empty child](3372-old-consumer-below-empty-child.md)
+- 3421 [A reserved QoS 2 command arrived twice after a failover](3421-reserved-command-repeated.md)
+- 3422 [Canceled reservations kept a connected device from getting any command](3422-cancellations-starve-device.md)
+- 3423 [A command was reported as dropped, and then delivered to the same client id](3423-dropped-command-is-delivered.md)
+- 3424 [An inherited reservation blocked a device's SUBACK, and so its readings](3424-inherited-reservation-blocks-subscribe.md)
 - 3461 [One unavailable shard could take all held bytes](3461-one-shard-took-all-held-bytes.md)
 - 3462 [The heap's growth paused storage nodes](3462-heap-growth-paused-nodes.md)
+- 3465 [Idle shards returned at once after a long catch-up](3465-idle-shards-returned-at-once.md)
+- 3481 [Forwarding slowed a storm of CONNECTs](3481-forwarding-slows-connect-storm.md)
+- 3482 [A frozen relay dropped the message of an unanswered connection](3482-frozen-relay-delays-connects.md)
+- 3483 [`tuning.relay.min_period` was not a minimum](3483-relay-min-period.md)
 - 3500 [A session expired while its CONNECT waited for a retained will's reservation](3500-session-expires-behind-reservation.md)
 - 3501 [A group whose members left before its first commit held no retention](3501-group-without-commit-holds-nothing.md)
 - 3502 [A restore after two splits repeated only the second hand-off](3502-restore-skips-earlier-handoff.md)
@@ -877,3 +886,7 @@ After adding an entry, run `scripts/index-journal`. To change an entry's section
 - 3531 [Concurrent resets shared a waiting offset](3531-concurrent-resets-share-offset.md)
 - 3533 [The offsets of lost records counted as records](3533-lost-offsets-counted-as-records.md)
 - 3535 [Each change of leader postponed delayed wills by 15 s](3535-leader-change-postpones-wills.md)
+- 3537 [A restore of a deleted local stream reverted its retained messages](3537-deleted-local-stream-reverts-retained.md)
+- 3538 [A group waited for ever for a parent's lost records](3538-lost-records-hold-child.md)
+- 3539 [Two clients skip records by themselves](3539-clients-that-skip-records.md)
+- 3560 [Commands in flight at their stream's deletion had no event](3560-deleted-stream-lacks-outcomes.md)
