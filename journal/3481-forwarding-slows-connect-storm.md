@@ -16,7 +16,8 @@ A node that has had its own relay also no longer follows its peer's. With `min_p
 
 **Cost.** A storm needs the packets that it needed before forwarding. [Pacing](2804-pacing-congested-channels.md) and the admission's batches of 50 ms limit them in a congestion. That has not run at full size.
 
-**Measurements.** In the simulator, 2,000 connects took 747 ms before and 100 ms after. SCRIPT_RESULT
+**Measurements.** In the simulator, 2,000 connects took 747 ms before and 100 ms after.
+The tester's script no longer failed on the parent, 526a4fdf, probably because 18bca613 had returned to the earlier admission windows. On a busy machine and not alternately, its storms took 1.1 to 1.4 s before and 0.7 to 1.4 s after, in three runs each.
 
 **Open.** Channel heartbeats are still forwarded, so `CongestionDetector` counts their deferral as queuing at a gateway with few writes. By reading, that can start or prolong pacing.
 
