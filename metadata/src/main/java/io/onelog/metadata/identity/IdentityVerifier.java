@@ -235,6 +235,11 @@ final class IdentityVerifier {
     if (!rule.isOlderCopy()) {
       return joined;
     }
+    // Without a controller a new disk cannot register, and the previous one may only be unmounted.
+    if (!getVoters().contains(stored.nodeId())
+        && rule.witnesses().keySet().stream().noneMatch(rule::isFollowingLeader)) {
+      return null;
+    }
     DiskVersion witnessed = rule.findWitnessedVersion();
     if (mayGiveUpVote(rule)) {
       return joined.withNewDisk(witnessed, loop.getRandom());
