@@ -890,3 +890,4 @@ After adding an entry, run `scripts/index-journal`. To change an entry's section
 - 3538 [A group waited for ever for a parent's lost records](3538-lost-records-hold-child.md)
 - 3539 [Two clients skip records by themselves](3539-clients-that-skip-records.md)
 - 3560 [Commands in flight at their stream's deletion had no event](3560-deleted-stream-lacks-outcomes.md)
+- 3601 [A start without its volume cost a storage node its replicas](3601-empty-directory-refutes-volume.md)

@@ -1,8 +1,10 @@
 package io.onelog.metadata.service;
 
+import static io.onelog.metadata.testing.ClusterMetadataBuilder.createDescriptor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.metadata.Command;
+import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.testkit.SimulatedDisk;
 import java.time.Duration;
@@ -62,6 +64,31 @@ class LostMajorityTest extends ClusterTestBase {
   }
 
   @Test
+  void shouldKeepDiskIdOfNonVoterAfterStartWithoutVolume() {
+    List<Integer> nodeIds = List.of(0, 1, 3);
+    Runnable startNodes =
+        () -> nodeIds.forEach(id -> cluster.startNode(createDescriptor(id, NodeRole.values())));
+    startNodes.run();
+    cluster.waitUntilReady();
+    simulator.runFor(Duration.ofSeconds(2));
+    long diskId = getDiskId(3);
+    nodeIds.forEach(this::crashNode);
+    List<SimulatedDisk.Image> volumes =
+        nodeIds.stream().map(id -> getDisk(id).copyImage()).toList();
+    simulator.runFor(TIMEOUT);
+    nodeIds.forEach(id -> getDisk(id).erase());
+    startNodes.run();
+    simulator.runFor(TIMEOUT);
+
+    nodeIds.forEach(this::crashNode);
+    nodeIds.forEach(id -> getDisk(id).restoreImage(volumes.get(nodeIds.indexOf(id))));
+    startNodes.run();
+
+    cluster.waitUntilReady();
+    assertThat(getDiskId(3)).isEqualTo(diskId);
+  }
+
+  @Test
   void shouldCountUnverifiedPeersWhileTheyWait() {
     List.of(0, 1).forEach(nodeId -> getDisk(nodeId).erase());
     List.of(0, 1).forEach(cluster::startNode);
@@ -78,6 +105,10 @@ class LostMajorityTest extends ClusterTestBase {
     acceptLoss(List.of(0, 1));
 
     assertThat(cluster.getControllerLeaderId()).isEqualTo(ShardInfo.NO_NODE);
+  }
+
+  private long getDiskId(int nodeId) {
+    return cluster.getNode(nodeId).service().getIdentityManager().getDurableIdentity().diskId();
   }
 
   /** Checks that the controller is down, and then repeats the acceptance as the command does. */
