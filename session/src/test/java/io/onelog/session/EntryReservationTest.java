@@ -338,6 +338,44 @@ class EntryReservationTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldReportOneOutcomeIfLaterSessionGetsCommandAsShareMember(boolean isInherited) {
+    reserveEntry(createCommand("a", 1, NO_EXPIRY), isInherited);
+    device.dropConnection();
+    device.cleanStart = true;
+    device.connect(1).subscribe("$share/g/" + TOPIC, 1);
+
+    commands.setCommitsHeld(false);
+
+    assertDelivered("a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldReportOutcomeIfShareGroupStartsAfterCommand(boolean isSent) {
+    device.acknowledging = false;
+    reserveEntry(createCommand("a", 1, NO_EXPIRY));
+    commands.setAvailable(isSent, isSent);
+    commitOnlyRecord();
+    commands.setAvailable(false, false);
+    cluster.failOver(sessions, 0);
+    cluster.settle();
+    device.dropConnection();
+    device.cleanStart = true;
+    device.connect(1).handle.subscribe(List.of(Subscription.of("$share/g/" + TOPIC, 1)), _ -> {});
+    cluster.runForSeconds(1);
+
+    commands.setAvailable(true, true);
+    cluster.runForSeconds(5);
+
+    assertThat(device.payloads).hasSize(isSent ? 1 : 0);
+    assertThat(events.formatOutcomes())
+        .singleElement()
+        .asString()
+        .contains(isSent ? "a unconfirmed session_ended" : "a no_subscriber");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"alarms/d1", TOPIC})
   void shouldAnswerSubscribeWhileSourceOfInheritedReservationIsUnavailable(String filter) {
     device.subscribe(filter, 2);

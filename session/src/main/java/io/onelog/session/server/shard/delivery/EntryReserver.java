@@ -3,6 +3,7 @@ package io.onelog.session.server.shard.delivery;
 import io.onelog.core.ShardId;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.session.SharedFilter;
 import io.onelog.session.protocol.DeliveryResult;
 import io.onelog.session.server.protocol.SourceMessage;
 import io.onelog.session.server.shard.OperationLog;
@@ -130,7 +131,11 @@ public final class EntryReserver {
     }
     EntryReservation found = table.findByRecord(source, message.offset());
     EntryReservation confirmed =
-        found != null && found.leaderEpoch() == message.leaderEpoch() ? found : null;
+        found != null
+                && found.leaderEpoch() == message.leaderEpoch()
+                && !isSupersededByMembership(found, message)
+            ? found
+            : null;
     cancelReservations(
         each ->
             each.source().equals(source)
@@ -260,6 +265,24 @@ public final class EntryReserver {
     return session != null
         && session.getSessionId() != confirmed.sessionId()
         && isSubscribed(session, message);
+  }
+
+  /**
+   * Returns whether the session of {@code reservation} ended without being sent {@code message},
+   * and a later session of its client id has a matching shared subscription. That group may start
+   * after the record, so the outcome is not just omitted: the record is routed like any other.
+   */
+  private boolean isSupersededByMembership(EntryReservation reservation, SourceMessage message) {
+    Session session =
+        reservation.outcome() instanceof OutboxEvent.Outcome outcome
+                && outcome.result() == DeliveryResult.SESSION_ENDED
+                && !outcome.mayBeSent()
+            ? state.findSession(outcome.clientId())
+            : null;
+    return session != null
+        && state.getShares().getMemberships(session).stream()
+            .map(membership -> SharedFilter.getTopicFilter(membership.getSubscription().filter()))
+            .anyMatch(filter -> TopicFilter.matches(filter, message.message().topic()));
   }
 
   private static boolean isSubscribed(Session session, SourceMessage message) {
