@@ -862,6 +862,7 @@ After adding an entry, run `scripts/index-journal`. To change an entry's section
 - 3422 [Canceled reservations kept a connected device from getting any command](3422-cancellations-starve-device.md)
 - 3423 [A command was reported as dropped, and then delivered to the same client id](3423-dropped-command-is-delivered.md)
 - 3424 [An inherited reservation blocked a device's SUBACK, and so its readings](3424-inherited-reservation-blocks-subscribe.md)
+- 3425 [A command was reported as dropped, and then delivered through a shared subscription](3425-dropped-command-reaches-share-member.md)
 - 3461 [One unavailable shard could take all held bytes](3461-one-shard-took-all-held-bytes.md)
 - 3462 [The heap's growth paused storage nodes](3462-heap-growth-paused-nodes.md)
 - 3465 [Idle shards returned at once after a long catch-up](3465-idle-shards-returned-at-once.md)
