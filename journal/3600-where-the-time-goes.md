@@ -70,6 +70,8 @@ Alternating, 32 vCPUs, no steal unless stated: `scripts/benchmark fleet --device
 | Acknowledgment p99 | 22.0, 63.5, 22.5 | 21.6, 22.1, 22.0 | |
 | Command p99 | 16.1, 75.3, 16.3 | 13.6, 14.5, 14.2 | |
 
+Beside 6f6be70f on a second such machine, the medians of three runs were 30.0 against 47.1 ms for an acknowledgment, 26.6 against 37.9 for a command, and 4.7 cores against 4.1.
+
 ## Faults, one run each
 
 | Case | Limit | Result | Why the last were last |

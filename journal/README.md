@@ -183,6 +183,8 @@ After adding an entry, run `scripts/index-journal`. To change an entry's section
 - 3534 [Two outcomes of moved retained commands still named no record](3534-replaced-inherited-command-outcome.md)
 - 3536 [A second look at four open bugs](3536-four-orders-that-stay-open.md)
 - 3600 [Where the time goes at full size](3600-where-the-time-goes.md)
+- 3602 [The whole of `grid`, with forwarded session frames](3602-whole-grid.md)
+- 3603 [What six testers found in and beside the speed work](3603-testers.md)
 
 ## Measurements and reviews
 
