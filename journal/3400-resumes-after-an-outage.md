@@ -1,7 +1,7 @@
 # Resumes after an outage
 
 **Problem.** T22: after 20 s without storage nodes, 90% of `fleet` should be back in 8 s and all in 12 s. The release took 38 and 58 s, with idle brokers.
-**The target is missed, and these changes gain nothing at full size**, where the device machines' CPU is now the limit. With spare CPU they gain about a second.
+**The target is missed, and these changes gain nothing at full size**, where the device machines were 90% busy. [A later run](3600-where-the-time-goes.md#faults-one-run-each) with three times as many was no faster. With spare CPU they gain about a second.
 **They are not shipped:** devices that were back waited twice as long with them, and a lasting rise of the round trip would have kept the windows at their floor. 9e312bc2 has them, and 18bca613 reverts them.
 
 ## Where the time goes

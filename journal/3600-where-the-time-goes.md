@@ -6,11 +6,11 @@ Each was written down before its cluster started. One machine has no network and
 
 1. On the same machines, how do the builds differ in `fleet`'s latencies, a site's loss and the fleet's return, and which waits remain? How much of each tail is the machines' own? (264 cores)
 2. Side by side with e9580596, what do the merged changes gain? (264 cores)
-3. Which limit does the whole of `grid` meet once session frames are forwarded? With three times the device machines, how fast can the brokers resume `fleet`? (940 cores; [entry 3602](3602-whole-grid.md))
+3. Which limit does the whole of `grid` meet once session frames are forwarded? With three times the device machines, how fast can the brokers resume `fleet`? (940 cores; [entry 3602](3602-whole-grid.md), and the faults below)
 
 ## Method
 
-Nine storage and 21 device machines of 8 cores, five consumer machines and a coordinator, in three sites 10 ms apart. Devices reach gateways over loopback. All builds ran under one generator, and every audit was clean.
+Nine storage and 21 device machines of 8 cores, five consumer machines and a coordinator, in three sites 10 ms apart. Devices reach gateways over loopback. All builds ran under one generator, and every audit was clean, apart from two runs that my harness ended early.
 The first set of machines lost 2 to 5% of its time to the hypervisor, and the second 10 to 20%. In the second, I replaced the nine machines that lost most in a short test, after the runs marked "unselected".
 Beside each run, 17 or so machines timed a byte's round trip over plain TCP to three storage machines, ten times a second. Runs are shorter than the method asks, unless marked.
 
@@ -78,7 +78,8 @@ Beside 6f6be70f on a second such machine, the medians of three runs were 30.0 ag
 |---|---|---|---|
 | A fifth of `grid` with wills; the controller's site freezes. Longest wait of a command in the other sites, and in the lost one | 1.2 s | e9580596: 1.89 and 6.0 s. 526a4fdf: 1.85 and 5.8 s | The new controller declared the site dead after 0.95 s. Elections and resends take the rest. |
 | The same, first set, with the controller elsewhere | 1.2 s | 6f6be70f: 1.48 and 5.3 s | The same |
-| `fleet` resumes after its storage nodes were frozen for 20 s: half, 90%, last | [About 11 s](3400-resumes-after-an-outage.md) | 6f6be70f, first set: 15, 20, 29 s. 202429d0, second set: 18, 29, 40 s | The device machines' CPU, which failed connects also use |
+| `fleet` resumes after its storage nodes were frozen for 20 s: half, 90%, last | [About 11 s](3400-resumes-after-an-outage.md) | 6f6be70f, first set: 15, 20, 29 s. 202429d0, second set: 18, 29, 40 s | The device machines were 90% busy, but see the next row |
+| The same with 63 device machines; stopped before its audit | | 202429d0: 16, 29, 39 s | Device machines were 66% idle. Storage machines lost 21% of their time, one of them 59%, and were demoted in turn. |
 | A follower 180 million records behind, beside five scanners: in sync; command p99.9 | 60 s; 200 ms | d5f8c0be, first set: 71 s; 356 ms. 72bfe701, second set: 83 s; 185 ms | [Steal, a demotion and handovers](3465-idle-shards-returned-at-once.md) |
 | Five groups, with one storage machine of their site capped at 130 MB/s: p99 | 1 s | 6f6be70f: 3.1 s | The node is demoted, returns, saturates, and is demoted again |
 
@@ -89,6 +90,6 @@ The release's 5.0 s after a site's loss did not repeat, so this round cannot cla
 | Target | State | Obstacle |
 |---|---|---|
 | T21 | Met in all four runs since the release | Nothing was changed for it. 0.95 s of the 1.85 is the failure timeout. |
-| T22 | Missed | The device machines are 90% busy, and each gateway first drains the readings of its lost connections. Larger admission windows gained nothing. |
+| T22 | Missed | Under 10% of the devices are back after 8 s, also with idle device machines, while gateways drain the readings of their lost connections. So the device machines' CPU is not the only limit, as entry 3400 concluded. Larger admission windows gained nothing, but were tried only with busy device machines. |
 | T23 | Commands: met on one machine, and missed on many (0.60). Acknowledgments: missed. | A publish to another site needs 31 ms on these machines without any timer. Shorter timers cost packets, which lengthen every round trip. |
 | T24 | Missed | A demoted node's two neighbours must send three shares and receive one. Moving partitions gained on one machine and not at full size, so it is off. |
