@@ -49,12 +49,12 @@ scripts/benchmark fleet --devices 30000 --nodes 6 --sites 3 --gateways 3 --devic
 | Build | p50 | Frames between nodes/s |
 |---|---|---|
 | The release, e9580596 | 33.8, 37.1, 35.1 | 25,168; 24,615; 25,205 |
-| Before | 43.5, 49.2 | 25,214; 24,971 |
-| Aligned, period 10 ms (the first with 6% steal) | 51.2, 35.6 | 21,906; 26,481 |
+| Before | 43.5, 49.2, 43.5 | 25,214; 24,971; 25,208 |
+| Aligned, period 10 ms (the first with 6% steal) | 51.2, 35.6, 34.0 | 21,906; 26,481; 26,463 |
 | **Aligned, period 5 ms** | 29.3, 33.0, 30.3 | 30,937; 29,456; 30,469 |
 
 The gateways' CPU was within the noise of these runs. In single earlier runs with a period of 10 ms, a hold of 2 ms gave 31.6 against 33.3, and none 31.0. It was not kept, because each further reply is a packet and a wake-up.
-`dense` uses no relay, so its timers are unchanged.
+`dense` uses no relay. On a quiet machine, in alternating runs of 8 s after 18, it took 62.8, 57.2 and 48.0 us per reading, against 59.9, 61.7 and 52.3 before.
 
 ## Choices
 
