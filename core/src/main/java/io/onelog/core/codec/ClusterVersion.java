@@ -16,13 +16,15 @@ public enum ClusterVersion {
   /** Adds consistent restores, ordered splits and revocable node keys. */
   V4(4),
   /** Adds shorter paths for commands and connections. */
-  V5(5);
+  V5(5),
+  /** Adds outcomes for deleted streams and further rules for groups and producers. */
+  V6(6);
 
   /** The version of data that states none. */
   public static final ClusterVersion OLDEST = V1;
 
   /** The last version that this build decodes, and that of the clusters which it creates. */
-  public static final ClusterVersion NEWEST = V5;
+  public static final ClusterVersion NEWEST = V6;
 
   private static final List<ClusterVersion> ALL = List.of(values());
 
