@@ -61,11 +61,7 @@ class ShardLoopTest {
     cluster.crashNode(2);
     cluster.runFor(Duration.ofSeconds(5));
     int leaderId = cluster.getCluster().getShard(returningShardId).leaderId();
-    Replica busyLeader =
-        cluster.listLeaders(leaderId).stream()
-            .filter(leader -> getShard(leader).getPreferredLeaderId() == leaderId)
-            .findFirst()
-            .orElseThrow();
+    Replica busyLeader = findPreferredLeader(leaderId);
     for (int i = 0; i < 3000; i++) {
       cluster.tryWrite(busyLeader);
       cluster.runFor(Duration.ofMillis(10));
@@ -82,6 +78,38 @@ class ShardLoopTest {
   }
 
   @Test
+  void shouldReturnIdleShardsBetweenRecurringTransfers() {
+    cluster.runFor(Duration.ofSeconds(2));
+    ShardId returningShardId = cluster.listLeaders(2).getFirst().getShardId();
+    cluster.crashNode(2);
+    cluster.runFor(Duration.ofSeconds(5));
+    int leaderId = cluster.getCluster().getShard(returningShardId).leaderId();
+    Replica busyLeader = findPreferredLeader(leaderId);
+    // Each burst outruns the window to node 2, and leaves the tail cache.
+    cluster
+        .getSimulator()
+        .getNetwork()
+        .setHostDelay(cluster.getHost(2).getName(), Duration.ofMillis(15));
+    cluster.getCluster().startNode(2);
+
+    Duration returnDelay = ReplicationConfig.DEFAULT.timeouts().preferredLeaderDelay();
+    for (int burstIndex = 0; burstIndex < 10; burstIndex++) {
+      long catchUpBytes = cluster.getEventCount(leaderId, ReplicationEvent.CATCH_UP_BYTES);
+      for (int i = 0; i < 150; i++) {
+        for (int j = 0; j < 20; j++) {
+          cluster.tryWrite(busyLeader);
+        }
+        cluster.runFor(Duration.ofMillis(1));
+      }
+      cluster.runFor(returnDelay.multipliedBy(3).dividedBy(4));
+      assertThat(cluster.getEventCount(leaderId, ReplicationEvent.CATCH_UP_BYTES))
+          .isGreaterThan(catchUpBytes);
+    }
+
+    assertThat(cluster.getCluster().getShard(returningShardId).leaderId()).isEqualTo(2);
+  }
+
+  @Test
   void shouldScrubAtRateOfOneLoopAndCountOnePass() {
     writeToAllShards(100);
     cluster.runFor(Duration.ofSeconds(1));
@@ -94,6 +122,13 @@ class ShardLoopTest {
     assertThat(cluster.getEventCount(2, ReplicationEvent.SCRUB_PASSES)).isZero();
     cluster.runFor(Duration.ofSeconds(60));
     assertThat(cluster.getEventCount(2, ReplicationEvent.SCRUB_PASSES)).isOne();
+  }
+
+  private Replica findPreferredLeader(int nodeId) {
+    return cluster.listLeaders(nodeId).stream()
+        .filter(leader -> getShard(leader).getPreferredLeaderId() == nodeId)
+        .findFirst()
+        .orElseThrow();
   }
 
   private ShardInfo getShard(Replica replica) {

@@ -39,11 +39,12 @@ final class LeaderTransfer {
   private long healthyAtNanos;
 
   /**
-   * The last time at which the preferred replica's node was demoted or catching up, or the start of
-   * the epoch.
+   * The time for which the intended leader has kept up, without the periods in which its node was
+   * catching up. Those only pause the count, so that recurring transfers cannot withhold a shard.
    */
-  private long preferredIneligibleAtNanos;
+  private long eligibleNanos;
 
+  private long previousTickNanos;
   private long observedDurableIndex;
   private long observedLastIndex;
 
@@ -56,7 +57,7 @@ final class LeaderTransfer {
     this.diskLagTracker = new LagTracker(context);
     this.handoverChangedAtNanos = context.getTickNanos();
     this.healthyAtNanos = context.getTickNanos();
-    this.preferredIneligibleAtNanos = context.getTickNanos();
+    this.previousTickNanos = context.getTickNanos();
   }
 
   boolean isHandingOver() {
@@ -148,27 +149,34 @@ final class LeaderTransfer {
         inSyncSet.isLeaderReplaced()
             ? context.getTimeouts().responseTimeout()
             : computeReturnDelay();
-    int intendedLeaderId = selectIntendedLeaderId();
-    if (intendedLeaderId == ShardInfo.NO_NODE) {
-      preferredIneligibleAtNanos = context.getTickNanos();
+    long tickDurationNanos = context.getTickNanos() - previousTickNanos;
+    previousTickNanos = context.getTickNanos();
+    FollowerLink link = findTrackingMember(selectIntendedLeaderId());
+    if (link == null) {
+      eligibleNanos = 0;
+      return;
     }
-    ReachabilityMonitor reachability = context.getReachability();
+    // Otherwise all idle shards would return at once after a long catch-up.
+    if (!link.isNodeCatchingUp()) {
+      eligibleNanos += tickDurationNanos;
+    }
+    if ((!link.isNodeCatchingUp() || isMoveEndUrgent())
+        && (inSyncSet.isLeaderReplaced()
+            || (eligibleNanos >= delay.toNanos()
+                && link.getDisconnectedNodeCount()
+                    <= context.getReachability().getDisconnectedNodeCount()))
+        && context.hasElapsed(handoverChangedAtNanos, delay)) {
+      beginHandover(link, delay);
+    }
+  }
+
+  private @Nullable FollowerLink findTrackingMember(int nodeId) {
     for (FollowerLink link : inSyncSet.getIntactMembers()) {
-      // Otherwise all idle shards would return at once after a long catch-up.
-      if (link.getNodeId() == intendedLeaderId
-          && link.isNodeCatchingUp()
-          && !inSyncSet.isLeaderReplaced()) {
-        preferredIneligibleAtNanos = context.getTickNanos();
-      }
-      if (link.getNodeId() == intendedLeaderId
-          && (!link.isNodeCatchingUp() || isMoveEndUrgent())
-          && (link.getDisconnectedNodeCount() <= reachability.getDisconnectedNodeCount()
-              || inSyncSet.isLeaderReplaced())
-          && context.hasElapsed(
-              Math.max(handoverChangedAtNanos, preferredIneligibleAtNanos), delay)) {
-        beginHandover(link, delay);
+      if (link.getNodeId() == nodeId && link.hasTrackedFor(Duration.ZERO)) {
+        return link;
       }
     }
+    return null;
   }
 
   /** Until the move ends, the loss of the site with two members would leave too few votes. */
