@@ -34,28 +34,38 @@ class RollingUpgradeIT {
         cluster.addNode(nodeId);
       }
       cluster.runSuccessfully("node wait 0 1 2");
+      int oldVersion = cluster.fetchDocument(0, "/v1/upgrade").get("active_version").asInt();
+      assertThat(oldVersion).isBetween(1, NEW_VERSION - 1);
 
       restartNodes(cluster, load, NEW_BUILD, List.of(0));
       assertThat(cluster.runCommand("health --json").output()).contains("builds_differ");
-      assertRefusal(cluster, "upgrade finalize", "node 1 runs build", "cluster versions up to 1");
+      assertRefusal(
+          cluster, "upgrade finalize", "node 1 runs build", "cluster versions up to " + oldVersion);
       restartNodes(cluster, load, NEW_BUILD, List.of(1));
       killAndRestartNode(cluster, load, NEW_BUILD, 0);
       restartNodes(cluster, load, NEW_BUILD, List.of(2));
-      assertRefusal(cluster, "node reserve-stop 0", "a stop lease needs cluster version 2");
+      if (oldVersion < 2) {
+        assertRefusal(cluster, "node reserve-stop 0", "a stop lease needs cluster version 2");
+      }
 
       killAndRestartNode(cluster, load, oldBuild, 0);
       restartNodes(cluster, load, oldBuild, List.of(1, 2));
-      assertThat(cluster.runSuccessfully("upgrade status")).endsWith("The cluster version is 1.\n");
+      assertThat(cluster.runSuccessfully("upgrade status"))
+          .endsWith("The cluster version is " + oldVersion + ".\n");
 
       restartNodes(cluster, load, NEW_BUILD, NODE_IDS);
       assertThat(cluster.runSuccessfully("upgrade status"))
           .contains("finalize` raises it to " + NEW_VERSION);
       assertThat(cluster.runCommand("health --json").output()).contains("upgrade_pending");
       load.ensureRunning(0, 1, 2);
-      assertThatThrownBy(() -> commitTransaction(cluster))
-          .hasStackTraceContaining("transactions need cluster version 3");
-      assertThatThrownBy(() -> createTopicWithLargeBatches(cluster))
-          .hasMessageContaining("needs cluster version 4");
+      if (oldVersion < 3) {
+        assertThatThrownBy(() -> commitTransaction(cluster))
+            .hasStackTraceContaining("transactions need cluster version 3");
+      }
+      if (oldVersion < 4) {
+        assertThatThrownBy(() -> createTopicWithLargeBatches(cluster))
+            .hasMessageContaining("needs cluster version 4");
+      }
       assertThat(cluster.runSuccessfully("upgrade finalize"))
           .contains("The cluster version is " + NEW_VERSION);
 
@@ -65,7 +75,7 @@ class RollingUpgradeIT {
       assertThat(cluster.fetchDocument(1, "/v1/membership").get("stop_leases")).hasToString("[0]");
       assertRefusal(cluster, "node reserve-stop 2", "node 0 holds a stop lease");
       cluster.stopNode(0);
-      assertDirectoryIsRefused(cluster, oldBuild, 0);
+      assertDirectoryIsRefused(cluster, oldBuild, oldVersion, 0);
       startNode(cluster, NEW_BUILD, 0);
       cluster.runSuccessfully("node reserve-stop 2 --wait");
 
@@ -127,8 +137,8 @@ class RollingUpgradeIT {
     assertThat(result.exitCode()).isEqualTo(1);
   }
 
-  private static void assertDirectoryIsRefused(OperatedCluster cluster, String build, int nodeId)
-      throws Exception {
+  private static void assertDirectoryIsRefused(
+      OperatedCluster cluster, String build, int buildVersion, int nodeId) throws Exception {
     Map<Path, Long> expectedTimes = readModificationTimes(cluster.getPath(nodeId, ""));
     cluster.selectBuild(build);
     cluster.startNode(nodeId);
@@ -137,7 +147,10 @@ class RollingUpgradeIT {
     assertThat(cluster.getPath(nodeId, ".log"))
         .content()
         .containsPattern(
-            "has cluster version " + NEW_VERSION + ", and build .* supports versions up to 1");
+            "has cluster version "
+                + NEW_VERSION
+                + ", and build .* supports versions up to "
+                + buildVersion);
     assertThat(readModificationTimes(cluster.getPath(nodeId, ""))).isEqualTo(expectedTimes);
   }
 
