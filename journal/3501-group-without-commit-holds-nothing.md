@@ -11,4 +11,4 @@ Changing only the retention's reading of the group was rejected: before version 
 
 **Cost.** A consumer that never commits now holds its streams as one that commits does: for 7 days, or until its release if it had members for an hour.
 
-**Test.** `GroupProtectionRulesTest.shouldHoldSubscribedStreamsOfGroupThatLeftBeforeItsFirstCommit`.
+**Test.** `GroupProtectionRulesTest.shouldHoldSubscribedStreamsOfGroupThatLeftBeforeItsFirstCommit`. It fails without the fix.

@@ -16,4 +16,4 @@ Making the deletion wait for a backup was rejected on paper: a deletion would fa
 
 **Cost.** Two components. Every deletion takes one report per shard, and frees its disk space only after the last backup.
 
-**Tests.** `StreamRestoreTest.shouldRestoreEverythingThatWasWrittenWhileUploadsFailed` and `shouldRestoreLastRecordsOfStreamThatHasJustBeenDeleted`. The simulator's `StreamRestoreScenario` now requires every record, where it accepted a prefix.
+**Tests.** `StreamRestoreTest.shouldRestoreEverythingThatWasWrittenWhileUploadsFailed`, which fails without the fix, and `shouldRestoreLastRecordsOfStreamThatHasJustBeenDeleted`. The simulator's `StreamRestoreScenario` now requires every record, where it accepted a prefix.

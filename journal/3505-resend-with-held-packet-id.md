@@ -12,4 +12,4 @@ and commits the new bound after their PUBCOMPs. No PUBLISH at or above the bound
 **Cost.** For the rest of a session that is older than a loss: one round trip to the device and one commit per 32 sequences, and 8 bytes in every session. Such a session's QoS 2 deliveries wait for those PUBCOMPs, which MQTT requires.
 It needs cluster version 5, which every restored cluster has. A loss that was accepted in version 4 keeps the earlier rule.
 
-**Tests.** `AcceptedLossTest.shouldDeliverMessageWithHeldPacketIdAfterItsFirstConnectionFails` and `shouldDeliverMessagesWithHeldPacketIdsOnceIfLeaderChangesAtEachInstant`.
+**Tests.** `AcceptedLossTest.shouldDeliverMessageWithHeldPacketIdAfterItsFirstConnectionFails`, which fails without the fix, and `shouldDeliverMessagesWithHeldPacketIdsOnceIfLeaderChangesAtEachInstant`.
