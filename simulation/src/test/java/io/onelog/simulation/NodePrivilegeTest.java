@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.onelog.core.HostPort;
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.ClusterVersion;
+import io.onelog.core.codec.WireWriter;
 import io.onelog.core.net.PeerIdentity;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.NodeDescriptor;
 import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.access.AccessChange;
 import io.onelog.metadata.access.AccessControl;
 import io.onelog.metadata.access.ScramCredential;
@@ -30,15 +32,24 @@ import io.onelog.security.Scram;
 import io.onelog.security.UserAuthenticator;
 import io.onelog.server.Node;
 import io.onelog.server.config.NodeConfigReader;
+import io.onelog.session.protocol.ChannelHeartbeat;
+import io.onelog.session.protocol.GatewayFrame;
+import io.onelog.session.protocol.GatewayIds;
 import io.onelog.simulation.cluster.ClusterShape;
 import io.onelog.simulation.cluster.SimulatedCluster;
 import io.onelog.simulation.cluster.SimulatedNode;
 import io.onelog.simulation.history.Coverage;
+import io.onelog.stream.protocol.ChannelHeader;
+import io.onelog.stream.protocol.RelayRequest;
+import io.onelog.stream.protocol.SequenceList;
+import io.onelog.stream.protocol.ShardBatch;
+import io.onelog.stream.protocol.WriteRequest;
 import io.onelog.testkit.SimulatedProcess;
 import io.onelog.testkit.Simulator;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Message;
 import io.onelog.transport.NetworkMessenger;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -119,6 +130,53 @@ class NodePrivilegeTest {
     assertThat(countRefusals(0, "Heartbeat")).isOne();
     assertThat(countRefusals(0, "CommandRequest")).isEqualTo(2);
     assertThat(mockUpdates).isEmpty();
+  }
+
+  /** The leader would store the epoch, and refuse that writer's publishes from then on. */
+  @Test
+  void shouldDropWritesAndSessionFramesThatNameAnotherNode() {
+    startCluster();
+    NetworkMessenger mock = startMock(9, PeerIdentity.Kind.GATEWAY);
+    ShardId shardId = cluster.getShardId(FixedScenario.COMMANDS);
+    ShardId sessionShardId = new ShardId(StreamInfo.SESSION_STREAM_ID, 0);
+    long ownId = ChannelHeader.getEndpointWriterId(Endpoint.ofNode(9));
+
+    for (WriteRequest request :
+        List.of(
+            createWriteRequest(shardId, ownId),
+            createWriteRequest(
+                shardId, ownId, ChannelHeader.getEndpointWriterId(Endpoint.ofNode(4))),
+            createWriteRequest(shardId, ChannelHeader.getSessionShardWriterId(0)),
+            createWriteRequest(shardId, ownId | 1),
+            createWriteRequest(shardId, ownId | 1L << 60))) {
+      mock.send(mock.getShardEndpoint(0, shardId), request);
+    }
+    for (int nodeId : List.of(9, 4)) {
+      mock.send(
+          mock.getShardEndpoint(0, sessionShardId),
+          new GatewayFrame(GatewayIds.createGatewayId(nodeId, 0), List.of()));
+    }
+    simulator.runFor(Duration.ofSeconds(1));
+
+    assertThat(List.of(countRefusals(0, "WriteRequest"), countRefusals(0, "GatewayFrame")))
+        .containsExactly(4L, 1L);
+  }
+
+  @Test
+  void shouldDropMalformedWritesAndHeartbeats() {
+    startCluster();
+    NetworkMessenger mock = startMock(9, PeerIdentity.Kind.GATEWAY);
+    ShardId shardId = cluster.getShardId(FixedScenario.COMMANDS);
+
+    mock.send(mock.getShardEndpoint(0, shardId), new WriteRequest(ByteBuffer.allocate(1), 0));
+    mock.send(Endpoint.ofRelay(0), new RelayRequest(ByteBuffer.allocate(2), 0));
+    mock.send(
+        mock.getShardEndpoint(0, shardId),
+        new ChannelHeartbeat(0, new int[1], new long[0], new long[0], new long[0], false));
+    simulator.runFor(Duration.ofSeconds(1));
+
+    assertThat(List.of("WriteRequest", "RelayRequest", "ChannelHeartbeat"))
+        .allMatch(type -> countRefusals(0, type) == 1);
   }
 
   @Test
@@ -281,5 +339,16 @@ class NodePrivilegeTest {
 
   private static HostPort getAddress(String host) {
     return new HostPort(host, NodeConfigReader.DEFAULT_CLUSTER_PORT);
+  }
+
+  /** Returns a request with one empty shard batch for each of {@code writerIds}. */
+  private static WriteRequest createWriteRequest(ShardId shardId, long... writerIds) {
+    WireWriter output = new WireWriter();
+    for (long writerId : writerIds) {
+      ChannelHeader.writeChannel(output, shardId.streamId(), shardId.index(), writerId, 1L << 40);
+      ShardBatch.writeClock(output, 0, 0, 0, 0);
+      ShardBatch.writeHeader(output, 0, 0, 0, 0, SequenceList.EMPTY, 0);
+    }
+    return new WriteRequest(ByteBuffer.wrap(output.toByteArray()), 0);
   }
 }

@@ -46,6 +46,14 @@ public record ChannelHeartbeat(
   }
 
   @Override
+  public boolean isAllowedFromGateway(int senderId) {
+    int count = shardIndexes.length;
+    return channelIds.length == count
+        && nextSequences.length == count
+        && ownershipEpochs.length == count;
+  }
+
+  @Override
   public boolean isForwardable() {
     return true;
   }

@@ -15,6 +15,11 @@ import java.util.List;
  */
 @TypeId(400)
 public record GatewayFrame(long gatewayId, List<RequestBatch> batches) implements GatewayMessage {
+  @Override
+  public boolean isAllowedFromGateway(int senderId) {
+    return GatewayIds.isOnNode(gatewayId, senderId);
+  }
+
   /**
    * A failed relay would delay the start, takeover or end of a connection beyond {@link
    * SessionRequest.Connect#UNORDERED_WINDOW_NANOS}, and admission would count any deferral as

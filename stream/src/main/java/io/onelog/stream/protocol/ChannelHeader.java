@@ -73,6 +73,10 @@ public abstract sealed class ChannelHeader permits ShardBatch, ShardBatchResult 
     return (int) (writerId >>> (Short.SIZE + 1));
   }
 
+  final boolean isFromEndpointOf(int nodeId) {
+    return !isFromSessionShard() && writerId >>> (Short.SIZE + 1) == nodeId;
+  }
+
   /** Returns the node's incarnation at boot, or the session shard's leader epoch. */
   public final long getWriterEpoch() {
     return writerEpoch;

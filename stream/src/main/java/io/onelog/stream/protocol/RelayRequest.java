@@ -20,4 +20,9 @@ public record RelayRequest(ByteBuffer addressedBatches, long maxDelayNanos)
     implements GatewayMessage {
   /** The relay and the leader each get an equal part of {@code maxDelayNanos}. */
   public static final int STAGE_COUNT = 2;
+
+  @Override
+  public boolean isAllowedFromGateway(int senderId) {
+    return GatewayBatchCheck.isValid(addressedBatches, true, senderId);
+  }
 }

@@ -11,4 +11,9 @@ import java.nio.ByteBuffer;
  * @param maxDelayNanos how long the leader may wait to merge the operations with later ones
  */
 @TypeId(300)
-public record WriteRequest(ByteBuffer shardBatches, long maxDelayNanos) implements GatewayMessage {}
+public record WriteRequest(ByteBuffer shardBatches, long maxDelayNanos) implements GatewayMessage {
+  @Override
+  public boolean isAllowedFromGateway(int senderId) {
+    return GatewayBatchCheck.isValid(shardBatches, false, senderId);
+  }
+}
