@@ -4,6 +4,4 @@
 
 **Cause.** The shares are counted per node, and not per principal.
 
-**Open** as `one-client-fills-share`. No fix was attempted, because worse bugs came first.
-
-**Test.** `SessionMemoryTest`, expected to fail.
+**Fixed** for [sessions](3701-largest-holder-of-sessions.md) and [groups](3702-largest-holder-of-groups.md). The second entry lists what is still open as `one-client-fills-share`.

@@ -417,10 +417,19 @@ public sealed interface Command {
    *
    * @param generation refused with {@code CONFLICT} if below the saved generation, except that a
    *     negative value is accepted while the group has no members
+   * @param userName the creator, if the group is new
    */
   @TypeId(11)
-  record CommitOffsets(String groupId, int generation, Map<ShardId, CommittedOffset> offsets)
-      implements GroupCommand {}
+  record CommitOffsets(
+      String groupId,
+      int generation,
+      Map<ShardId, CommittedOffset> offsets,
+      @Since(ClusterVersion.V6) @Nullable String userName)
+      implements GroupCommand {
+    public CommitOffsets(String groupId, int generation, Map<ShardId, CommittedOffset> offsets) {
+      this(groupId, generation, offsets, null);
+    }
+  }
 
   /** Creates the stream of {@link StreamKind#TRANSACTIONS}, unless it exists. */
   @Since(ClusterVersion.V3)

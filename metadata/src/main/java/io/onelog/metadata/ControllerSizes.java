@@ -58,7 +58,9 @@ public final class ControllerSizes {
    * Counts an offset for every shard of the group's streams, so that committing one adds nothing.
    */
   public static GroupSize measureGroup(GroupInfo group, ClusterMetadata metadata) {
-    long offsetBytes = measureEmptyGroup(group.groupId());
+    String creatorName = group.protection().creatorName();
+    long offsetBytes =
+        measureEmptyGroup(group.groupId()) + (creatorName == null ? 0 : measureString(creatorName));
     for (StreamInfo stream : group.listStreams(metadata)) {
       offsetBytes +=
           GROUP_STREAM_BYTES + (long) OffsetTable.MAX_OFFSET_BYTES * stream.getShardCount();

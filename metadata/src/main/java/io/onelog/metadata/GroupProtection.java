@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What decides which records are kept for a group, and whether the group expires. A group from
@@ -26,6 +27,7 @@ import java.util.function.Consumer;
  *     the group read while it had members. The group gets offset 0 in a new stream of that name.
  * @param keepsSubscriptions whether the subscriptions count while the group has neither members nor
  *     offsets. From cluster version 5, that is true of every group.
+ * @param creatorName the user to whom the group's memory is charged, if one is known
  */
 public record GroupProtection(
     @AddedIn(formatVersion = 4) boolean isProvisional,
@@ -34,7 +36,8 @@ public record GroupProtection(
     @AddedIn(formatVersion = 4) Set<Integer> releasedStreamIds,
     @AddedIn(formatVersion = 5) Set<Integer> resumableStreamIds,
     @AddedIn(formatVersion = 5) Map<String, Long> deletionTimesMsByName,
-    @Since(ClusterVersion.V5) boolean keepsSubscriptions) {
+    @Since(ClusterVersion.V5) boolean keepsSubscriptions,
+    @Since(ClusterVersion.V6) @Nullable String creatorName) {
   public GroupProtection {
     subscribedStreamNames = Collections.unmodifiableSet(new TreeSet<>(subscribedStreamNames));
     releasedStreamIds = Collections.unmodifiableSet(new TreeSet<>(releasedStreamIds));
@@ -43,7 +46,8 @@ public record GroupProtection(
   }
 
   public static GroupProtection createProvisional(long firstActiveMs) {
-    return new GroupProtection(true, firstActiveMs, Set.of(), Set.of(), Set.of(), Map.of(), false);
+    return new GroupProtection(
+        true, firstActiveMs, Set.of(), Set.of(), Set.of(), Map.of(), false, null);
   }
 
   public GroupProtection toEstablished() {
@@ -54,7 +58,8 @@ public record GroupProtection(
         releasedStreamIds,
         resumableStreamIds,
         deletionTimesMsByName,
-        keepsSubscriptions);
+        keepsSubscriptions,
+        creatorName);
   }
 
   public GroupProtection withKeptSubscriptions() {
@@ -65,7 +70,20 @@ public record GroupProtection(
         releasedStreamIds,
         resumableStreamIds,
         deletionTimesMsByName,
-        true);
+        true,
+        creatorName);
+  }
+
+  public GroupProtection withCreator(@Nullable String userName) {
+    return new GroupProtection(
+        isProvisional,
+        firstActiveMs,
+        subscribedStreamNames,
+        releasedStreamIds,
+        resumableStreamIds,
+        deletionTimesMsByName,
+        keepsSubscriptions,
+        userName);
   }
 
   public GroupProtection withSubscribedStreamNames(Set<String> names) {
@@ -76,7 +94,8 @@ public record GroupProtection(
         releasedStreamIds,
         resumableStreamIds,
         deletionTimesMsByName,
-        keepsSubscriptions);
+        keepsSubscriptions,
+        creatorName);
   }
 
   /** Ignores those of {@code resumableIds} that are not in {@code releasedIds}. */
@@ -90,7 +109,8 @@ public record GroupProtection(
         releasedIds,
         retainedIds,
         deletionTimesMsByName,
-        keepsSubscriptions);
+        keepsSubscriptions,
+        creatorName);
   }
 
   /**
@@ -106,6 +126,7 @@ public record GroupProtection(
         releasedStreamIds,
         resumableStreamIds,
         timesMs,
-        keepsSubscriptions);
+        keepsSubscriptions,
+        creatorName);
   }
 }

@@ -467,8 +467,6 @@ class SessionMemoryTest {
 
     device.connect(0);
 
-    assertThat(device.closeReason).isIn(null, CloseReason.MEMORY_LIMIT);
-    ExpectedFailure.expectFailure(
-        "one-client-fills-share", () -> assertThat(device.closeReason).isNull());
+    assertThat(device.closeReason).isNull();
   }
 }

@@ -211,10 +211,16 @@ final class OffsetCommitHandler {
       return;
     }
     List<String> rewinds = describeRewinds(body, offsets);
+    boolean recordsCreator =
+        cluster.getMetadata().getMembership().upgrade().isActive(ClusterVersion.V6);
     cluster
         .getClient()
         .submit(
-            new Command.CommitOffsets(body.groupId(), group.getCommitGeneration(body), offsets),
+            new Command.CommitOffsets(
+                body.groupId(),
+                group.getCommitGeneration(body),
+                offsets,
+                recordsCreator ? StreamAccess.getUserName(request) : null),
             result -> {
               if (!rewinds.isEmpty()
                   && (result.isOk() || result.status() == CommandResult.Status.TIMEOUT)) {

@@ -75,6 +75,17 @@ class GroupAuthorizationTest {
   }
 
   @Test
+  void shouldChargeGroupToItsCreatorAfterAnotherUsersCommit() {
+    secured.addRules(GROUP, GROUP_ID, READ);
+    secured.addRules(STREAM, TOPIC, READ);
+
+    assertThat(findError(client.call(createCommit(OFFSET + 1), 9))).isEqualTo(NONE);
+
+    var groups = secured.cluster.getNodes().getMetadataCluster().getNode(0).getClient().getGroups();
+    assertThat(groups.getGroup(GROUP_ID).protection().creatorName()).isEqualTo("admin");
+  }
+
+  @Test
   void shouldRefuseEveryGroupApiWithoutRuleForTheGroup() {
     secured.addRules(STREAM, "*", READ, WRITE, MANAGE);
     secured.addRules(GROUP, "other", READ, MANAGE);

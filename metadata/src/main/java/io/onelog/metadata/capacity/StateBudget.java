@@ -19,6 +19,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.agrona.collections.Int2IntCounterMap;
@@ -47,7 +48,7 @@ public final class StateBudget {
   private final Map<Integer, Set<Account>> accountsByStreamId = new HashMap<>();
 
   /** For the shards that the image does not list. It admits nothing. */
-  private final Pool unlistedPool = new Pool(new AtomicLong());
+  private final Pool unlistedPool = new Pool(new PoolUsage());
 
   /** Has each order of a pool's replicas, so that finding a shard's pool builds no set. */
   private final Map<List<Integer>, Pool> poolsByReplicaList = new HashMap<>();
@@ -57,23 +58,30 @@ public final class StateBudget {
 
   private static final class Pool {
     final AtomicLong usedBytes;
+    final ConcurrentMap<String, Long> bytesByHolder;
     int shardCount;
     long limitBytes;
 
-    Pool(AtomicLong usedBytes) {
-      this.usedBytes = usedBytes;
+    Pool(PoolUsage usage) {
+      usedBytes = usage.usedBytes;
+      bytesByHolder = usage.bytesByHolder;
     }
+  }
+
+  private static final class PoolUsage {
+    final AtomicLong usedBytes = new AtomicLong();
+    final ConcurrentMap<String, Long> bytesByHolder = new ConcurrentHashMap<>();
   }
 
   /** The used bytes of each pool, summed over the node's loops. */
   private static final class NodeUsage {
     private record PoolId(HeapShare share, Set<Integer> nodeIds) {}
 
-    private final Map<PoolId, AtomicLong> bytesByPool = new ConcurrentHashMap<>();
+    private final Map<PoolId, PoolUsage> bytesByPool = new ConcurrentHashMap<>();
 
     Pool createPool(HeapShare share, Set<Integer> nodeIds) {
       return new Pool(
-          bytesByPool.computeIfAbsent(new PoolId(share, nodeIds), _ -> new AtomicLong()));
+          bytesByPool.computeIfAbsent(new PoolId(share, nodeIds), _ -> new PoolUsage()));
     }
   }
 
@@ -110,6 +118,7 @@ public final class StateBudget {
     private final ShardId shardId;
     private Pool pool;
     private long usedBytes;
+    private HolderUsage holders = new HolderUsage();
     private boolean isClosed;
 
     private Account(ShardId shardId) {
@@ -124,6 +133,29 @@ public final class StateBudget {
         pool.usedBytes.addAndGet(bytes - usedBytes);
         usedBytes = bytes;
       }
+    }
+
+    /** Replaces the replica's use by holder, whose later changes count too. */
+    public void setHolderUsage(HolderUsage usage) {
+      if (!isClosed && !usage.equals(holders)) {
+        holders.moveToPool(null);
+        usage.moveToPool(pool.bytesByHolder);
+        holders = usage;
+      }
+    }
+
+    /** Returns the bytes of {@code holder} in all shards of the pool. */
+    public long getHolderBytes(String holder) {
+      updatePools();
+      return pool.bytesByHolder.getOrDefault(holder, 0L);
+    }
+
+    /** As {@link #hasRoom}, for a holder that has {@code ownBytes} after the growth. */
+    public boolean hasRoomForHolder(
+        long growthBytes, int percent, long ownBytes, HolderLimits limits) {
+      updatePools();
+      return pool.usedBytes.get() + growthBytes
+          <= limits.computeLimit(pool.limitBytes, percent, ownBytes, pool.bytesByHolder.values());
     }
 
     /** Returns the bytes by which the shard may grow, which is negative above the limit. */
@@ -171,6 +203,7 @@ public final class StateBudget {
       if (!newPool.equals(pool)) {
         newPool.usedBytes.addAndGet(usedBytes);
         pool.usedBytes.addAndGet(-usedBytes);
+        holders.moveToPool(newPool.bytesByHolder);
         pool = newPool;
       }
     }
@@ -178,6 +211,7 @@ public final class StateBudget {
     @Override
     public void close() {
       setUsedBytes(0);
+      holders.moveToPool(null);
       isClosed = true;
       accountsByStreamId.computeIfPresent(
           shardId.streamId(),

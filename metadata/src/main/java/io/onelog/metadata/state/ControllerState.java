@@ -93,7 +93,7 @@ final class ControllerState {
   private @Nullable GroupDirectory groupImage;
 
   /** The sum of {@link #measureGroup}, or null after a change of the streams that it depends on. */
-  private @Nullable GroupSize totalGroupSize;
+  private @Nullable GroupUsage groupUsage;
 
   record Snapshot(
       long version,
@@ -341,7 +341,7 @@ final class ControllerState {
     if (previous == null
         || previous.isSealed() != stream.isSealed()
         || previous.getShardCount() != stream.getShardCount()) {
-      totalGroupSize = null;
+      groupUsage = null;
     }
     if (!StreamKind.isReservedId(stream.id())) {
       nextStreamId = Math.max(nextStreamId, stream.id() + 1);
@@ -351,7 +351,7 @@ final class ControllerState {
 
   void removeStream(int streamId) {
     streams.removeStream(streamId);
-    totalGroupSize = null;
+    groupUsage = null;
     invalidateMetadata();
   }
 
@@ -425,18 +425,23 @@ final class ControllerState {
     return group == null ? GroupSize.ZERO : ControllerSizes.measureGroup(group, getMetadata());
   }
 
-  GroupSize getTotalGroupSize() {
-    if (totalGroupSize == null) {
-      totalGroupSize =
-          groups.values().stream().map(this::measureGroup).reduce(GroupSize.ZERO, GroupSize::plus);
+  GroupUsage getGroupUsage() {
+    if (groupUsage == null) {
+      groupUsage = new GroupUsage();
+      for (GroupInfo group : groups.values()) {
+        groupUsage.addGroup(group, measureGroup(group));
+      }
     }
-    return totalGroupSize;
+    return groupUsage;
   }
 
   private void onGroupReplaced(@Nullable GroupInfo previous, @Nullable GroupInfo current) {
     groupImage = null;
-    if (totalGroupSize != null) {
-      totalGroupSize = totalGroupSize.plus(measureGroup(current)).minus(measureGroup(previous));
+    if (groupUsage != null && previous != null) {
+      groupUsage.removeGroup(previous, measureGroup(previous));
+    }
+    if (groupUsage != null && current != null) {
+      groupUsage.addGroup(current, measureGroup(current));
     }
   }
 

@@ -1,11 +1,13 @@
 package io.onelog.metadata.state;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.CommandResult.Status;
 import io.onelog.metadata.CommittedOffset;
 import io.onelog.metadata.GroupInfo;
+import io.onelog.metadata.GroupMember;
 import io.onelog.metadata.GroupProtection;
 import io.onelog.metadata.OffsetTable;
 import io.onelog.metadata.StreamInfo;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Membership and offsets of consumer groups. */
 final class GroupRules {
@@ -22,7 +25,10 @@ final class GroupRules {
   private GroupRules() {}
 
   static CommandResult saveGroup(ControllerState state, Command.SaveGroup command) {
-    GroupInfo group = getOrCreateGroup(state, command.groupId());
+    List<GroupMember> members = command.membership().members();
+    GroupInfo group =
+        getOrCreateGroup(
+            state, command.groupId(), members.isEmpty() ? null : members.getFirst().userName());
     if (group.version() != command.expectedVersion()) {
       return CommandResult.createFailure(
           Status.CONFLICT,
@@ -57,7 +63,7 @@ final class GroupRules {
           Status.COORDINATOR_FENCED,
           "the live storage nodes have changed since metadataVersion=" + senderVersion);
     }
-    GroupInfo group = getOrCreateGroup(state, command.groupId());
+    GroupInfo group = getOrCreateGroup(state, command.groupId(), command.userName());
     int generation = group.membership().generation();
     if (command.generation() < 0 ? group.hasMembers() : command.generation() < generation) {
       return CommandResult.createFailure(
@@ -170,16 +176,25 @@ final class GroupRules {
     }
   }
 
-  static GroupInfo getOrCreateGroup(ControllerState state, String groupId) {
+  static GroupInfo getOrCreateGroup(
+      ControllerState state, String groupId, @Nullable String userName) {
     GroupInfo group = state.getGroup(groupId);
-    return group == null
-        ? GroupInfo.createEmpty(groupId)
-            .withProtection(GroupProtectionRules.createProtection(state))
-        : group;
+    if (group != null) {
+      return group;
+    }
+    GroupProtection protection = GroupProtectionRules.createProtection(state);
+    return GroupInfo.createEmpty(groupId)
+        .withProtection(
+            state.getClusterVersion().isAtLeast(ClusterVersion.V6)
+                ? protection.withCreator(userName)
+                : protection);
   }
 
   static CommandResult storeGroup(ControllerState state, GroupInfo group, long resultValue) {
-    if (state.getGroupCount() >= MAX_GROUPS && state.getGroup(group.groupId()) == null) {
+    if (state.getGroup(group.groupId()) == null
+        && state.getGroupCount()
+            >= StateAdmission.computeGroupLimit(
+                state, group, GroupUsage.Use::groupCount, 1, MAX_GROUPS, 100)) {
       return CommandResult.createFailure(
           Status.LIMIT_EXCEEDED, "the cluster already has " + MAX_GROUPS + " groups");
     }

@@ -13,6 +13,8 @@ import io.onelog.metadata.OffsetTable;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.access.AccessControl;
 import io.onelog.metadata.capacity.HeapShare;
+import io.onelog.metadata.capacity.HolderLimits;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -27,6 +29,12 @@ final class StateAdmission {
   private static final int NEW_GROUP_PERCENT = 75;
 
   private static final int PROVISIONAL_GROUP_PERCENT = 90;
+
+  /**
+   * Small holders' new groups fit up to 107%, which no large holder reaches. Before cluster version
+   * 6 there is one holder, for which these limits change nothing.
+   */
+  private static final HolderLimits GROUP_HOLDER_LIMITS = new HolderLimits(32, 100, 103, 110);
 
   /** A part of the state with its own limit, so that no part can starve another. */
   private enum Account {
@@ -70,6 +78,28 @@ final class StateAdmission {
         return CommandResult.OK;
       }
       long limitBytes = computeLimitBytes(state.getMetadataWithoutStreams()) * limitPercent / 100;
+      return checkLimit(usedBytes, addedBytes, limitBytes);
+    }
+
+    CommandResult admitGroupGrowth(
+        ControllerState state,
+        GroupInfo group,
+        GroupSize added,
+        ToLongFunction<GroupSize> part,
+        int percent) {
+      long addedBytes = part.applyAsLong(added);
+      if (addedBytes <= 0) {
+        return CommandResult.OK;
+      }
+      long budgetBytes = computeLimitBytes(state.getMetadataWithoutStreams());
+      return checkLimit(
+          part.applyAsLong(state.getGroupUsage().getTotal().size()),
+          addedBytes,
+          computeGroupLimit(
+              state, group, use -> part.applyAsLong(use.size()), addedBytes, budgetBytes, percent));
+    }
+
+    private CommandResult checkLimit(long usedBytes, long addedBytes, long limitBytes) {
       return usedBytes + addedBytes <= limitBytes
           ? CommandResult.OK
           : CommandResult.createFailure(
@@ -84,17 +114,29 @@ final class StateAdmission {
   static CommandResult admitGroup(ControllerState state, GroupInfo group) {
     GroupInfo previous = state.getGroup(group.groupId());
     GroupSize added = state.measureGroup(group).minus(state.measureGroup(previous));
-    GroupSize used = state.getTotalGroupSize();
     int existingPercent = group.protection().isProvisional() ? PROVISIONAL_GROUP_PERCENT : 100;
     int percent = previous == null ? NEW_GROUP_PERCENT : existingPercent;
     return Stream.of(
-            Account.GROUPS.admitGrowth(state, used.offsetBytes(), added.offsetBytes(), percent),
-            Account.MEMBERS.admitGrowth(state, used.memberBytes(), added.memberBytes(), percent),
-            Account.OFFSET_METADATA.admitGrowth(
-                state, used.metadataBytes(), added.metadataBytes(), percent))
+            Account.GROUPS.admitGroupGrowth(state, group, added, GroupSize::offsetBytes, percent),
+            Account.MEMBERS.admitGroupGrowth(state, group, added, GroupSize::memberBytes, percent),
+            Account.OFFSET_METADATA.admitGroupGrowth(
+                state, group, added, GroupSize::metadataBytes, percent))
         .filter(result -> !result.isOk())
         .findFirst()
         .orElse(CommandResult.OK);
+  }
+
+  /** Returns the limit of {@code part} in all groups for a growth of {@code group}. */
+  static long computeGroupLimit(
+      ControllerState state,
+      GroupInfo group,
+      ToLongFunction<GroupUsage.Use> part,
+      long growth,
+      long budget,
+      int percent) {
+    GroupUsage usage = state.getGroupUsage();
+    long ownUse = part.applyAsLong(usage.getHolderUse(group)) + growth;
+    return GROUP_HOLDER_LIMITS.computeLimit(budget, percent, ownUse, usage.listHolderUses(part));
   }
 
   static CommandResult admitStream(ControllerState state, Command.CreateStream command) {
@@ -126,7 +168,7 @@ final class StateAdmission {
     return result.isOk() && offsetCount > 0
         ? Account.GROUPS.admitGrowth(
             state,
-            state.getTotalGroupSize().offsetBytes(),
+            state.getGroupUsage().getTotal().size().offsetBytes(),
             offsetCount * OffsetTable.MAX_OFFSET_BYTES,
             100)
         : result;

@@ -70,7 +70,7 @@ final class TransactionRules {
     if (isFenced(state, origin)) {
       return createFencedResult(origin);
     }
-    GroupInfo group = GroupRules.getOrCreateGroup(state, command.groupId());
+    GroupInfo group = GroupRules.getOrCreateGroup(state, command.groupId(), null);
     int generation = group.membership().generation();
     Command.MemberFence fence = command.member();
     if (fence != null && !matchesMember(fence, group.membership().findMember(fence.memberId()))) {

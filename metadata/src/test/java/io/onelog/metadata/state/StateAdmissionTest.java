@@ -9,6 +9,7 @@ import io.onelog.metadata.CommandResult.Status;
 import io.onelog.metadata.CommittedOffset;
 import io.onelog.metadata.GroupMember;
 import io.onelog.metadata.GroupMembership;
+import io.onelog.metadata.NodeBuild;
 import io.onelog.metadata.NodeDescriptor;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.StreamConfig;
@@ -24,6 +25,8 @@ import java.util.Set;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class StateAdmissionTest extends StateMachineTestBase {
   private static final int MAX_ATTEMPT_COUNT = 4_000;
@@ -41,6 +44,45 @@ class StateAdmissionTest extends StateMachineTestBase {
     assertThat(commitOffset("group0", new ShardId(2, 0), "another stream")).isEqualTo(Status.OK);
     executeCommand(0, new Command.DeleteGroup("group0"));
     assertThat(commitOffset("new", SHARD, "")).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void shouldAdmitOtherUsersGroupsAfterOneUserHasFilledTheirShare() {
+    activateVersion(6);
+    registerHeap(64 << 20, new NodeBuild("new", 6, 5000));
+    int groupCount = repeatUntilRefused(index -> createUserCommit("filler", index, SHARD));
+    repeatUntilRefused(index -> createUserCommit("filler", index, new ShardId(2, 0)));
+    stateMachine.restoreSnapshot(stateMachine.captureSnapshot().get());
+
+    assertThat(repeatUntilRefused(index -> createUserCommit("second", index, SHARD))).isPositive();
+    assertThat(executeCommand(0, createUserCommit("third", 0, SHARD)).isOk()).isTrue();
+    assertThat(executeCommand(0, createUserCommit("filler", groupCount, SHARD)).status())
+        .isEqualTo(Status.LIMIT_EXCEEDED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5,", "6,alice"})
+  void shouldRecordFirstMembersUserAsCreatorFromVersion6(int version, String expectedName) {
+    activateVersion(version);
+    GroupMember member =
+        new GroupMember(
+            "member",
+            null,
+            "client",
+            "host",
+            1,
+            1,
+            new byte[0],
+            new byte[0],
+            List.of(),
+            "alice",
+            0);
+    GroupMembership membership = new GroupMembership(1, "consumer", null, null, List.of(member));
+
+    executeCommand(0, new Command.SaveGroup("group", 0, membership));
+
+    assertThat(stateMachine.getGroups().getGroup("group").protection().creatorName())
+        .isEqualTo(expectedName);
   }
 
   @Test
@@ -148,8 +190,14 @@ class StateAdmissionTest extends StateMachineTestBase {
   }
 
   private void registerHeap(long heapBytes) {
+    registerHeap(heapBytes, NodeBuild.UNKNOWN);
+  }
+
+  private void registerHeap(long heapBytes, NodeBuild build) {
     NodeDescriptor node =
-        ClusterMetadataBuilder.createDescriptor(2, NodeRole.STORAGE).withHeapBytes(heapBytes);
+        ClusterMetadataBuilder.createDescriptor(2, NodeRole.STORAGE)
+            .withHeapBytes(heapBytes)
+            .withBuild(build);
     assertThat(
             executeCommand(
                     2,
@@ -175,5 +223,10 @@ class StateAdmissionTest extends StateMachineTestBase {
     return List.of(
         new AccessRule(
             Subject.forRole("role"), AccessOperation.READ, Resource.STREAM, "stream" + index));
+  }
+
+  private static Command createUserCommit(String userName, int groupIndex, ShardId shardId) {
+    return new Command.CommitOffsets(
+        userName + groupIndex, -1, Map.of(shardId, new CommittedOffset(0, -1, "")), userName);
   }
 }

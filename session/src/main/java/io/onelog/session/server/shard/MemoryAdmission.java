@@ -1,12 +1,14 @@
 package io.onelog.session.server.shard;
 
 import io.onelog.core.ShardId;
+import io.onelog.metadata.capacity.HolderLimits;
 import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.session.ConnectOptions;
 import io.onelog.session.SharedFilter;
 import io.onelog.session.server.routing.CursorReserve;
 import io.onelog.session.server.state.Backlog;
 import io.onelog.session.server.state.FilterQueues;
+import io.onelog.session.server.state.MemoryHolders;
 import io.onelog.session.server.state.Session;
 import io.onelog.session.server.state.SessionShardState;
 import io.onelog.session.server.state.StateSize;
@@ -17,7 +19,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Decides whether a session shard has the memory for a request. The thresholds are percentages of
  * the budget, and rise with a request's importance, so that a flood of new client ids leaves room
- * for the devices that already have a session.
+ * for the devices that already have a session. They also depend on the request's {@linkplain
+ * MemoryHolders holder}, so that the largest one is refused first.
  */
 public final class MemoryAdmission {
   private static final Logger LOGGER = LoggerFactory.getLogger(MemoryAdmission.class);
@@ -31,6 +34,10 @@ public final class MemoryAdmission {
 
   /** For growth without which an existing session could not continue. */
   private static final int ESSENTIAL_PERCENT = 115;
+
+  /** Small holders' new sessions fit up to 110%, which no large holder reaches. */
+  private static final HolderLimits HOLDER_LIMITS =
+      new HolderLimits(20, 105, 107, ESSENTIAL_PERCENT);
 
   /** For the cursors of filters with several subscribers, whose records can wait in a queue. */
   private static final int BROADCAST_CURSOR_PERCENT = 110;
@@ -62,7 +69,6 @@ public final class MemoryAdmission {
   private static final int MIN_OUTBOX_PERCENT = 5;
   private static final int MAX_OUTBOX_PERCENT = 40;
   private static final int MIN_PAUSING_CURSOR_COUNT = 4096;
-  private static final int MAX_ESSENTIAL_WILL_BYTES = 1024;
   private static final int MIN_LIMITED_CURSOR_BYTES = 32 << 10;
   private static final int MAX_ORDINARY_SUBSCRIPTIONS = 4;
 
@@ -108,6 +114,7 @@ public final class MemoryAdmission {
           Math.max(
               unchargedBytes, account.getEqualPartBytes() * shardCount / MIN_UNCHARGED_SHARD_COUNT);
     }
+    account.setHolderUsage(StateSize.getHolderUsage(state));
     account.setUsedBytes(
         state.getSizeBytes()
             - willBytes
@@ -131,19 +138,23 @@ public final class MemoryAdmission {
   /** An {@code existing} session is admitted unless its will has grown. */
   public boolean admitConnect(ConnectOptions options, @Nullable Session existing) {
     int willBytes = StateSize.estimateWillBytes(options.will());
+    String holder = MemoryHolders.findHolder(options.login().principal(), willBytes);
     if (existing == null) {
       return admitGrowth(
+          holder,
           StateSize.estimateSessionBytes(options.clientId()) + willBytes,
           options.expirySeconds() == 0 ? PREFERRED_PERCENT : NEW_SESSION_PERCENT);
     }
     return admitGrowth(
+        holder,
         willBytes - existing.getWillReserveBytes(),
-        willBytes <= MAX_ESSENTIAL_WILL_BYTES ? ESSENTIAL_PERCENT : NEW_SESSION_PERCENT);
+        willBytes <= MemoryHolders.MAX_SMALL_WILL_BYTES ? ESSENTIAL_PERCENT : NEW_SESSION_PERCENT);
   }
 
   /** {@code subscriptionCount} is that of the session after the growth. */
-  public boolean admitSubscriptions(long growthBytes, int subscriptionCount) {
+  public boolean admitSubscriptions(Session session, long growthBytes, int subscriptionCount) {
     return admitGrowth(
+        session.findMemoryHolder(),
         growthBytes,
         subscriptionCount <= MAX_ORDINARY_SUBSCRIPTIONS
             ? EXISTING_SESSION_PERCENT
@@ -151,19 +162,19 @@ public final class MemoryAdmission {
   }
 
   /** Decides on the retained scans of a subscription that the session already has. */
-  public boolean admitRepeatedSubscription(long growthBytes) {
-    return admitGrowth(growthBytes, ESSENTIAL_PERCENT);
+  public boolean admitRepeatedSubscription(Session session, long growthBytes) {
+    return admitGrowth(session.findMemoryHolder(), growthBytes, ESSENTIAL_PERCENT);
   }
 
   public boolean admitUsedShard(Session session, ShardId shard) {
     return session.getUsedShardCount() == 0
         || session.getUsedShards().contains(shard)
-        || admitGrowth(StateSize.USED_SHARD_BYTES, ESSENTIAL_PERCENT);
+        || admitGrowth(session.findMemoryHolder(), StateSize.USED_SHARD_BYTES, ESSENTIAL_PERCENT);
   }
 
   /** Decides on the first credential of a client id. */
   public boolean admitCredential(boolean isRevocation) {
-    return admitGrowth(1, isRevocation ? ESSENTIAL_PERCENT : PREFERRED_PERCENT);
+    return admitGrowth(null, 1, isRevocation ? ESSENTIAL_PERCENT : PREFERRED_PERCENT);
   }
 
   /**
@@ -272,7 +283,7 @@ public final class MemoryAdmission {
   public boolean exceedsDueWillAllowance(ConnectOptions options) {
     int willBytes = StateSize.estimateWillBytes(options.will());
     long dueBytes = state.getEndedConnections().getUnreservedWillBytes();
-    return willBytes > MAX_ESSENTIAL_WILL_BYTES
+    return willBytes > MemoryHolders.MAX_SMALL_WILL_BYTES
         && dueBytes > 0
         && dueBytes + willBytes > getWillAllowanceBytes(account)
         && !account.hasRoom(willBytes, EXCESS_DUE_WILL_PERCENT);
@@ -297,15 +308,26 @@ public final class MemoryAdmission {
         || account.hasRoom(1, ROUTING_PERCENT);
   }
 
-  private boolean admitGrowth(long growthBytes, int percent) {
+  private boolean admitGrowth(@Nullable String holder, long growthBytes, int percent) {
     updateAccount(context, state, account);
     if (growthBytes > 0
-        && (!account.hasRoom(growthBytes, percent)
+        && (!hasRoomForHolder(holder, growthBytes, percent)
             || StateSize.estimateSnapshotBytes(state) > MAX_SNAPSHOT_BYTES * percent / 100)) {
       account.countRefusal();
       return false;
     }
     admittedBytes += Math.max(0, growthBytes);
     return true;
+  }
+
+  private boolean hasRoomForHolder(@Nullable String holder, long growthBytes, int percent) {
+    // Anonymous clients may end any session, so no lower limit would protect others from them.
+    boolean hasLowerLimit = holder != null && !holder.equals(MemoryHolders.ANONYMOUS);
+    if (account.hasRoom(
+        growthBytes, hasLowerLimit ? Math.min(percent, HOLDER_LIMITS.largestPercent()) : percent)) {
+      return true;
+    }
+    long ownBytes = growthBytes + (holder == null ? 0 : account.getHolderBytes(holder));
+    return account.hasRoomForHolder(growthBytes, percent, ownBytes, HOLDER_LIMITS);
   }
 }

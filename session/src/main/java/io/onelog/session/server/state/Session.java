@@ -272,6 +272,7 @@ public final class Session {
 
   void connect(SessionOperation.Connect connect) {
     long previousBytes = StateSize.estimateConnectionBytes(this);
+    String previousHolder = findMemoryHolder();
     connectionEpoch = connect.connectionEpoch();
     gatewayId = connect.gatewayId();
     connectionId = connect.connectionId();
@@ -285,7 +286,7 @@ public final class Session {
     connectionState = ConnectionState.CONNECTED;
 
     willReserveBytes = StateSize.estimateWillBytes(will);
-    addBytes(StateSize.estimateConnectionBytes(this) - previousBytes);
+    chargeConnection(previousHolder, previousBytes);
   }
 
   /** Avoids an object per session for the two kinds of principal that millions of them have. */
@@ -309,10 +310,11 @@ public final class Session {
 
   void replaceWill(Will newWill, Principal owner) {
     long previousBytes = StateSize.estimateConnectionBytes(this);
+    String previousHolder = findMemoryHolder();
     will = newWill;
     principal = compactPrincipal(owner);
     willReserveBytes = Math.max(willReserveBytes, StateSize.estimateWillBytes(will));
-    addBytes(StateSize.estimateConnectionBytes(this) - previousBytes);
+    chargeConnection(previousHolder, previousBytes);
   }
 
   ActiveSubscription addSubscription(Subscription options) {
@@ -359,6 +361,10 @@ public final class Session {
     return willReserveBytes;
   }
 
+  public @Nullable String findMemoryHolder() {
+    return MemoryHolders.findHolder(principal, willReserveBytes);
+  }
+
   boolean hasPrincipalObject() {
     return principal != null && !isAnonymous();
   }
@@ -386,7 +392,7 @@ public final class Session {
     BacklogCursor cursor = change.apply(base);
     chargeCursor(cursor, 1);
     backlog.putCursor(cursor);
-    addBytes(backlog.getOverheadBytes() - previousBytes);
+    addBacklogBytes(backlog.getOverheadBytes() - previousBytes);
   }
 
   void removeBacklogCursor(ShardId source) {
@@ -394,7 +400,7 @@ public final class Session {
       long previousBytes = backlog.getOverheadBytes();
       chargeCursor(backlog.findCursor(source), -1);
       backlog.removeCursor(source);
-      addBytes(backlog.getOverheadBytes() - previousBytes);
+      addBacklogBytes(backlog.getOverheadBytes() - previousBytes);
       backlog = backlog.isEmpty() ? null : backlog;
     }
   }
@@ -406,7 +412,25 @@ public final class Session {
     }
   }
 
+  /** Another principal or will may have moved the whole session to another holder. */
+  private void chargeConnection(@Nullable String previousHolder, long previousBytes) {
+    long deltaBytes = StateSize.estimateConnectionBytes(this) - previousBytes;
+    addBytes(deltaBytes);
+    if (shardSize != null && !Objects.equals(previousHolder, findMemoryHolder())) {
+      long movedBytes = StateSize.estimateHolderBytes(this) - deltaBytes;
+      shardSize.addHolderBytes(previousHolder, -movedBytes);
+      shardSize.addHolderBytes(findMemoryHolder(), movedBytes);
+    }
+  }
+
   private void addBytes(long deltaBytes) {
+    if (shardSize != null) {
+      shardSize.addBytes(deltaBytes);
+      shardSize.addHolderBytes(findMemoryHolder(), deltaBytes);
+    }
+  }
+
+  private void addBacklogBytes(long deltaBytes) {
     if (shardSize != null) {
       shardSize.addBytes(deltaBytes);
     }

@@ -34,7 +34,7 @@ public final class SessionShardState {
   private final EntryReservationTable entryReservations = new EntryReservationTable();
   private final EventState events = new EventState();
   private final FilterQueues queues;
-  private final StateSize size = new StateSize();
+  final StateSize size = new StateSize();
 
   private long lastConnectionEpoch;
   private long referenceCount;
@@ -324,9 +324,8 @@ public final class SessionShardState {
   void addSession(Session session) {
     session.snapshotNumber = snapshotNumber;
     session.shardSize = size;
-    size.addBytes(StateSize.estimateTotalBytes(session));
+    size.countSession(session, 1);
     endedConnections.countSession(session, 1);
-    session.getBacklog().forEach(cursor -> size.addCursors(cursor.source().streamId(), 1));
     sessions.addSession(session);
     stateIndex.updateSession(session);
     if (clientIdIndex != null) {
@@ -422,8 +421,7 @@ public final class SessionShardState {
     willReservations.markClientChanged(session.getClientId());
     shares.endMemberships(session);
     endedConnections.countSession(session, -1);
-    size.addBytes(-StateSize.estimateTotalBytes(session));
-    session.getBacklog().forEach(cursor -> size.addCursors(cursor.source().streamId(), -1));
+    size.countSession(session, -1);
     session.shardSize = null;
     stateIndex.removeSession(session);
     sessions.removeSession(session);

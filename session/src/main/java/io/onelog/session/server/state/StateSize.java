@@ -1,5 +1,6 @@
 package io.onelog.session.server.state;
 
+import io.onelog.metadata.capacity.HolderUsage;
 import io.onelog.session.SharedFilter;
 import io.onelog.session.Will;
 import io.onelog.session.protocol.MessageSizes;
@@ -49,10 +50,15 @@ public final class StateSize {
   private static final char MAX_LATIN_1 = 0xFF;
 
   private final Int2IntCounterMap cursorCountsByStreamId = new Int2IntCounterMap(0);
+  private final HolderUsage holderUsage = new HolderUsage();
   private long totalBytes;
   private int cursorCount;
 
   StateSize() {}
+
+  public static HolderUsage getHolderUsage(SessionShardState state) {
+    return state.size.holderUsage;
+  }
 
   public static long estimateSessionBytes(String clientId) {
     return SESSION_BYTES + getTextBytes(clientId);
@@ -129,16 +135,35 @@ public final class StateSize {
         + (long) USED_SHARD_BYTES * Math.max(0, session.getUsedShardCount() - 1);
   }
 
-  /** Estimates everything in {@code session} except its inbox. */
-  static long estimateTotalBytes(Session session) {
+  /** Estimates what is charged to the holder of {@code session}, who causes no backlog itself. */
+  static long estimateHolderBytes(Session session) {
     long sizeBytes = estimateSessionBytes(session.getClientId()) + estimateConnectionBytes(session);
     for (ActiveSubscription subscription : session.getSubscriptions()) {
       sizeBytes += estimateActiveSubscriptionBytes(subscription);
     }
+    return sizeBytes;
+  }
+
+  /** Estimates everything in {@code session} except its inbox. */
+  private static long estimateTotalBytes(Session session) {
+    long sizeBytes = estimateHolderBytes(session);
     for (BacklogCursor cursor : session.getBacklog()) {
       sizeBytes += estimateCursorBytes(cursor);
     }
     return sizeBytes + session.getBacklogOverheadBytes();
+  }
+
+  /** Adds {@code session} with a {@code sign} of 1, and removes it with -1. */
+  void countSession(Session session, int sign) {
+    addBytes(sign * estimateTotalBytes(session));
+    addHolderBytes(session.findMemoryHolder(), sign * estimateHolderBytes(session));
+    session.getBacklog().forEach(cursor -> addCursors(cursor.source().streamId(), sign));
+  }
+
+  void addHolderBytes(@Nullable String holder, long deltaBytes) {
+    if (holder != null) {
+      holderUsage.addBytes(holder, deltaBytes);
+    }
   }
 
   void addBytes(long deltaBytes) {

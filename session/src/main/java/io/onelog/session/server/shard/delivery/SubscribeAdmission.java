@@ -79,7 +79,8 @@ final class SubscribeAdmission {
       growthBytes =
           (isUnchecked ? 0 : growthBytes)
               + StateSize.estimateReplacedOptionsBytes(changedCursorCount);
-      if (growthBytes > 0 && !memory.admitRepeatedSubscription(admittedBytes + growthBytes)) {
+      if (growthBytes > 0
+          && !memory.admitRepeatedSubscription(session, admittedBytes + growthBytes)) {
         return false;
       }
     }
@@ -95,7 +96,8 @@ final class SubscribeAdmission {
     boolean hasReserve =
         reserveBytes == 0
             || memory.admitCursorReserve(admittedReserveBytes + reserveBytes, subscriptionCount);
-    if (!hasReserve || !memory.admitSubscriptions(admittedBytes + growthBytes, subscriptionCount)) {
+    if (!hasReserve
+        || !memory.admitSubscriptions(session, admittedBytes + growthBytes, subscriptionCount)) {
       return false;
     }
     admittedReserveBytes += reserveBytes;
