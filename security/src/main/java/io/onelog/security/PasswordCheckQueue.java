@@ -2,82 +2,108 @@ package io.onelog.security;
 
 import static java.util.Objects.requireNonNull;
 
+import java.net.Inet6Address;
+import java.net.InetAddress;
 import java.util.ArrayDeque;
-import java.util.HashMap;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Admits and orders password checks. Hosts take turns, and so do the names of one host, so a flood
- * delays another host or name by at most one check of each. Whether a name exists plays no part.
+ * Admits and orders the password checks that wait for their hash. Each is charged to a network, a
+ * host in it and a name, which take turns at each level. In a full queue, the largest holder loses
+ * its newest check. Whether a name exists plays no part.
  */
 final class PasswordCheckQueue {
-  /** Beyond this, only a host and name without a pending check get one. */
-  static final int MAX_PENDING_CHECKS = 64;
+  static final int MAX_CHECKS = 1024;
+  static final int MAX_CHECKS_PER_HOST_AND_NAME = 64;
 
-  static final int MAX_PENDING_HOSTS = 1024;
-  static final int MAX_NAMES_PER_HOST = 256;
+  /** One machine can use any address of its IPv6 network. */
+  private static final int IPV6_PREFIX_BYTES = 8;
 
-  /** Beyond this, only a host without a pending check gets one. */
-  private static final int MAX_CHECKS_FOR_NEW_NAME = 4096;
+  /** Exactly one of the two is run. */
+  record Check(Runnable hash, Runnable refusal) {}
 
-  /** The checks that wait or run, by host and then by name. */
-  private final Map<String, Map<String, Integer>> pendingCounts = new HashMap<>();
+  /** A network or a host, which has only children, or a name, which has only checks. */
+  private static final class Holder {
+    final SequencedMap<String, Holder> children = new LinkedHashMap<>();
+    final Deque<Check> checks = new ArrayDeque<>(1);
+    int checkCount;
+  }
 
-  private final SequencedMap<String, SequencedMap<String, Queue<Runnable>>> waitingChecks =
-      new LinkedHashMap<>();
-  private int pendingCount;
+  private final Holder root = new Holder();
 
-  /** Returns false if {@code check} is refused. Otherwise it counts until {@link #finishCheck}. */
-  boolean tryAddCheck(String host, String name, Runnable check) {
-    if (!hasRoom(host, name)) {
-      return false;
+  /** Adds {@code check}, and returns the one that no longer fits, which may be the same. */
+  @Nullable Check addCheck(String host, String name, Check check) {
+    List<String> path = List.of(findNetwork(host), host, name);
+    Holder holder = root;
+    for (String key : path) {
+      holder.checkCount++;
+      holder = holder.children.computeIfAbsent(key, _ -> new Holder());
     }
-    pendingCount++;
-    pendingCounts.computeIfAbsent(host, _ -> new HashMap<>()).merge(name, 1, Integer::sum);
-    waitingChecks
-        .computeIfAbsent(host, _ -> new LinkedHashMap<>())
-        .computeIfAbsent(name, _ -> new ArrayDeque<>())
-        .add(check);
-    return true;
+    holder.checkCount++;
+    holder.checks.add(check);
+    if (holder.checkCount > MAX_CHECKS_PER_HOST_AND_NAME) {
+      return removeNewest(root, path, false);
+    }
+    return root.checkCount > MAX_CHECKS ? removeNewest(root, path, true) : null;
   }
 
   /** Removes and returns the check whose turn it is, or null if none waits. */
-  @Nullable Runnable pollCheck() {
-    var host = waitingChecks.pollFirstEntry();
-    if (host == null) {
-      return null;
+  @Nullable Check pollCheck() {
+    return root.checkCount == 0 ? null : removeNext(root);
+  }
+
+  private static Check removeNext(Holder holder) {
+    holder.checkCount--;
+    Map.Entry<String, Holder> child = holder.children.pollFirstEntry();
+    if (child == null) {
+      return holder.checks.remove();
     }
-    var name = host.getValue().pollFirstEntry();
-    Runnable check = name.getValue().remove();
-    if (!name.getValue().isEmpty()) {
-      host.getValue().put(name.getKey(), name.getValue());
-    }
-    if (!host.getValue().isEmpty()) {
-      waitingChecks.put(host.getKey(), host.getValue());
+    Check check = removeNext(child.getValue());
+    if (child.getValue().checkCount > 0) {
+      holder.children.put(child.getKey(), child.getValue());
     }
     return check;
   }
 
-  void finishCheck(String host, String name) {
-    pendingCount--;
-    Map<String, Integer> countsByName = requireNonNull(pendingCounts.get(host));
-    countsByName.compute(name, (_, count) -> count == 1 ? null : count - 1);
-    if (countsByName.isEmpty()) {
-      pendingCounts.remove(host);
+  /** Follows {@code path}, unless {@code selectsLargest} and another child holds more. */
+  private static Check removeNewest(Holder holder, List<String> path, boolean selectsLargest) {
+    holder.checkCount--;
+    if (path.isEmpty()) {
+      return holder.checks.removeLast();
     }
+    String key = selectsLargest ? selectLargestChild(holder, path.getFirst()) : path.getFirst();
+    Holder child = requireNonNull(holder.children.get(key));
+    Check check = removeNewest(child, path.subList(1, path.size()), selectsLargest);
+    if (child.checkCount == 0) {
+      holder.children.remove(key);
+    }
+    return check;
   }
 
-  private boolean hasRoom(String host, String name) {
-    Map<String, Integer> countsByName = pendingCounts.get(host);
-    if (countsByName == null) {
-      return pendingCounts.size() < MAX_PENDING_HOSTS;
+  /** A tie selects {@code newKey}, so that a flood cannot displace a holder of its own size. */
+  private static String selectLargestChild(Holder holder, String newKey) {
+    return Collections.max(
+            holder.children.entrySet(),
+            Comparator.<Map.Entry<String, Holder>>comparingInt(child -> child.getValue().checkCount)
+                .thenComparing(child -> child.getKey().equals(newKey)))
+        .getKey();
+  }
+
+  private static String findNetwork(String host) {
+    try {
+      return host.contains(":") && InetAddress.ofLiteral(host) instanceof Inet6Address address
+          ? HexFormat.of().formatHex(address.getAddress(), 0, IPV6_PREFIX_BYTES)
+          : host;
+    } catch (IllegalArgumentException _) {
+      return host;
     }
-    return countsByName.containsKey(name)
-        ? pendingCount < MAX_PENDING_CHECKS
-        : countsByName.size() < MAX_NAMES_PER_HOST && pendingCount < MAX_CHECKS_FOR_NEW_NAME;
   }
 }

@@ -11,6 +11,7 @@ import io.onelog.metadata.access.ScramCredential.Mechanism;
 import io.onelog.metadata.access.User;
 import io.onelog.security.AuthenticationResult.Accepted;
 import io.onelog.security.AuthenticationResult.Refused;
+import io.onelog.security.PasswordCheckQueue.Check;
 import io.onelog.security.StoredKeyVerifier.Verdict;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -122,37 +123,41 @@ public final class UserAuthenticator {
     List<Consumer<AuthenticationResult>> waiters = waitersByDigest.get(attempt.digest());
     if (waiters != null && waiters.size() < MAX_WAITERS_PER_HASH) {
       waiters.add(callback);
-    } else if (waiters == null && tryQueueCheck(name, password, host, attempt)) {
+    } else if (waiters == null) {
       waitersByDigest.put(attempt.digest(), new ArrayList<>(List.of(callback)));
+      queueCheck(name, password, host, attempt);
       startNextHash();
     } else {
       loop.execute(() -> callback.accept(Refused.UNAVAILABLE));
     }
   }
 
-  private boolean tryQueueCheck(
-      String name, String password, String host, AcceptedPassword attempt) {
+  private void queueCheck(String name, String password, String host, AcceptedPassword attempt) {
     ScramCredential credential = selectPasswordCredential(name, findUser(name));
     StoredKeyVerifier verifier = selectVerifier(credential);
-    return checks.tryAddCheck(
-        host,
-        name,
+    Consumer<Verdict> callback = verdict -> loop.execute(() -> finishHash(name, attempt, verdict));
+    Runnable hash =
         () ->
             verifier.verifyKey(
                 name,
                 attempt.loginVersion(),
                 Scram.deriveStoredKey(credential, password),
-                verdict -> loop.execute(() -> finishHash(name, host, attempt, verdict))));
+                callback);
+    Check refused =
+        checks.addCheck(host, name, new Check(hash, () -> callback.accept(Verdict.UNKNOWN)));
+    if (refused != null) {
+      refused.refusal().run();
+    }
   }
 
   /** With one hash at a time, the loops that share the workers take turns too. */
   private void startNextHash() {
-    Runnable check = isHashing ? null : checks.pollCheck();
+    Check check = isHashing ? null : checks.pollCheck();
     if (check != null) {
       isHashing = true;
       workers.execute(
           () -> {
-            check.run();
+            check.hash().run();
             loop.execute(
                 () -> {
                   isHashing = false;
@@ -220,8 +225,7 @@ public final class UserAuthenticator {
         : user.login().credentials().getFirst();
   }
 
-  private void finishHash(String name, String host, AcceptedPassword attempt, Verdict verdict) {
-    checks.finishCheck(host, name);
+  private void finishHash(String name, AcceptedPassword attempt, Verdict verdict) {
     AuthenticationResult result =
         switch (verdict) {
           case VALID -> createResult(name, attempt.loginVersion());

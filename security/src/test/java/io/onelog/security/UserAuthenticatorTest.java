@@ -28,6 +28,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class UserAuthenticatorTest {
+  /** One more is being hashed. */
+  private static final int MAX_PENDING_CHECKS = PasswordCheckQueue.MAX_CHECKS_PER_HOST_AND_NAME + 1;
+
   private static final String HOST = "client";
   private static final String PASSWORD = "correct horse ü";
   private static final List<ScramCredential> CREDENTIALS =
@@ -84,7 +87,7 @@ class UserAuthenticatorTest {
   void shouldBoundWaitingHashesAndStillAcceptKnownPassword() {
     authenticator.authenticatePassword("u", PASSWORD, HOST, _ -> {});
     finishHashes();
-    for (int i = 0; i <= PasswordCheckQueue.MAX_PENDING_CHECKS; i++) {
+    for (int i = 0; i <= MAX_PENDING_CHECKS; i++) {
       authenticator.authenticatePassword("u", "wrong" + i, HOST, results::add);
     }
     authenticator.authenticatePassword("u", PASSWORD, HOST, results::add);
@@ -94,7 +97,7 @@ class UserAuthenticatorTest {
         .containsExactly(
             Refused.UNAVAILABLE,
             new Accepted(new Principal.AuthenticatedUser(fixture.getUser("u"))));
-    assertThat(finishHashes()).isEqualTo(PasswordCheckQueue.MAX_PENDING_CHECKS);
+    assertThat(finishHashes()).isEqualTo(MAX_PENDING_CHECKS);
   }
 
   @Test
@@ -103,14 +106,14 @@ class UserAuthenticatorTest {
       authenticator.authenticatePassword("u", "wrong" + index, "other" + index % 100, _ -> {});
     }
     authenticator.authenticatePassword("u", PASSWORD, HOST, results::add);
-    assertThat(finishHashes()).isEqualTo(101);
+    assertThat(finishHashesUntilResult()).isLessThanOrEqualTo(102);
 
     assertThat(results).singleElement().isInstanceOf(Accepted.class);
   }
 
   @Test
   void shouldBoundHostsWithWaitingHashes() {
-    for (int index = 0; index <= PasswordCheckQueue.MAX_PENDING_HOSTS; index++) {
+    for (int index = 0; index <= PasswordCheckQueue.MAX_CHECKS + 1; index++) {
       authenticator.authenticatePassword("u", "wrong" + index, "other" + index, results::add);
     }
     simulator.runFor(Duration.ofMillis(10));
@@ -120,7 +123,7 @@ class UserAuthenticatorTest {
 
   @Test
   void shouldAcceptFirstLoginDuringWrongPasswordsForOtherNames() {
-    for (int index = 0; index < PasswordCheckQueue.MAX_PENDING_CHECKS; index++) {
+    for (int index = 0; index < MAX_PENDING_CHECKS; index++) {
       authenticator.authenticatePassword("other" + index, "wrong", HOST, _ -> {});
     }
     authenticator.authenticatePassword("u", PASSWORD, HOST, results::add);
@@ -147,7 +150,7 @@ class UserAuthenticatorTest {
 
   @Test
   void shouldAcceptFirstLoginDuringWrongPasswordsForItsNameFromItsHost() {
-    for (int index = 0; index < PasswordCheckQueue.MAX_PENDING_CHECKS; index++) {
+    for (int index = 0; index < MAX_PENDING_CHECKS; index++) {
       authenticator.authenticatePassword("u", "wrong" + index, HOST, _ -> {});
     }
     authenticator.authenticatePassword("u", PASSWORD, HOST, results::add);
@@ -157,6 +160,42 @@ class UserAuthenticatorTest {
     expectFailure(
         "wrong-passwords-block-logins",
         () -> assertThat(results.getFirst()).isInstanceOf(Accepted.class));
+  }
+
+  /** The flood is from many names at the victim's address, or from one IPv6 network. */
+  @ParameterizedTest
+  @CsvSource({"client, name%d, 300", "2001:db8:0:1::%d, u, 5000"})
+  void shouldNotRefuseFirstLoginDuringFloodOfOneHostOrNetwork(
+      String hostFormat, String nameFormat, int floodCount) {
+    for (int index = 0; index < floodCount; index++) {
+      authenticator.authenticatePassword(
+          nameFormat.formatted(index), "wrong" + index, hostFormat.formatted(index), _ -> {});
+    }
+
+    authenticator.authenticatePassword("u", PASSWORD, HOST, results::add);
+
+    finishHashesUntilResult();
+    assertThat(results).singleElement().isInstanceOf(Accepted.class);
+  }
+
+  @Test
+  void shouldRefuseLargestHoldersInsteadOfHostWithOneCheck() {
+    List<AuthenticationResult> floodResults = new ArrayList<>();
+    authenticator.authenticatePassword("typo", "wrong", HOST, _ -> {});
+    authenticator.authenticatePassword("u", "wrong", HOST, _ -> {});
+    for (int index = 0; index < 5000; index++) {
+      authenticator.authenticatePassword(
+          "name" + index, "wrong", "other" + index % 20, floodResults::add);
+    }
+    simulator.runFor(Duration.ofMillis(10));
+    floodResults.clear();
+
+    authenticator.authenticatePassword("u", PASSWORD, HOST, results::add);
+
+    simulator.runFor(Duration.ofMillis(10));
+    assertThat(floodResults).containsExactly(Refused.UNAVAILABLE);
+    assertThat(finishHashesUntilResult()).isLessThanOrEqualTo(3 * 21);
+    assertThat(results).singleElement().isInstanceOf(Accepted.class);
   }
 
   @Test
@@ -271,6 +310,16 @@ class UserAuthenticatorTest {
       finishOneHash();
     }
     simulator.runFor(Duration.ofMillis(10));
+    return hashCount;
+  }
+
+  /** Returns the number of hashes. */
+  private int finishHashesUntilResult() {
+    simulator.runFor(Duration.ofMillis(10));
+    int hashCount = 0;
+    for (; results.isEmpty(); hashCount++) {
+      finishOneHash();
+    }
     return hashCount;
   }
 
