@@ -104,7 +104,8 @@ public final class AlterConfigsHandler {
       response.responses().add(result);
       List<AlterableConfig> changes = new ArrayList<>();
       for (TopicSetting setting : TopicSetting.values()) {
-        if (!setting.isReadOnly()) {
+        // A reassignment sets PINNED, and in Kafka no change of settings undoes a reassignment.
+        if (!setting.isReadOnly() && setting != TopicSetting.PINNED) {
           changes.add(
               new AlterableConfig().setName(setting.getKey()).setConfigOperation(DELETE_OPERATION));
         }

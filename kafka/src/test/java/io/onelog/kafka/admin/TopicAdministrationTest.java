@@ -171,8 +171,9 @@ class TopicAdministrationTest {
   }
 
   @Test
-  void shouldResetChangeableSettingsThatAlterConfigsOmits() {
+  void shouldResetChangeableSettingsThatAlterConfigsOmitsButKeepPinning() {
     assertError(alterSetting("retention.bytes", "77"), Errors.NONE);
+    assertError(alterSetting("replicas.pinned", "true"), Errors.NONE);
     var resource =
         new AlterConfigsRequestData.AlterConfigsResource()
             .setResourceType(TOPIC_RESOURCE)
@@ -187,7 +188,10 @@ class TopicAdministrationTest {
 
     assertThat(describeSettings())
         .contains(
-            "retention.ms=5", "retention.bytes=-1", "mqtt.topic.template=devices/{key}/readings/#");
+            "retention.ms=5",
+            "retention.bytes=-1",
+            "replicas.pinned=true",
+            "mqtt.topic.template=devices/{key}/readings/#");
   }
 
   @Test
