@@ -32,12 +32,17 @@ if [[ -n ${MAINPID:-} ]] && listen_address=$(find_listen_address "${node_url##*:
   curl_options+=(--interface "$source_address")
 fi
 
+# The file shows the node that this is no remote client behind a local proxy. A node without authentication needs none.
+proof_file=$(mktemp /tmp/onelog-stop-lease.XXXXXXXXXXXXXXXX) || true
+trap 'rm -f "$proof_file"' EXIT
+readonly lease_path="/health/stop-lease?proof=$proof_file"
+
 unserved_polls=0
 uninstalled_polls=0
 while ((unserved_polls < MAX_UNSERVED_POLLS && uninstalled_polls < MAX_UNINSTALLED_POLLS)); do
-  answer=$(curl "${curl_options[@]}" "$node_url/health/stop-lease") || {
+  answer=$(curl "${curl_options[@]}" "$node_url$lease_path") || {
     if (($? == CURL_HANDSHAKE_FAILED)); then
-      answer=$(curl "${curl_options[@]}" "http:${node_url#*:}/health/stop-lease") || true
+      answer=$(curl "${curl_options[@]}" "http:${node_url#*:}$lease_path") || true
     fi
   }
   case $answer in

@@ -74,6 +74,58 @@ class AccessAdministrationIT {
   }
 
   @Test
+  void shouldShowExactlyTheResourcesThatUserMayDescribe() throws Exception {
+    access.createUser("reader");
+    access.addRules("user:reader", "stream:readings", "read");
+    access.addRules("user:reader", "group:own", "describe");
+    access.addRules("user:reader", "transaction:own", "describe");
+    access.awaitPropagation();
+    String login = formatLogin("reader");
+    String expected =
+        """
+        /v1/streams/readings 200
+        /v1/streams/commands 403
+        /v1/streams/absent 403
+        /v1/groups 200
+        /v1/groups/own 404
+        /v1/groups/other 403
+        /v1/transactions 200
+        /v1/transactions/own 404
+        /v1/transactions/other 403
+        /v1/shards 403
+        """;
+
+    for (String line : expected.lines().toList()) {
+      String path = line.split(" ")[0];
+      assertThat(path + " " + fetchStatus(login, "GET", path)).isEqualTo(line);
+    }
+    assertThat(access.sendRequest(CLUSTER.getNode(0), login, "GET", "/v1/streams", null).body())
+        .contains("\"readings\"")
+        .doesNotContain("commands");
+  }
+
+  /** A proxy on the node's host makes a remote client's request arrive from loopback. */
+  @Test
+  void shouldGrantStopLeaseOnlyToProcessOnSameHost() throws Exception {
+    ClusterNode node = CLUSTER.getNode(0);
+    for (String query :
+        List.of("", "?proof=/etc/passwd", "?proof=/tmp/onelog-stop-lease.0123456789abcdef")) {
+      assertThat(fetchStatus(null, "POST", "/health/stop-lease" + query)).isEqualTo(403);
+    }
+    assertThat(fetchMembership()).containsPattern("\"stop_leases\": ?\\[ ?]");
+
+    Path hook =
+        Path.of(System.getProperty("basedir"))
+            .resolveSibling("deploy/helm/onelog/files/wait-until-stoppable.sh");
+    try {
+      Program.run("bash %s https://%s".formatted(hook, node.getHttpAddress()));
+      assertThat(fetchMembership()).containsPattern("\"stop_leases\": ?\\[ ?0 ?]");
+    } finally {
+      fetchStatus(access.getAdminLogin(), "DELETE", "/v1/nodes/0/stop-lease");
+    }
+  }
+
+  @Test
   void shouldManageUsersAndRulesFromTheCommandLine() throws Exception {
     Program.run(
         formatCommand("user create billing --roles metrics --new-password-file -"),
@@ -278,5 +330,11 @@ class AccessAdministrationIT {
         .atMost(LocalCluster.TIMEOUT)
         .ignoreExceptionsInstanceOf(IOException.class)
         .until(() -> fetchStatus(login, "GET", "/v1/users") == expected);
+  }
+
+  private static String fetchMembership() throws Exception {
+    return access
+        .sendRequest(CLUSTER.getNode(0), access.getAdminLogin(), "GET", "/v1/membership", null)
+        .body();
   }
 }

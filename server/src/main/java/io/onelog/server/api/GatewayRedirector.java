@@ -19,9 +19,13 @@ record GatewayRedirector(ApiContext context) implements Routes.Redirector {
           Permission.DESCRIBE_CLUSTER,
           Permission.DESCRIBE_SECURITY);
 
+  /** Their handlers check the permission. Routes with the same path that change something move. */
+  private static final Set<String> LOCAL_GET_PATHS =
+      Set.of("/v1/streams", "/v1/streams/{name}", "/v1/groups", "/v1/groups/{id}");
+
   @Override
-  public @Nullable String findOrigin(String pathPattern, Permission permission) {
-    if (isServedLocally(pathPattern, permission)) {
+  public @Nullable String findOrigin(String method, String pathPattern, Permission permission) {
+    if (isServedLocally(method, pathPattern, permission)) {
       return null;
     }
     context.requireMetadata();
@@ -39,10 +43,9 @@ record GatewayRedirector(ApiContext context) implements Routes.Redirector {
   }
 
   /** The console's page moves too, because it reads sessions and records from its own origin. */
-  private static boolean isServedLocally(String pathPattern, Permission permission) {
+  private static boolean isServedLocally(String method, String pathPattern, Permission permission) {
     return pathPattern.equals("/v1/login")
-        || (LOCAL_PERMISSIONS.contains(permission)
-            && !pathPattern.equals("/")
-            && !pathPattern.startsWith("/v1/transactions"));
+        || (method.equals("GET") && LOCAL_GET_PATHS.contains(pathPattern))
+        || (LOCAL_PERMISSIONS.contains(permission) && !pathPattern.equals("/"));
   }
 }

@@ -20,8 +20,8 @@ final class GroupRoutes {
   }
 
   void addRoutes(Routes routes) {
-    routes.addRoute("GET", "/v1/groups", Permission.DESCRIBE_CLUSTER, _ -> listGroups());
-    routes.addRoute("GET", "/v1/groups/{id}", Permission.DESCRIBE_CLUSTER, this::describeGroup);
+    routes.addRoute("GET", "/v1/groups", Permission.AUTHENTICATED, this::listGroups);
+    routes.addRoute("GET", "/v1/groups/{id}", Permission.AUTHENTICATED, this::describeGroup);
     routes.addRoute("DELETE", "/v1/groups/{id}", Permission.AUTHENTICATED, this::deleteGroup);
     routes.addRoute(
         "POST", "/v1/groups/{id}/protect", Permission.AUTHENTICATED, this::protectGroup);
@@ -37,19 +37,32 @@ final class GroupRoutes {
         request -> releaseGroup(request, request.getPathParameter("stream")));
   }
 
-  private GroupView.Listing listGroups() {
+  private GroupView.Listing listGroups(ApiRequest request) {
     ClusterSnapshot snapshot = context.queries().takeSnapshot();
-    return GroupView.describeGroups(snapshot, fetchGroups(snapshot, null));
+    List<GroupView> groups = fetchGroups(snapshot, null);
+    if (request.isClusterVisible()) {
+      return GroupView.describeGroups(snapshot, groups);
+    }
+    return new GroupView.Listing(
+        groups.stream()
+            .filter(group -> request.isVisible(Permission.DESCRIBE_GROUP, group.id()))
+            .map(group -> hideStreams(request, group))
+            .toList(),
+        List.of());
   }
 
   private GroupView describeGroup(ApiRequest request) {
-    String groupId = request.getPathParameter("id");
+    String groupId = request.getVisibleName("id", Permission.DESCRIBE_GROUP);
     ClusterSnapshot snapshot = context.queries().takeSnapshot();
     List<GroupView> groups = fetchGroups(snapshot, groupId);
     if (groups.isEmpty()) {
       throw new ApiException(Code.NOT_FOUND, "group '" + groupId + "' does not exist");
     }
-    return groups.getFirst();
+    return hideStreams(request, groups.getFirst());
+  }
+
+  private static GroupView hideStreams(ApiRequest request, GroupView group) {
+    return group.filterStreams(name -> request.isVisible(Permission.DESCRIBE_STREAM, name));
   }
 
   private Object deleteGroup(ApiRequest request) {

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,22 @@ public record GroupView(
 
   /** The body of {@code GET /v1/groups}. */
   public record Listing(List<GroupView> groups, List<StreamHold> retentionHolds) {}
+
+  /** Omits the names and offsets of other streams. The totals still include them. */
+  GroupView filterStreams(Predicate<String> filter) {
+    return new GroupView(
+        id,
+        generation,
+        members,
+        streams.stream().filter(filter).toList(),
+        isProtected,
+        releasedStreams.stream().filter(filter).toList(),
+        lag,
+        heldRecords,
+        offsets == null
+            ? null
+            : offsets.stream().filter(position -> filter.test(position.stream())).toList());
+  }
 
   static Listing describeGroups(ClusterSnapshot snapshot, List<GroupView> groups) {
     Map<List<String>, StreamHold> holds = new LinkedHashMap<>();

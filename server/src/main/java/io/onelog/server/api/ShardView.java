@@ -57,6 +57,25 @@ public record ShardView(
   /** The body of {@code GET /v1/shards}. */
   public record Listing(List<ShardView> shards, List<CatchUp> catchUp) {}
 
+  /** The hold names a group or a client id. */
+  ShardView withoutRetentionHold() {
+    return new ShardView(
+        stream,
+        index,
+        state,
+        leader,
+        epoch,
+        replicas,
+        isr,
+        startOffset,
+        endOffset,
+        sizeBytes,
+        lagging,
+        null,
+        localStartOffset,
+        remoteEndOffset);
+  }
+
   /** Describes every shard, those of the internal session stream included. */
   static List<ShardView> describeShards(ClusterSnapshot snapshot) {
     Map<ShardId, Hold> holds = new HashMap<>();

@@ -10,10 +10,16 @@ import io.onelog.server.http.ApiRequest;
 import io.onelog.server.http.ApiResponse;
 import io.onelog.server.http.Permission;
 import io.onelog.server.http.Routes;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** Stop checks, and the leases that make their verdicts hold for concurrent stops. */
 final class StopRoutes {
+  private static final Pattern PROOF_FILE =
+      Pattern.compile("/tmp/onelog-stop-lease\\.[A-Za-z0-9]{16}");
+
   private final ApiContext context;
 
   StopRoutes(ApiContext context) {
@@ -72,6 +78,14 @@ final class StopRoutes {
           ApiException.Code.FORBIDDEN,
           "this route accepts only loopback clients; use `onelog node reserve-stop`");
     }
+    // Until version 6 is active, a rollback can install a hook that sends no proof.
+    if (context.config().security().authenticatesHttp()
+        && context.node().getVersionGate().isActive(ClusterVersion.V6)
+        && !hasProofFile(request)) {
+      throw new ApiException(
+          ApiException.Code.FORBIDDEN,
+          "the parameter proof must name an existing file that matches " + PROOF_FILE);
+    }
     StopLease lease =
         context
             .mainLoop()
@@ -82,6 +96,15 @@ final class StopRoutes {
     return lease != null && lease.isForced()
         ? StopProbe.createApproval()
         : probe.fetchVerdict(System.nanoTime());
+  }
+
+  /** The client of a local proxy has a loopback address too, but cannot create a file. */
+  private static boolean hasProofFile(ApiRequest request) {
+    return request
+        .getQueryParameter("proof")
+        .filter(PROOF_FILE.asMatchPredicate())
+        .filter(path -> Files.isRegularFile(Path.of(path)))
+        .isPresent();
   }
 
   /**

@@ -1,7 +1,6 @@
 package io.onelog.server.api;
 
 import static io.onelog.server.http.Permission.AUTHENTICATED;
-import static io.onelog.server.http.Permission.DESCRIBE_CLUSTER;
 import static java.util.Objects.requireNonNullElse;
 
 import io.onelog.core.codec.ClusterVersion;
@@ -33,33 +32,33 @@ final class StreamRoutes {
   }
 
   void addRoutes(Routes routes) {
-    routes.addRoute("GET", "/v1/streams", DESCRIBE_CLUSTER, _ -> listStreams());
+    routes.addRoute("GET", "/v1/streams", AUTHENTICATED, this::listStreams);
     routes.addRoute(
-        "GET",
-        "/v1/streams/{name}",
-        DESCRIBE_CLUSTER,
-        context.confirmAbsence(this::describeStream));
+        "GET", "/v1/streams/{name}", AUTHENTICATED, context.confirmAbsence(this::describeStream));
     routes.addRoute("POST", "/v1/streams/{name}", AUTHENTICATED, this::createStream);
     routes.addRoute("PUT", "/v1/streams/{name}/settings", AUTHENTICATED, this::alterStream);
     routes.addRoute("DELETE", "/v1/streams/{name}", AUTHENTICATED, this::deleteStream);
     routes.addRoute("POST", "/v1/streams/{name}/restore", AUTHENTICATED, this::restoreStream);
   }
 
-  private StreamView.Listing listStreams() {
+  private StreamView.Listing listStreams(ApiRequest request) {
     context.fetchCurrentMetadata();
     ClusterSnapshot snapshot = context.queries().takeSnapshot();
     StreamNames.requireSessionStream(snapshot.getMetadata());
     return new StreamView.Listing(
-        StreamView.describeStreams(snapshot, ShardView.describeShards(snapshot)));
+        StreamView.describeStreams(snapshot, ShardView.describeShards(snapshot)).stream()
+            .filter(stream -> request.isVisible(Permission.DESCRIBE_STREAM, stream.name()))
+            .toList());
   }
 
   private StreamView describeStream(ApiRequest request) {
+    String name = request.getVisibleName("name", Permission.DESCRIBE_STREAM);
     ClusterSnapshot snapshot = context.queries().takeSnapshot();
-    StreamInfo stream =
-        StreamNames.requireStream(snapshot.getMetadata(), request.getPathParameter("name"));
+    StreamInfo stream = StreamNames.requireStream(snapshot.getMetadata(), name);
     List<ShardView> shards =
         ShardView.describeShards(snapshot).stream()
             .filter(shard -> shard.stream().equals(stream.name()))
+            .map(shard -> request.isClusterVisible() ? shard : shard.withoutRetentionHold())
             .toList();
     return StreamView.describeStream(snapshot, stream, shards, true);
   }

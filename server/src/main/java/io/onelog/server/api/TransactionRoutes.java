@@ -29,12 +29,14 @@ final class TransactionRoutes {
   }
 
   void addRoutes(Routes routes) {
-    routes.addRoute("GET", "/v1/transactions", Permission.DESCRIBE_CLUSTER, this::listIds);
+    routes.addRoute("GET", "/v1/transactions", Permission.AUTHENTICATED, this::listIds);
     routes.addRoute(
         "GET",
         "/v1/transactions/{id}",
-        Permission.DESCRIBE_CLUSTER,
-        request -> describeId(fetchId(request.getPathParameter("id"))));
+        Permission.AUTHENTICATED,
+        request ->
+            describeId(
+                request, fetchId(request.getVisibleName("id", Permission.DESCRIBE_TRANSACTION))));
     routes.addRoute(
         "POST", "/v1/transactions/{id}/abort", Permission.AUTHENTICATED, this::abortTransaction);
   }
@@ -54,14 +56,19 @@ final class TransactionRoutes {
                 client.listIds(shardIds, id -> includesIdle || id.getState().isActive(), callback));
     long nowMs = context.mainLoop().getClock().getElapsedMillis();
     return new TransactionView.Listing(
-        result.ids().stream().map(id -> TransactionView.describeId(id, metadata, nowMs)).toList());
+        result.ids().stream()
+            .filter(id -> request.isVisible(Permission.DESCRIBE_TRANSACTION, id.name()))
+            .map(id -> TransactionView.describeId(request, id, metadata, nowMs))
+            .toList());
   }
 
   private TransactionView abortTransaction(ApiRequest request) {
     TransactionalId id = fetchId(request.getAuthorizedName("id", Permission.MANAGE_TRANSACTION));
     return describeId(
+        request,
         abortOngoing(
             id,
+            request::markChangeSent,
             operation ->
                 awaitCoordinators(
                     (client, callback) -> client.submitOperation(operation, callback))));
@@ -72,14 +79,18 @@ final class TransactionRoutes {
    * done".
    */
   static TransactionalId abortOngoing(
-      TransactionalId id, Function<CoordinatorOperation, CoordinatorResult> coordinator) {
-    CoordinatorResult.Status status =
-        id.getState() == TransactionState.ONGOING
-            ? coordinator
-                .apply(
-                    new CoordinatorOperation.AbortTransaction(id.name(), id.transaction().number()))
-                .status()
-            : CoordinatorResult.Status.INVALID_STATE;
+      TransactionalId id,
+      Runnable onSent,
+      Function<CoordinatorOperation, CoordinatorResult> coordinator) {
+    CoordinatorResult.Status status = CoordinatorResult.Status.INVALID_STATE;
+    if (id.getState() == TransactionState.ONGOING) {
+      onSent.run();
+      status =
+          coordinator
+              .apply(
+                  new CoordinatorOperation.AbortTransaction(id.name(), id.transaction().number()))
+              .status();
+    }
     if (status == CoordinatorResult.Status.UNAVAILABLE) {
       throw new ApiException(
           Code.TIMEOUT, "the transaction's coordinator has not answered; the outcome is unknown");
@@ -110,9 +121,12 @@ final class TransactionRoutes {
     return ids.getFirst();
   }
 
-  private TransactionView describeId(TransactionalId id) {
+  private TransactionView describeId(ApiRequest request, TransactionalId id) {
     return TransactionView.describeId(
-        id, context.mainLoop().getMetadata(), context.mainLoop().getClock().getElapsedMillis());
+        request,
+        id,
+        context.mainLoop().getMetadata(),
+        context.mainLoop().getClock().getElapsedMillis());
   }
 
   private CoordinatorResult callCoordinators(

@@ -1,10 +1,13 @@
 package io.onelog.server.api;
 
 import io.onelog.metadata.ClusterMetadata;
+import io.onelog.server.http.ApiRequest;
+import io.onelog.server.http.Permission;
 import io.onelog.transaction.protocol.Transaction;
 import io.onelog.transaction.protocol.TransactionalId;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,8 +29,12 @@ public record TransactionView(
   /** The body of {@code GET /v1/transactions}. */
   public record Listing(List<TransactionView> transactions) {}
 
-  static TransactionView describeId(TransactionalId id, ClusterMetadata metadata, long nowMs) {
+  /** Omits the streams and groups that the caller of {@code request} may not describe. */
+  static TransactionView describeId(
+      ApiRequest request, TransactionalId id, ClusterMetadata metadata, long nowMs) {
     Transaction transaction = id.transaction();
+    Map<String, List<Integer>> partitions = new TreeMap<>(transaction.listPartitions(metadata));
+    partitions.keySet().removeIf(name -> !request.isVisible(Permission.DESCRIBE_STREAM, name));
     return new TransactionView(
         id.name(),
         id.getState().getKafkaName(),
@@ -37,7 +44,9 @@ public record TransactionView(
         id.getState().isActive()
             ? Long.valueOf(Math.max(0, nowMs - transaction.startedAtMs()))
             : null,
-        transaction.listPartitions(metadata),
-        transaction.groupIds());
+        partitions,
+        transaction.groupIds().stream()
+            .filter(group -> request.isVisible(Permission.DESCRIBE_GROUP, group))
+            .toList());
   }
 }

@@ -24,6 +24,7 @@ public final class ApiRequest {
   private final byte[] body;
   private String changeDescription = "";
   private boolean isChangeStored;
+  private boolean isChangeSent;
 
   ApiRequest(
       Caller caller,
@@ -54,6 +55,15 @@ public final class ApiRequest {
   /** Makes the {@link ChangeLog} log this request even if it ends in a refusal. */
   public void markChangeStored() {
     isChangeStored = true;
+  }
+
+  /** The same for a change whose refusal may answer only a repetition of it. */
+  public void markChangeSent() {
+    isChangeSent = true;
+  }
+
+  boolean isChangeSent() {
+    return isChangeSent;
   }
 
   boolean isChangeStored() {
@@ -95,6 +105,22 @@ public final class ApiRequest {
     String resource = getPathParameter(parameterName);
     checkPermission(permission, resource);
     return resource;
+  }
+
+  /** Returns whether the caller has {@code permission} on {@code resource}, or sees everything. */
+  public boolean isVisible(Permission permission, String resource) {
+    return isClusterVisible() || caller.isAllowed(permission, resource);
+  }
+
+  public boolean isClusterVisible() {
+    return caller.isAllowed(Permission.DESCRIBE_CLUSTER, "");
+  }
+
+  /** As {@link #getAuthorizedName}, for a resource that must be {@linkplain #isVisible visible}. */
+  public String getVisibleName(String parameterName, Permission permission) {
+    return isClusterVisible()
+        ? getPathParameter(parameterName)
+        : getAuthorizedName(parameterName, permission);
   }
 
   /** Returns a path parameter that must be a non-negative integer, such as a node id. */

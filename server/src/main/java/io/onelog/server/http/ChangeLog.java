@@ -26,7 +26,9 @@ final class ChangeLog {
    * effect.
    */
   static Optional<String> describeFailure(ApiRequest request, RuntimeException failure) {
-    if (!(failure instanceof ApiException refusal) || refusal.getCode() == Code.TIMEOUT) {
+    if (!(failure instanceof ApiException refusal)
+        || refusal.getCode() == Code.TIMEOUT
+        || request.isChangeSent()) {
       return Optional.of("may have applied");
     }
     if (refusal.getCode() == Code.PENDING) {

@@ -26,6 +26,9 @@ public enum Permission {
   DESCRIBE_SECURITY(AccessOperation.DESCRIBE, Resource.ACCESS),
   /** Changes to users and rules. */
   MANAGE_SECURITY(AccessOperation.MANAGE, Resource.ACCESS),
+  DESCRIBE_STREAM(AccessOperation.DESCRIBE, Resource.STREAM),
+  DESCRIBE_GROUP(AccessOperation.DESCRIBE, Resource.GROUP),
+  DESCRIBE_TRANSACTION(AccessOperation.DESCRIBE, Resource.TRANSACTION),
   READ_STREAM(AccessOperation.READ, Resource.STREAM),
   WRITE_STREAM(AccessOperation.WRITE, Resource.STREAM),
   /** Creating, changing and deleting a stream. */

@@ -86,8 +86,10 @@ final class RequestDispatcher {
         routes.matchRoute(method.equals("HEAD") ? "GET" : method, RequestParser.parsePath(uri));
     Routes.Route route = match.route();
     Caller caller = Caller.ANONYMOUS;
-    if (route.permission() != Permission.NONE) {
+    if (route.permission() != Permission.NONE || !route.method().equals("GET")) {
       crossSiteGuard.checkRequest(head.headers());
+    }
+    if (route.permission() != Permission.NONE) {
       caller = authenticateRequest(exchange);
       ApiRequest.checkPermission(caller, route.permission(), "");
     }

@@ -37,18 +37,19 @@ public final class Routes {
      * Returns the scheme, host and port of the node that serves a route, or null for this node. It
      * may block, and throw {@link ApiException}.
      */
-    @Nullable String findOrigin(String pathPattern, Permission permission);
+    @Nullable String findOrigin(String method, String pathPattern, Permission permission);
   }
 
   private final List<Route> routes = new ArrayList<>();
-  private Redirector redirector = (_, _) -> null;
+  private Redirector redirector = (_, _, _) -> null;
 
   public void setRedirector(Redirector newRedirector) {
     redirector = newRedirector;
   }
 
   @Nullable String findRedirectOrigin(Route route) {
-    return redirector.findOrigin(String.join("/", route.segments()), route.permission());
+    return redirector.findOrigin(
+        route.method(), String.join("/", route.segments()), route.permission());
   }
 
   /**

@@ -10,6 +10,7 @@ import io.onelog.transaction.protocol.ProducerEpoch;
 import io.onelog.transaction.protocol.Transaction;
 import io.onelog.transaction.protocol.TransactionState;
 import io.onelog.transaction.protocol.TransactionalId;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class TransactionRoutesTest {
@@ -27,7 +28,7 @@ class TransactionRoutesTest {
 
   @Test
   void shouldReportUnansweredAbortAsUnknown() {
-    assertThatThrownBy(() -> TransactionRoutes.abortOngoing(ONGOING, _ -> NO_ANSWER))
+    assertThatThrownBy(() -> TransactionRoutes.abortOngoing(ONGOING, () -> {}, _ -> NO_ANSWER))
         .isInstanceOfSatisfying(
             ApiException.class, e -> assertThat(e.getCode()).isEqualTo(ApiException.Code.TIMEOUT));
   }
@@ -37,11 +38,26 @@ class TransactionRoutesTest {
     TransactionalId aborted =
         TransactionRoutes.abortOngoing(
             ONGOING,
+            () -> {},
             operation ->
                 operation instanceof CoordinatorOperation.AbortTransaction
                     ? CoordinatorResult.createForId(CoordinatorResult.Status.OK, ONGOING)
                     : NO_ANSWER);
 
     assertThat(aborted.getState()).isEqualTo(TransactionState.PREPARE_ABORT);
+  }
+
+  /** The first attempt may have aborted it, before a new producer began the next transaction. */
+  @Test
+  void shouldMarkAbortAsSentAlthoughItIsRefused() {
+    AtomicBoolean isSent = new AtomicBoolean();
+    CoordinatorResult refusal =
+        CoordinatorResult.createFailure(CoordinatorResult.Status.INVALID_STATE);
+
+    assertThatThrownBy(
+            () -> TransactionRoutes.abortOngoing(ONGOING, () -> isSent.set(true), _ -> refusal))
+        .isInstanceOfSatisfying(
+            ApiException.class, e -> assertThat(e.getCode()).isEqualTo(ApiException.Code.CONFLICT));
+    assertThat(isSent).isTrue();
   }
 }

@@ -16,5 +16,7 @@ class ChangeLogTest {
     request.markChangeStored();
 
     assertThat(ChangeLog.describeFailure(request, refusal)).contains("partly applied");
+    request.markChangeSent();
+    assertThat(ChangeLog.describeFailure(request, refusal)).contains("may have applied");
   }
 }
