@@ -10,7 +10,10 @@
 
 **Fix.** `PasswordCheckQueue` charges a check to a network (an IPv4 address or an IPv6 /64), a host and a name. Each level takes turns. At 1,024 waiting checks the largest holder loses its newest one.
 
-**Cost.** A login from the flood's own address can wait for up to 1,024 hashes, where it was refused at once.
+A waiting CONNECT also held one of the gateway's 4,096 admission slots, and up to 1,024 can wait for each hash. So a flood at a user's name could keep devices out, and more easily with the longer queue.
+Such a CONNECT now returns its slot (`AuthenticationTest.shouldAdmitDeviceWhileUsersPasswordsWaitForTheirHash`, which failed before).
+
+**Cost.** The connects that waited for a right password reach their shards without a slot. A login from the flood's own address can wait for up to 1,024 hashes, where it was refused at once.
 
 **Tests.** `UserAuthenticatorTest.shouldNotRefuseFirstLoginDuringFloodOfOneHostOrNetwork` and `shouldRefuseLargestHoldersInsteadOfHostWithOneCheck` failed before.
 `shouldAcceptFirstLoginDuringWrongPasswordsFromOtherHosts` counted 101 hashes in all, since it relied on those refusals. It now demands the login within 102: one running, and one for each host.

@@ -88,8 +88,11 @@ public final class ClientAuthenticator {
     return TimeUnit.MILLISECONDS.toNanos(Math.min(remainingMillis, MAX_VALIDITY_MS));
   }
 
-  /** Passes the outcome to {@code callback} on the loop, during this call or later. */
-  void authenticate(ConnectRequest request, Connection socket, Consumer<Outcome> callback) {
+  /**
+   * Passes the outcome to {@code callback} on the loop, during this call or later. Returns whether
+   * it waits for the hash of a user's password.
+   */
+  boolean authenticate(ConnectRequest request, Connection socket, Consumer<Outcome> callback) {
     PeerIdentity certificate = socket.getPeerIdentity();
     String userName = request.packet().userName();
     byte[] password = request.packet().password();
@@ -101,7 +104,7 @@ public final class ClientAuthenticator {
         && certificateName.equals(request.clientId())) {
       callback.accept(authorizeDevice(request, null, null));
     } else if (userName != null && password != null && users.hasUser(userName)) {
-      users.authenticatePassword(
+      return users.authenticatePassword(
           userName,
           new String(password, UTF_8),
           socket.getRemoteAddress().host(),
@@ -120,6 +123,7 @@ public final class ClientAuthenticator {
       byte[] digest = digester.digestPassword(request.clientId(), password);
       callback.accept(authorizeDevice(request, digest, null));
     }
+    return false;
   }
 
   private Outcome authorizeUser(

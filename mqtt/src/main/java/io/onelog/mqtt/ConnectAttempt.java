@@ -128,7 +128,10 @@ final class ConnectAttempt {
       connection.startSession(request, Login.ANONYMOUS);
     } else {
       hasStaleRules = !context.authenticator.isUpToDate();
-      context.authenticator.authenticate(request, socket, this::finishAuthentication);
+      if (context.authenticator.authenticate(request, socket, this::finishAuthentication)) {
+        // Otherwise guesses at a user's password could take the slots of all devices.
+        releaseSlot();
+      }
       if (!isAuthenticated) {
         onQueued();
       }

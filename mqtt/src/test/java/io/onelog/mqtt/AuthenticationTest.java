@@ -33,6 +33,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
@@ -227,6 +228,26 @@ class AuthenticationTest {
                 .build());
     token.sign(new MACSigner(KEY));
     return token;
+  }
+
+  /** The gateway admits two CONNECTs at a time. */
+  @Test
+  void shouldAdmitDeviceWhileUsersPasswordsWaitForTheirHash() {
+    User.Login login = new User.Login(Scram.hashPassword(PASSWORD, new Random(1)), false);
+    fixture.changeAccess(
+        new AccessChange.CreateUser(
+            new User("billing", List.of("admin"), login, User.Quota.UNLIMITED, 0)));
+    List<Runnable> hashes = new ArrayList<>();
+    fixture.hashWorkers = hashes::add;
+    sendLogin(MQTT_5, "billing-1", "billing", PASSWORD);
+    sendLogin(MQTT_5, "billing-2", "billing", PASSWORD);
+
+    sendLogin(MQTT_5, "d42", "d42", PASSWORD);
+
+    assertThat(fixture.sessions).hasSize(1);
+    hashes.getFirst().run();
+    fixture.advanceSeconds(1);
+    assertThat(fixture.sessions).hasSize(3);
   }
 
   @Test

@@ -29,6 +29,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Executor;
 
 /** A gateway with small limits and fake back ends, on a simulated network. */
 final class GatewayFixture {
@@ -56,6 +57,7 @@ final class GatewayFixture {
   final Simulator simulator = new Simulator(1);
   final SimulatedProcess process = simulator.getHost("gateway").startProcess();
   boolean isMetadataUpToDate = true;
+  Executor hashWorkers = Runnable::run;
   final MutableMetadataView metadata = new MutableMetadataView(_ -> isMetadataUpToDate);
   final ClusterMetadataBuilder cluster = new ClusterMetadataBuilder();
   final FakePublishClient publisher = new FakePublishClient();
@@ -88,7 +90,10 @@ final class GatewayFixture {
             metadata,
             publisher,
             new FakeSessionClient(sessions, announcedClientIds, queuedClientIds),
-            authenticates ? createAuthenticator(process.getEnvironment(), metadata, jwt) : null,
+            authenticates
+                ? createAuthenticator(
+                    process.getEnvironment(), metadata, jwt, task -> hashWorkers.execute(task))
+                : null,
             new ClientHistory());
     startListening();
   }
@@ -99,10 +104,15 @@ final class GatewayFixture {
 
   static ClientAuthenticator createAuthenticator(
       Environment environment, MetadataView view, JwtConfig jwt) {
+    return createAuthenticator(environment, view, jwt, Runnable::run);
+  }
+
+  private static ClientAuthenticator createAuthenticator(
+      Environment environment, MetadataView view, JwtConfig jwt, Executor hashWorkers) {
     return new ClientAuthenticator(
         environment,
         new Authorizer(view),
-        new UserAuthenticator(environment.loop(), view, Runnable::run, new Random(1)),
+        new UserAuthenticator(environment.loop(), view, hashWorkers, new Random(1)),
         PasswordDigester.WITHOUT_PEPPER,
         jwt == null
             ? null

@@ -101,13 +101,14 @@ public final class UserAuthenticator {
    *
    * @param host the client's address, whose guesses must not lock out other addresses
    * @param callback runs once on the loop, never inside this call
+   * @return whether the result waits for a hash, which a flood of guesses can delay by seconds
    */
-  public void authenticatePassword(
+  public boolean authenticatePassword(
       String name, String password, String host, Consumer<AuthenticationResult> callback) {
     if (!isAvailable() || password.isEmpty() || password.length() > Scram.MAX_PASSWORD_LENGTH) {
       Refused refusal = isAvailable() ? Refused.BAD_CREDENTIALS : Refused.UNAVAILABLE;
       loop.execute(() -> callback.accept(refusal));
-      return;
+      return false;
     }
     User user = findUser(name);
     long loginVersion = user == null ? 0 : user.loginVersion();
@@ -118,7 +119,7 @@ public final class UserAuthenticator {
     // The digests have a secret key, so the time that comparing them takes reveals nothing.
     if (attempt.equals(acceptedPasswords.get(name))) {
       loop.execute(() -> callback.accept(createResult(name, loginVersion)));
-      return;
+      return false;
     }
     List<Consumer<AuthenticationResult>> waiters = waitersByDigest.get(attempt.digest());
     if (waiters != null && waiters.size() < MAX_WAITERS_PER_HASH) {
@@ -129,7 +130,9 @@ public final class UserAuthenticator {
       startNextHash();
     } else {
       loop.execute(() -> callback.accept(Refused.UNAVAILABLE));
+      return false;
     }
+    return true;
   }
 
   private void queueCheck(String name, String password, String host, AcceptedPassword attempt) {
