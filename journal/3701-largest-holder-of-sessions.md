@@ -27,3 +27,4 @@ The last two rows apply only as far as larger holders have the excess.
 **Remains.** A holder's backlog cursors are not charged to it. Several users of the same size can use up the allowance together.
 
 **Tests.** Three cases of `PrincipalMemoryTest` failed before. `SessionMemoryTest.shouldAdmitNewDeviceAfterAnotherPrincipalHasFilledTheBudget` was the expected failure.
+On three secured processes with `-Xmx160m`, one user filled the share with 685 sessions and their wills, before and after the change. Five CONNECTs of another user then all got 0x97 before, and all succeeded after.
