@@ -7,6 +7,7 @@ import io.onelog.metadata.NodeRole;
 import io.onelog.simulation.client.mqtt.ScriptedDevice;
 import io.onelog.simulation.cluster.ClusterShape;
 import io.onelog.simulation.cluster.SimulatedNode;
+import io.onelog.tiering.layout.ShardDirectory;
 import java.time.Duration;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -46,6 +47,39 @@ class SplitAfterLossTest extends RestoreFixture {
     assertThat(canFetchChild(restored)).as("before the commit of the unread record").isFalse();
     restored.kafka.commitOffset(PARTITION, 2);
     assertThat(canFetchChild(restored)).isTrue();
+  }
+
+  @Test
+  void shouldReportEndsOfLaterSplitWhileRecordsOfEarlierOneAreUnreadable() {
+    createEvictedTopic();
+    RestoredCluster source = backUpAndRestore();
+    publishAndSplit(source, 2);
+    for (int number = 0; number < RECORD_COUNT; number++) {
+      appendValue(source.kafka, PARTITION, (number + " ").repeat(200));
+    }
+    waitForBackups(source.cluster);
+    source.simulator.runFor(BACKUP_DELAY);
+    RestoredCluster restored = new RestoredCluster(source.cluster);
+    restored.store.refuseDownloads(ShardDirectory.STREAMS_PREFIX);
+    restoreCluster(restored);
+
+    publishAndSplit(restored, 4);
+
+    assertThat(
+            requireNonNull(restored.cluster.getMetadata().getStreamByName(TOPIC))
+                .growthSteps()
+                .getLast()
+                .recordEnds())
+        .containsKey(0);
+  }
+
+  private static void publishAndSplit(RestoredCluster target, int shardCount) {
+    ScriptedDevice device = target.openDevice(ClusterShape.MQTT_PORT);
+    assertThat(device.connect("meter", true, null)).isZero();
+    assertThat(device.publish(MQTT_TOPIC, "reading", false)).isZero();
+    appendValue(target.kafka, PARTITION, "last");
+    target.kafka.addPartitions(TOPIC, shardCount);
+    target.simulator.runFor(BACKUP_DELAY);
   }
 
   private boolean hasRecordEnds() {

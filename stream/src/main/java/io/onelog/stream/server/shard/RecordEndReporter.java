@@ -6,20 +6,20 @@ import io.onelog.metadata.Command;
 import io.onelog.metadata.GrowthStep;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.RecordEnds;
-import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.Replica;
 import io.onelog.replication.VisibleRecords;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reports a parent's {@link RecordEnds}, so that a group which commits its last record's offset
- * plus one is not held in the children. See journal/2723-groups-wait-for-records.md. After a
- * restore or an accepted loss, each leader verifies the stored ends, because the last records may
- * be gone.
+ * plus one is not held in the children. See journal/2723-groups-wait-for-records.md. Each leader
+ * verifies the stored ends, because a restore or an accepted loss may have removed the last
+ * records, and the loss of unreadable entries leaves no trace in the epochs.
  */
 final class RecordEndReporter {
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
@@ -31,7 +31,10 @@ final class RecordEndReporter {
   private final Map<Long, RecordEnds> foundEnds = new HashMap<>();
 
   private @Nullable MetadataClient lastController;
-  private boolean hasLostEntries;
+
+  /** The splits take turns, because the search for one may keep failing. */
+  private int searchedShardCount;
+
   private boolean isRunning;
   private boolean isClosed;
 
@@ -46,13 +49,13 @@ final class RecordEndReporter {
     GrowthStep step = isRunning || isClosed ? null : findDueStep(controller);
     if (step != null) {
       isRunning = true;
+      searchedShardCount = step.shardCount();
       searchEnds(controller, step.handoffOffsets().get(replica.getShardId().index()));
     }
   }
 
   /** A search that needs a lost entry fails, and is repeated until the entry has been replaced. */
   void onEntriesLost() {
-    hasLostEntries = true;
     foundEnds.clear();
     if (lastController != null) {
       reportIfDue(lastController);
@@ -65,28 +68,25 @@ final class RecordEndReporter {
 
   private @Nullable GrowthStep findDueStep(MetadataClient controller) {
     StreamInfo stream = controller.getMetadata().getStream(replica.getShardId().streamId());
-    if (stream != null) {
-      for (GrowthStep step : stream.growthSteps()) {
-        if (needsSearch(stream, step, replica.getShardId().index())) {
+    GrowthStep firstDue = null;
+    for (GrowthStep step : stream == null ? List.<GrowthStep>of() : stream.growthSteps()) {
+      if (needsSearch(step, replica.getShardId().index())) {
+        if (step.shardCount() > searchedShardCount) {
           return step;
         }
+        firstDue = firstDue == null ? step : firstDue;
       }
     }
-    return null;
+    return firstDue;
   }
 
-  private boolean needsSearch(StreamInfo stream, GrowthStep step, int shardIndex) {
+  private boolean needsSearch(GrowthStep step, int shardIndex) {
     RecordEnds storedEnds = step.recordEnds().get(shardIndex);
     if (storedEnds == null) {
       return step.lacksRecordEnds(shardIndex)
           && replica.getVersionGate().isActive(ClusterVersion.V4);
     }
-    boolean mayLackRecords =
-        hasLostEntries
-            || !stream.gaps().isEmpty()
-            || replica.getLeaderEpoch() >= ShardInfo.LOSS_EPOCH_STEP;
-    return mayLackRecords
-        && replica.getVersionGate().isActive(ClusterVersion.V5)
+    return replica.getVersionGate().isActive(ClusterVersion.V5)
         && !storedEnds.equals(foundEnds.get(step.handoffOffsets().get(shardIndex)));
   }
 
