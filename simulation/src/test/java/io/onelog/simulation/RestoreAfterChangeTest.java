@@ -1,5 +1,6 @@
 package io.onelog.simulation;
 
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +12,7 @@ import io.onelog.testkit.SimulatedDisk;
 import io.onelog.testkit.SimulatedHost;
 import io.onelog.tiering.backup.BackupObject;
 import io.onelog.tiering.layout.BackupKeys;
+import io.onelog.tiering.layout.ShardDirectory;
 import io.onelog.tiering.restore.RestorePlanner;
 import java.io.IOException;
 import java.time.Duration;
@@ -36,11 +38,7 @@ class RestoreAfterChangeTest extends RestoreFixture {
     createEvictedTopic();
     // Its checkers, unlike those of the fixture's cluster, allow a loss.
     RestoredCluster source = backUpAndRestore();
-    List<SimulatedNode> nodes = source.cluster.getNodes();
-    stopNodes(source);
-    List<SimulatedDisk.Image> copies =
-        nodes.stream().map(node -> node.getHost().getDisk().copyImage()).toList();
-    int entryCount = source.cluster.getConsensus().getEntryCount();
+    DiskCopies copies = DiskCopies.copyDisks(source);
     for (int count = 0; count < abandonedStartCount; count++) {
       stopNodes(source);
       startNodes(source);
@@ -50,13 +48,8 @@ class RestoreAfterChangeTest extends RestoreFixture {
       source.kafka.commitOffset(TOPIC, count % RECORD_COUNT);
     }
     waitForBackups(source.cluster);
-    stopNodes(source);
-    source.cluster.getConsensus().rollBackLogs(entryCount);
-    for (int index = 0; index < nodes.size(); index++) {
-      nodes.get(index).getHost().getDisk().restoreImage(copies.get(index));
-    }
 
-    startNodes(source);
+    copies.restoreDisks(source);
     appendValue(source.kafka, PARTITION, "new");
     source.simulator.runFor(BACKUP_DELAY.multipliedBy(3));
 
@@ -64,6 +57,83 @@ class RestoreAfterChangeTest extends RestoreFixture {
             restoreCluster(new RestoredCluster(source.cluster)).kafka.readAllValues(PARTITION, 0))
         .containsValue("new")
         .isEqualTo(source.kafka.readAllValues(PARTITION, 0));
+  }
+
+  @Test
+  void shouldPassRecordsWhoseObjectsAbandonedHistoryHasDeleted() {
+    createEvictedTopic();
+    RestoredCluster source = backUpAndRestore();
+    NavigableMap<Long, String> expected = source.kafka.readAllValues(PARTITION, RECORD_COUNT / 2);
+    DiskCopies copies = DiskCopies.copyDisks(source);
+    startNodes(source);
+    String firstKey = source.store.getObjects().ceilingKey(getRangePrefix());
+    source.kafka.deleteRecords(TOPIC, RECORD_COUNT / 2);
+    source.simulator.runFor(BACKUP_DELAY.multipliedBy(3));
+    assertThat(source.store.getObjects()).doesNotContainKey(firstKey);
+
+    copies.restoreDisks(source);
+    source.simulator.runFor(BACKUP_DELAY.multipliedBy(3));
+
+    long startOffset = source.kafka.readStartOffset(TOPIC);
+    assertThat(startOffset).isBetween(1L, RECORD_COUNT / 2L);
+    assertThat(source.kafka.readAllValues(PARTITION, startOffset)).containsAllEntriesOf(expected);
+  }
+
+  @Test
+  void shouldKeepRecordsOfMissingObjectThatHasNotExpired() {
+    createEvictedTopic();
+    RestoredCluster source = backUpAndRestore();
+    source.kafka.deleteRecords(TOPIC, RECORD_COUNT / 4);
+    source.simulator.runFor(BACKUP_DELAY.multipliedBy(3));
+    NavigableMap<Long, String> expected = source.kafka.readAllValues(PARTITION, RECORD_COUNT / 4);
+    Map.Entry<String, byte[]> first = source.store.getObjects().ceilingEntry(getRangePrefix());
+
+    source.store.getObjects().remove(first.getKey());
+    source.simulator.runFor(BACKUP_DELAY.multipliedBy(3));
+    source.store.getObjects().put(first.getKey(), first.getValue());
+
+    assertThat(source.kafka.readAllValues(PARTITION, RECORD_COUNT / 4)).isEqualTo(expected);
+  }
+
+  /** The copy's start equals a recovery of the original, which must apply deletions. */
+  @Test
+  void shouldKeepHistoryOfStoppedOriginalThatItsCopyDeletes() {
+    createEvictedTopic();
+    RestoredCluster source = backUpAndRestore();
+    String firstKey = source.store.getObjects().ceilingKey(getRangePrefix());
+    DiskCopies.copyDisks(source).restoreDisks(source);
+
+    source.kafka.deleteRecords(TOPIC, RECORD_COUNT / 2);
+    source.simulator.runFor(BACKUP_DELAY.multipliedBy(3));
+
+    boolean isKept = source.store.getObjects().containsKey(firstKey);
+    expectFailure("copied-cluster-shares-store", () -> assertThat(isKept).isTrue());
+  }
+
+  @Test
+  void shouldLoadLatestBackupIfRehearsalLosesItsCutDuringLoad() throws IOException {
+    createTopic(Map.of());
+    waitForBackups();
+    int recordCount = 0;
+    BackupObject.CutHead cut;
+    do {
+      appendValue(kafka, PARTITION, "value-" + recordCount++);
+      scenario.simulator.runFor(Duration.ofMillis(20));
+      cut = readCutHead();
+    } while (cut.endOffset() == cut.base().log().endOffset());
+    RestoredCluster restored = new RestoredCluster(cluster);
+    restored.prepareVoters(true);
+    restored.store.refuseDownloads(
+        BackupKeys.getCutPrefix(findCutHeadKey()) + BackupKeys.formatEntriesName(0));
+    restored.cluster.getNodes().forEach(SimulatedNode::start);
+    restored.simulator.runFor(BACKUP_DELAY.multipliedBy(3));
+
+    scenario.simulator.runFor(BACKUP_DELAY.multipliedBy(2));
+    restored.store.getObjects().clear();
+    restored.store.getObjects().putAll(store.getObjects());
+    startNodes(restored);
+
+    assertThat(restored.kafka.readAllValues(PARTITION, 0)).hasSize(recordCount);
   }
 
   @Test
@@ -195,9 +265,22 @@ class RestoreAfterChangeTest extends RestoreFixture {
   private BackupObject.CutHead waitForCutHead() throws IOException {
     String previousKey = findLastKey(BackupKeys.CUTS_PREFIX, _ -> true);
     runUntil(() -> !findLastKey(BackupKeys.CUTS_PREFIX, _ -> true).equals(previousKey));
-    String cutName = BackupKeys.getCutName(findLastKey(BackupKeys.CUTS_PREFIX, _ -> true));
-    String key = findLastKey(getBackupPrefix(), each -> BackupKeys.isCutHeadKey(each, cutName));
+    return readCutHead();
+  }
+
+  private BackupObject.CutHead readCutHead() throws IOException {
+    String key = findCutHeadKey();
     return BackupObject.decode(BackupObject.CutHead.class, key, store.getObjects().get(key));
+  }
+
+  private String findCutHeadKey() {
+    String cutName = BackupKeys.getCutName(findLastKey(BackupKeys.CUTS_PREFIX, _ -> true));
+    return findLastKey(getBackupPrefix(), key -> BackupKeys.isCutHeadKey(key, cutName));
+  }
+
+  private String getRangePrefix() {
+    return requireNonNull(ShardDirectory.find(cluster.getMetadata(), cluster.getShardId(PARTITION)))
+        .getPrefix();
   }
 
   private String findLastKey(String keyPrefix, Predicate<String> filter) {
@@ -220,5 +303,28 @@ class RestoreAfterChangeTest extends RestoreFixture {
   private static void startNodes(RestoredCluster target) {
     target.startNodes();
     target.waitForPreferredLeaders();
+  }
+
+  /** The disks of all nodes at one stop. */
+  private record DiskCopies(List<SimulatedDisk.Image> images, int controllerEntryCount) {
+    /** Leaves the nodes stopped. */
+    static DiskCopies copyDisks(RestoredCluster source) {
+      stopNodes(source);
+      return new DiskCopies(
+          source.cluster.getNodes().stream()
+              .map(node -> node.getHost().getDisk().copyImage())
+              .toList(),
+          source.cluster.getConsensus().getEntryCount());
+    }
+
+    /** Restarts the nodes from the copies. */
+    void restoreDisks(RestoredCluster target) {
+      stopNodes(target);
+      target.cluster.getConsensus().rollBackLogs(controllerEntryCount);
+      for (int index = 0; index < images.size(); index++) {
+        target.cluster.getNodes().get(index).getHost().getDisk().restoreImage(images.get(index));
+      }
+      startNodes(target);
+    }
   }
 }

@@ -160,6 +160,48 @@ class StreamRestoreTest extends RestoreFixture {
   }
 
   @Test
+  void shouldRefuseRestoreThatCollectionOvertakes() {
+    createEvictedTopic();
+    String backupPrefix = getBackupPrefix();
+    backUpAndDeleteTopic();
+    runUntil(() -> hasObject(store, StoreKeys.DELETIONS_PREFIX));
+    Duration delay = SimulatedLimits.DELETED_STREAM_RETENTION.multipliedBy(3);
+    store.delayNextListing(StoreKeys.DELETIONS_PREFIX, delay, Duration.ZERO);
+
+    CommandResult result = restoreStream(-1);
+
+    assertThat(hasObject(store, backupPrefix)).isFalse();
+    assertThat(result.status()).isEqualTo(CommandResult.Status.NOT_FOUND);
+  }
+
+  /** The marker is written again as a recent one, as a node with an earlier time would read it. */
+  @Test
+  void shouldKeepStreamThatIsRestoredAfterCollectorHasReadItsMarker() {
+    createEvictedTopic();
+    NavigableMap<Long, String> expected = kafka.readAllValues(PARTITION, 0);
+    backUpAndDeleteTopic();
+    runUntil(() -> hasObject(store, StoreKeys.DELETIONS_PREFIX));
+    String markerKey = store.getObjects().ceilingKey(StoreKeys.DELETIONS_PREFIX);
+    String markerPrefix = BackupKeys.getParentPrefix(markerKey);
+    scenario.simulator.runFor(BACKUP_DELAY.dividedBy(2));
+    store.getObjects().remove(markerKey);
+    store.getObjects().put(markerPrefix + "0".repeat(19), new byte[0]);
+    store.delayNextListing(
+        markerPrefix.replace(StoreKeys.DELETIONS_PREFIX, BackupKeys.SHARDS_PREFIX),
+        Duration.ZERO,
+        BACKUP_DELAY);
+    scenario.simulator.runFor(BACKUP_DELAY.dividedBy(2).plusMillis(300));
+    store.getObjects().remove(markerPrefix + "0".repeat(19));
+    store.getObjects().put(markerKey, new byte[0]);
+
+    assertThat(restoreStream(-1).status()).isEqualTo(CommandResult.Status.OK);
+
+    scenario.simulator.runFor(BACKUP_DELAY.multipliedBy(2));
+    assertThat(kafka.readAllValues(PARTITION, 0)).isEqualTo(expected);
+    assertThat(hasObject(store, StoreKeys.DELETIONS_PREFIX)).isFalse();
+  }
+
+  @Test
   void shouldRestoreStreamThatWasDeletedBeforeClusterWasLost() {
     createEvictedTopic();
     NavigableMap<Long, String> expected = kafka.readAllValues(PARTITION, 0);
@@ -211,6 +253,11 @@ class StreamRestoreTest extends RestoreFixture {
 
     assertThat(restored.kafka.readAllValues(PARTITION, 0))
         .isEqualTo(kafka.readAllValues(PARTITION, 0));
+
+    String uuid = requireNonNull(cluster.getMetadata().getStreamByName(TOPIC)).uuid().toString();
+    restored.kafka.deleteTopic(TOPIC);
+    restored.simulator.runFor(SimulatedLimits.DELETED_STREAM_RETENTION.multipliedBy(3));
+    assertThat(restored.store.getObjects().keySet()).noneMatch(key -> key.contains(uuid));
   }
 
   @Test
@@ -315,6 +362,10 @@ class StreamRestoreTest extends RestoreFixture {
     assertThat(meter.publish(topic, "new", false)).isZero();
 
     assertThat(kafka.readAllValues(PARTITION, 0)).containsValue("new");
+  }
+
+  private static boolean hasObject(SimulatedObjectStore target, String keyPrefix) {
+    return !target.getObjects().subMap(keyPrefix, keyPrefix + "~").isEmpty();
   }
 
   private List<String> readRetainedMessages() {

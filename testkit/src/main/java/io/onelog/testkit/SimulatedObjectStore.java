@@ -44,6 +44,8 @@ public final class SimulatedObjectStore implements ObjectStore {
     T run() throws IOException;
   }
 
+  private record ListingDelay(String prefix, Duration requestDelay, Duration responseDelay) {}
+
   private final Simulator simulator;
   private final SplittableRandom random;
   private final NavigableMap<String, byte[]> objects = new TreeMap<>();
@@ -53,6 +55,7 @@ public final class SimulatedObjectStore implements ObjectStore {
   private Consumer<String> deletionListener = _ -> {};
   private long requestCount;
   private @Nullable String unreadablePrefix;
+  private @Nullable ListingDelay listingDelay;
 
   public SimulatedObjectStore(Simulator simulator) {
     this.simulator = simulator;
@@ -96,6 +99,11 @@ public final class SimulatedObjectStore implements ObjectStore {
   /** Fails the downloads of the keys under {@code prefix} until {@link #clearFaults}. */
   public void refuseDownloads(String prefix) {
     unreadablePrefix = prefix;
+  }
+
+  /** Delays the next listing of a whole page of exactly {@code prefix}, and then its response. */
+  public void delayNextListing(String prefix, Duration requestDelay, Duration responseDelay) {
+    listingDelay = new ListingDelay(prefix, requestDelay, responseDelay);
   }
 
   @Override
@@ -179,6 +187,16 @@ public final class SimulatedObjectStore implements ObjectStore {
       Executor executor,
       Consumer<List<String>> onSuccess,
       Consumer<IOException> onFailure) {
+    ListingDelay delay = listingDelay;
+    if (delay != null && delay.prefix().equals(prefix) && maxKeyCount == MAX_KEY_COUNT) {
+      listingDelay = null;
+      Executor delayed =
+          task -> simulator.schedule(delay.responseDelay(), () -> executor.execute(task));
+      simulator.schedule(
+          delay.requestDelay(),
+          () -> listKeys(prefix, afterKey, maxKeyCount, delayed, onSuccess, onFailure));
+      return;
+    }
     submit(
         () ->
             objects.tailMap(prefix).keySet().stream()

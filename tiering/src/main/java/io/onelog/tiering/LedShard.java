@@ -26,6 +26,7 @@ final class LedShard {
   boolean isBusy;
   long retryAtNanos;
   long collectAtNanos;
+  long recheckAtNanos;
   long backUpAtNanos;
 
   /** Before this time, not even a cut starts a backup. */

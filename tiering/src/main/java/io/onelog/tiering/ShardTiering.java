@@ -10,6 +10,7 @@ import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.remote.RemoteRange;
 import io.onelog.replication.remote.UploadableLog;
 import io.onelog.tiering.access.StoreClient;
+import io.onelog.tiering.collection.MissingObjects;
 import io.onelog.tiering.cut.CutParticipant;
 import io.onelog.tiering.cut.ShardCut;
 import io.onelog.tiering.layout.RangeEncoder;
@@ -149,7 +150,7 @@ public final class ShardTiering {
       maxBackupAgeNanos = Math.max(maxBackupAgeNanos, nowNanos - shard.backedUpAtNanos);
       pendingBytes += shard.getPendingBytes();
       maxWaitNanos = Math.max(maxWaitNanos, shard.getWaitNanos(nowNanos));
-      missingKeys.addAll(shard.collector.listMissingKeys());
+      missingKeys.addAll(shard.collector.getMissingObjects().listKeys());
     }
     if (pendingBytes == 0) {
       uploadFailures.clearFailures();
@@ -242,6 +243,7 @@ public final class ShardTiering {
           startUpload(shard, nowNanos);
         }
       }
+      startRecheckIfDue(shard, stream, nowNanos);
     }
   }
 
@@ -364,6 +366,19 @@ public final class ShardTiering {
           collectionFailures.addFailure(cause);
           onEnded.run();
         });
+  }
+
+  private void startRecheckIfDue(LedShard shard, StreamInfo stream, long nowNanos) {
+    if (shard.isBusy || stream.isSealed() || nowNanos < shard.recheckAtNanos) {
+      return;
+    }
+    shard.recheckAtNanos = nowNanos + config.checkInterval().toNanos();
+    MissingObjects missing = shard.collector.getMissingObjects();
+    if (!missing.listKeys().isEmpty()) {
+      beginTask(shard, 0);
+      // The next collection reports a lasting failure.
+      missing.recheckObjects(() -> endTask(shard, 0), _ -> endTask(shard, 0));
+    }
   }
 
   private void beginTask(LedShard shard, long reservedBytes) {

@@ -33,13 +33,17 @@ import org.slf4j.LoggerFactory;
  * methods are thread-safe.
  *
  * <p>A cluster that was started from copies of the disks has the owner's id. Two processes of one
- * node keep overwriting each other's marker, so neither deletes, and the later one never uploads.
+ * node keep overwriting each other's marker, so neither deletes, and the later one never uploads. A
+ * node whose own original is stopped notices that in the markers of its peers, which count writes.
  */
 public final class StoreMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoreMonitor.class);
 
   /** The consecutive checks after which a marker counts as unchanged, or a problem as lasting. */
   private static final int STABLE_CHECK_COUNT = 3;
+
+  /** A peer's marker, and the consecutive checks that have read it. */
+  private record PeerMarker(String text, int checkCount) {}
 
   private final EventLoop loop;
   private final VersionGate versionGate;
@@ -51,7 +55,11 @@ public final class StoreMonitor {
   /** By node id. A node may restart with another store, so each incarnation is verified. */
   private final Map<Integer, Long> verifiedIncarnations = new HashMap<>();
 
+  /** By node id. An entry is final once it has {@link #STABLE_CHECK_COUNT} checks. */
+  private final Map<Integer, PeerMarker> peerMarkers = new HashMap<>();
+
   private long checkedIncarnation;
+  private long markerWriteCount;
   private boolean isChecking;
   private boolean isOwned;
   private boolean wasExclusive;
@@ -105,6 +113,11 @@ public final class StoreMonitor {
   /** Returns the generation in which this cluster owns the store. Requires {@link #mayUpload}. */
   public int getOwnerGeneration() {
     return StoreKeys.parseOwnerGeneration(requireNonNull(ownerKey));
+  }
+
+  /** Returns a random number that identifies this process. */
+  public long getProcessToken() {
+    return processToken;
   }
 
   /** Returns why the last few checks have failed, or null. */
@@ -227,60 +240,85 @@ public final class StoreMonitor {
   private void checkOwnMarker() {
     ClusterMetadata metadata = view.getMetadata();
     String key = StoreKeys.formatNodeKey(metadata.getClusterId(), nodeId);
-    String expected = metadata.getIncarnation(nodeId) + " " + processToken;
+    String expected = metadata.getIncarnation(nodeId) + " " + processToken + " ";
     readText(
         key,
         marker -> {
-          if (marker.equals(expected)) {
+          if (marker.startsWith(expected)) {
             unchangedCheckCount = Math.min(STABLE_CHECK_COUNT, unchangedCheckCount + 1);
             wasExclusive |= unchangedCheckCount == STABLE_CHECK_COUNT;
-            verifyNodes(listUnverifiedNodeIds().iterator());
+            verifyNodes(listUnverifiedNodeIds().iterator(), null);
           } else {
             unchangedCheckCount = 0;
             updatePermissions();
             store.putObject(
                 key,
-                List.of(expected.getBytes(UTF_8)),
+                List.of((expected + ++markerWriteCount).getBytes(UTF_8)),
                 loop::execute,
-                () ->
-                    endCheck(
-                        true,
-                        key
-                            + " keeps changing; a copy of this cluster needs object_store.read_only"),
+                () -> endCheck(true, describeChangingMarker(key)),
                 this::failCheck);
           }
         });
   }
 
-  private void verifyNodes(Iterator<Integer> nodeIds) {
+  private static String describeChangingMarker(String key) {
+    return key + " keeps changing; a copy of this cluster needs object_store.read_only";
+  }
+
+  /** {@code changedKey} is a peer's marker that this check has found changed, or null. */
+  private void verifyNodes(Iterator<Integer> nodeIds, @Nullable String changedKey) {
     if (!nodeIds.hasNext()) {
-      List<Integer> unverifiedIds = listUnverifiedNodeIds();
       endCheck(
-          true,
-          unverifiedIds.isEmpty()
-              ? null
-              : "nodes "
-                  + unverifiedIds
-                  + " have not written to this store; all storage nodes must share one");
+          true, changedKey == null ? describeAbsentMarkers() : describeChangingMarker(changedKey));
       return;
     }
     int peerId = nodeIds.next();
+    String key = StoreKeys.formatNodeKey(view.getMetadata().getClusterId(), peerId);
     readText(
-        StoreKeys.formatNodeKey(view.getMetadata().getClusterId(), peerId),
+        key,
         marker -> {
           long incarnation = view.getMetadata().getIncarnation(peerId);
           if (marker.startsWith(incarnation + " ")) {
             verifiedIncarnations.put(peerId, incarnation);
           }
-          verifyNodes(nodeIds);
+          verifyNodes(nodeIds, recordPeerMarker(peerId, marker) ? key : changedKey);
         });
+  }
+
+  /** Returns whether the marker has changed before it became stable. */
+  private boolean recordPeerMarker(int peerId, String marker) {
+    PeerMarker previous = peerMarkers.get(peerId);
+    if (isPeerStable(peerId) || marker.isEmpty()) {
+      return false;
+    }
+    int earlierCount =
+        previous != null && previous.text().equals(marker) ? previous.checkCount() : 0;
+    peerMarkers.put(peerId, new PeerMarker(marker, earlierCount + 1));
+    return previous != null && earlierCount == 0;
+  }
+
+  private boolean isPeerStable(int peerId) {
+    PeerMarker marker = peerMarkers.get(peerId);
+    return marker != null && marker.checkCount() == STABLE_CHECK_COUNT;
+  }
+
+  private boolean hasCurrentMarker(int peerId) {
+    return view.getMetadata().getIncarnation(peerId)
+        == verifiedIncarnations.getOrDefault(peerId, 0L);
+  }
+
+  private @Nullable String describeAbsentMarkers() {
+    List<Integer> nodeIds =
+        listUnverifiedNodeIds().stream().filter(id -> !hasCurrentMarker(id)).toList();
+    return nodeIds.isEmpty()
+        ? null
+        : "nodes " + nodeIds + " have not written to this store; all storage nodes must share one";
   }
 
   private List<Integer> listUnverifiedNodeIds() {
     return view.getMetadata().getLiveNodes(NodeRole.STORAGE).stream()
-        .filter(node -> node.id() != nodeId)
-        .filter(node -> node.incarnation() != verifiedIncarnations.getOrDefault(node.id(), 0L))
         .map(NodeInfo::id)
+        .filter(id -> id != nodeId && !(hasCurrentMarker(id) && isPeerStable(id)))
         .toList();
   }
 

@@ -9,6 +9,7 @@ import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.StreamKind;
 import io.onelog.tiering.access.StoreClient;
+import io.onelog.tiering.backup.BackupObject;
 import io.onelog.tiering.layout.BackupKeys;
 import io.onelog.tiering.layout.ShardDirectory;
 import io.onelog.tiering.layout.StoreKeys;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -24,6 +26,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Deletes the objects of a stream once the metadata has proven it deleted for a while. The store
  * records when that began. It runs on the main loop, and acts on the first live storage node.
+ *
+ * <p>A collection writes a claim, and then needs the marker to exist. A restore deletes the marker,
+ * and then needs no claim to exist. So at most one of them proceeds, whatever their clocks and
+ * delays.
  */
 public final class DeletedStreamCollector {
   private static final Logger LOGGER = LoggerFactory.getLogger(DeletedStreamCollector.class);
@@ -35,6 +41,7 @@ public final class DeletedStreamCollector {
   private final MetadataView view;
   private final int nodeId;
   private final Duration retention;
+  private final long processToken;
   private boolean isCollecting;
 
   public DeletedStreamCollector(
@@ -44,6 +51,7 @@ public final class DeletedStreamCollector {
     this.view = view;
     this.nodeId = nodeId;
     this.retention = retention;
+    this.processToken = client.getMonitor().getProcessToken();
   }
 
   /** Starts a pass over the streams in the store, unless one is running or not this node's job. */
@@ -89,50 +97,118 @@ public final class DeletedStreamCollector {
     Runnable nextStep = () -> visitNextStream(prefix, prefix + stream.group(1) + "~");
     ClusterMetadata metadata = view.getMetadata();
     int streamId = Math.clamp(Long.parseLong(stream.group(2)), 0, Integer.MAX_VALUE);
-    if (metadata.getStreamByUuid(UUID.fromString(stream.group(3))) != null
-        && prefix.equals(StoreKeys.DELETIONS_PREFIX)) {
+    boolean exists = metadata.getStreamByUuid(UUID.fromString(stream.group(3))) != null;
+    if (exists && prefix.equals(StoreKeys.DELETIONS_PREFIX)) {
       // The stream has been restored.
       deleteDirectory(prefix + stream.group(1), nextStep);
-    } else if (metadata.isStreamDeleted(streamId)
-        && !StreamKind.isReservedId(streamId)
-        && !metadata.isStreamIdSkipped(streamId)
-        && metadata.getStoredStream(streamId) == null
-        && metadata.getStreamByUuid(UUID.fromString(stream.group(3))) == null) {
+    } else if (exists) {
+      nextStep.run();
+    } else if (isDeletionProven(streamId)) {
       collectStream(stream.group(1), nextStep);
+    } else if (!metadata.isStreamIdSkipped(streamId)) {
+      nextStep.run();
+    } else if (prefix.equals(StoreKeys.DELETIONS_PREFIX)) {
+      collectStream(stream.group(1), nextStep);
+    } else if (prefix.equals(BackupKeys.SHARDS_PREFIX)) {
+      collectIfRestoredAndDeleted(stream.group(1), nextStep);
     } else {
       nextStep.run();
     }
   }
 
+  private boolean isDeletionProven(int streamId) {
+    ClusterMetadata metadata = view.getMetadata();
+    return metadata.isStreamDeleted(streamId)
+        && !StreamKind.isReservedId(streamId)
+        && !metadata.isStreamIdSkipped(streamId)
+        && metadata.getStoredStream(streamId) == null;
+  }
+
+  /**
+   * The creation of this stream was lost, so its objects stay for a restore. After one, its heads
+   * have a new id, whose deletion the metadata can prove.
+   */
+  private void collectIfRestoredAndDeleted(String directoryName, Runnable onDone) {
+    client.listAllKeys(
+        BackupKeys.SHARDS_PREFIX + directoryName + "0-",
+        keys -> {
+          List<String> headKeys = keys.stream().filter(BackupKeys::isHeadKey).toList();
+          if (headKeys.isEmpty()) {
+            onDone.run();
+            return;
+          }
+          client.readObject(
+              headKeys.getLast(),
+              bytes -> BackupObject.decode(BackupObject.ShardHead.class, headKeys.getLast(), bytes),
+              head -> {
+                if (isDeletionProven(head.stream().id())) {
+                  collectStream(directoryName, onDone);
+                } else {
+                  onDone.run();
+                }
+              },
+              // A damaged head must not stop the collection of the other streams.
+              _ -> onDone.run());
+        },
+        this::onFailure);
+  }
+
   private void collectStream(String directoryName, Runnable onDone) {
-    String markerPrefix = StoreKeys.DELETIONS_PREFIX + directoryName;
     client.listKeys(
-        markerPrefix,
+        StoreKeys.DELETIONS_PREFIX + directoryName,
         "",
-        markerKeys -> {
+        keys -> {
           ClusterClock clock = loop.getClock();
           long expiredMillis = clock.getRetentionReference().subtractAge(retention.toMillis());
-          if (markerKeys.isEmpty() && clock.hasBounds()) {
+          boolean hasMarker = !keys.stream().allMatch(StoreKeys::isClaimKey);
+          if (!hasMarker && clock.hasBounds()) {
             String markerKey =
                 StoreKeys.formatDeletionKey(directoryName, clock.getLatestElapsedMillis());
             client.putVerifiedObject(markerKey, List.of(), onDone, this::onFailure);
-          } else if (!markerKeys.isEmpty()
-              && markerKeys
-                      .getLast()
-                      .compareTo(StoreKeys.formatDeletionKey(directoryName, expiredMillis))
+          } else if (hasMarker
+              && keys.getLast().compareTo(StoreKeys.formatDeletionKey(directoryName, expiredMillis))
                   < 0) {
-            Runnable deleteMarkers =
-                () -> client.deleteObjects(markerKeys, onDone, this::onFailure);
-            Runnable deleteRanges =
-                () -> deleteDirectory(ShardDirectory.STREAMS_PREFIX + directoryName, deleteMarkers);
-            String backupsPrefix = BackupKeys.SHARDS_PREFIX + directoryName;
             runUnlessInCut(
-                backupsPrefix, () -> deleteDirectory(backupsPrefix, deleteRanges), onDone);
+                BackupKeys.SHARDS_PREFIX + directoryName,
+                () -> claimStream(directoryName, keys, onDone),
+                onDone);
           } else {
             onDone.run();
           }
         },
         this::onFailure);
+  }
+
+  /** The last of {@code earlierKeys} is the expired marker. */
+  private void claimStream(String directoryName, List<String> earlierKeys, Runnable onDone) {
+    String claimKey = StoreKeys.formatClaimKey(directoryName, processToken);
+    Consumer<List<String>> onListed =
+        keys -> {
+          if (keys.contains(earlierKeys.getLast())) {
+            deleteStream(directoryName, onDone);
+          } else {
+            // An earlier pass may have begun to delete under this claim.
+            client.deleteObjects(
+                earlierKeys.contains(claimKey) ? List.of() : List.of(claimKey),
+                onDone,
+                this::onFailure);
+          }
+        };
+    client.putVerifiedObject(
+        claimKey,
+        List.of(),
+        () ->
+            client.listKeys(
+                StoreKeys.DELETIONS_PREFIX + directoryName, "", onListed, this::onFailure),
+        this::onFailure);
+  }
+
+  private void deleteStream(String directoryName, Runnable onDone) {
+    Runnable deleteMarkers =
+        () -> deleteDirectory(StoreKeys.DELETIONS_PREFIX + directoryName, onDone);
+    Runnable deleteRanges =
+        () -> deleteDirectory(ShardDirectory.STREAMS_PREFIX + directoryName, deleteMarkers);
+    deleteDirectory(BackupKeys.SHARDS_PREFIX + directoryName, deleteRanges);
   }
 
   /**

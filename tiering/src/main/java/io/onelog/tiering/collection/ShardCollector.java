@@ -1,7 +1,5 @@
 package io.onelog.tiering.collection;
 
-import static java.util.Objects.requireNonNull;
-
 import io.onelog.core.object.ObjectStore;
 import io.onelog.replication.remote.RemoteIndex;
 import io.onelog.replication.remote.RemoteRange;
@@ -38,7 +36,7 @@ public final class ShardCollector {
   private final UploadableLog log;
   private final ShardDirectory directory;
   private final LongSupplier backupStartOffset;
-  private final NavigableSet<String> missingKeys = new TreeSet<>();
+  private final MissingObjects missingObjects;
 
   /** Each collection compares the index with one page of keys, which follows this key. */
   private String comparedKey = "";
@@ -55,13 +53,11 @@ public final class ShardCollector {
     this.finder = finder;
     this.log = log;
     this.directory = directory;
+    this.missingObjects = new MissingObjects(client, log, directory);
   }
 
-  /** Returns the keys of some objects that the index lists and the store lacks. */
-  public List<String> listMissingKeys() {
-    missingKeys.removeIf(
-        key -> requireNonNull(ObjectName.parseKey(key)).endOffset() <= log.getLogStartOffset());
-    return List.copyOf(missingKeys);
+  public MissingObjects getMissingObjects() {
+    return missingObjects;
   }
 
   /** Runs one collection. {@code onDone} also runs if the leadership has ended. */
@@ -104,7 +100,8 @@ public final class ShardCollector {
                         later -> comparePage(index, later, onDone, onFailure),
                         onFailure);
           }
-          client.deleteObjects(expiredKeys, nextStep, onFailure);
+          missingObjects.recordExpiry(
+              expiredKeys, () -> client.deleteObjects(expiredKeys, nextStep, onFailure), onFailure);
         },
         onFailure);
   }
@@ -127,11 +124,10 @@ public final class ShardCollector {
             return;
           }
           Set<String> storedKeys = new HashSet<>(page);
-          missingKeys.subSet(walk.afterKey, false, walk.lastKey, true).clear();
-          walk.listedKeys.stream()
-              .filter(key -> !storedKeys.contains(key))
-              .limit(Math.max(0, ObjectStore.MAX_KEY_COUNT - missingKeys.size()))
-              .forEach(missingKeys::add);
+          missingObjects.replaceKeys(
+              walk.afterKey,
+              walk.lastKey,
+              walk.listedKeys.stream().filter(key -> !storedKeys.contains(key)));
           comparedKey = isLastPage ? "" : walk.lastKey;
           List<String> orphanKeys =
               selectKeys(

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * backups/ID-UUID/SHARD-GENERATION/OWNER-EPOCH-SEQUENCE/cut-NAME-SEQUENCE-entries-N
  *                                                                  entries from the snapshot to a cut
  * backups/ID-UUID/SHARD-GENERATION/OWNER-EPOCH-SEQUENCE/cut-NAME-SEQUENCE-head
+ * backups/ID-UUID/expired-SHARD-GENERATION/END_OFFSET              the last range that has expired
  * cuts/NAME                                                        the controller's part, written last
  * </pre>
  *
@@ -84,6 +85,22 @@ public final class BackupKeys {
   /** Returns the prefix of all backups of a shard. */
   public static String formatShardPrefix(ShardDirectory directory) {
     return SHARDS_PREFIX + directory.getPrefix().substring(ShardDirectory.STREAMS_PREFIX.length());
+  }
+
+  /** Returns the prefix of the markers of a shard's expired ranges. */
+  public static String formatExpiryPrefix(ShardDirectory directory) {
+    return String.format(
+        Locale.ROOT,
+        "%s%sexpired-%d-%d/",
+        SHARDS_PREFIX,
+        directory.getStreamDirectory(),
+        directory.shardId().index(),
+        directory.logGeneration());
+  }
+
+  /** The marker states that the ranges which end at or below {@code endOffset} have expired. */
+  public static String formatExpiryKey(ShardDirectory directory, long endOffset) {
+    return String.format(Locale.ROOT, "%s%019d", formatExpiryPrefix(directory), endOffset);
   }
 
   public static String formatBackupPrefix(

@@ -7,8 +7,9 @@ import java.util.Locale;
  *
  * <pre>
  * owners/GENERATION             a cluster id. Only the cluster of the last one writes and deletes.
- * nodes/CLUSTER_ID/NODE_ID      the node's incarnation and a random token of its process
+ * nodes/CLUSTER_ID/NODE_ID      the node's incarnation, a random token of its process, and its writes
  * deletions/ID-UUID/TIME        the elapsed time at which a stream was first seen deleted
+ * deletions/ID-UUID/+TOKEN      a process may be deleting that stream's objects
  * </pre>
  */
 public final class StoreKeys {
@@ -34,6 +35,15 @@ public final class StoreKeys {
 
   public static String formatNodesPrefix(String clusterId) {
     return "nodes/" + clusterId + "/";
+  }
+
+  /** Returns a collector's claim of a deleted stream. It precedes the stream's markers. */
+  public static String formatClaimKey(String streamDirectory, long processToken) {
+    return DELETIONS_PREFIX + streamDirectory + "+" + Long.toHexString(processToken);
+  }
+
+  public static boolean isClaimKey(String key) {
+    return key.contains("/+");
   }
 
   /** {@code streamDirectory} is {@code ID-UUID/}. Later markers have greater keys. */

@@ -20,8 +20,10 @@ import io.onelog.tiering.layout.StoreKeys;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,10 @@ public final class LogLoader implements BackupLoader {
   private final StoreClient client;
   private final MetadataView view;
   private final Runnable syncLogs;
+
+  /** The shards whose logs hold a part of a backup. A part of a cut may reach its snapshot. */
+  private final Set<ShardId> incompleteShardIds = new HashSet<>();
+
   private long nextWarningNanos = Long.MIN_VALUE;
 
   public LogLoader(EventLoop loop, StoreClient client, MetadataView view, Runnable syncLogs) {
@@ -78,6 +84,7 @@ public final class LogLoader implements BackupLoader {
       if (isNeeded.getAsBoolean()) {
         step.run();
       } else {
+        incompleteShardIds.remove(log.getShardId());
         onEnded.accept(false);
       }
     }
@@ -94,7 +101,9 @@ public final class LogLoader implements BackupLoader {
     }
 
     private boolean hasReachedIndex(long index) {
-      return log.getSnapshotIndex() > 0 && log.getLastIndex() >= index;
+      return log.getSnapshotIndex() > 0
+          && log.getLastIndex() >= index
+          && !incompleteShardIds.contains(log.getShardId());
     }
 
     private void readHead(List<String> keys) {
@@ -162,6 +171,7 @@ public final class LogLoader implements BackupLoader {
 
     private void loadSnapshot(HeadSearch.Result source) {
       BackupObject.LogExtent extent = source.head().log();
+      incompleteShardIds.add(log.getShardId());
       readPart(
           BackupKeys.getParentPrefix(source.key()) + BackupKeys.SNAPSHOT_NAME,
           part ->
@@ -190,6 +200,7 @@ public final class LogLoader implements BackupLoader {
             log.getLastIndex(),
             log.getEndOffset(),
             source);
+        incompleteShardIds.remove(log.getShardId());
         finishOnceDurable();
         return;
       }

@@ -53,7 +53,7 @@ public final class StreamRestorer {
   private final Duration retention;
   private final boolean isReadOnly;
 
-  /** {@code retention} must end well before the objects of a deleted stream are collected. */
+  /** {@code retention} should end before the objects of a deleted stream are collected. */
   public StreamRestorer(
       EventLoop loop,
       StoreClient client,
@@ -189,9 +189,33 @@ public final class StreamRestorer {
         // Without its marker, the stream is kept for a whole retention again.
         client.deleteObjects(
             isReadOnly ? List.of() : listMarkers(selected.getFirst(), markerKeys),
-            () -> submitCommand(selected.getFirst()),
+            () -> submitUnlessCollected(selected.getFirst()),
             this::failRequest);
       }
+    }
+
+    /**
+     * No collection begins without the marker. One that has begun has a claim, or has already
+     * deleted the heads.
+     */
+    private void submitUnlessCollected(StreamBackups candidate) {
+      client.listAllKeys(
+          StoreKeys.DELETIONS_PREFIX + candidate.getDirectory(),
+          markerKeys ->
+              client.listAllKeys(
+                  BackupKeys.SHARDS_PREFIX + candidate.getDirectory(),
+                  keys -> {
+                    if (markerKeys.stream().noneMatch(StoreKeys::isClaimKey)
+                        && keys.stream().anyMatch(BackupKeys::isHeadKey)) {
+                      submitCommand(candidate);
+                    } else {
+                      fail(
+                          CommandResult.Status.NOT_FOUND,
+                          "the backups of the deleted stream '" + name + "' have expired");
+                    }
+                  },
+                  this::failRequest),
+          this::failRequest);
     }
 
     private static List<String> listMarkers(StreamBackups candidate, List<String> markerKeys) {
@@ -203,11 +227,9 @@ public final class StreamRestorer {
     private boolean isExpired(StreamBackups candidate, List<String> markerKeys) {
       long expiredMillis =
           loop.getClock().getRetentionReference().subtractAge(retention.toMillis());
-      return !markerKeys.isEmpty()
-          && markerKeys
-                  .getLast()
-                  .compareTo(StoreKeys.formatDeletionKey(candidate.getDirectory(), expiredMillis))
-              < 0;
+      String oldestKeptKey = StoreKeys.formatDeletionKey(candidate.getDirectory(), expiredMillis);
+      return markerKeys.stream().anyMatch(StoreKeys::isClaimKey)
+          || (!markerKeys.isEmpty() && markerKeys.getLast().compareTo(oldestKeptKey) < 0);
     }
 
     private void submitCommand(StreamBackups candidate) {

@@ -78,6 +78,31 @@ class StoreMonitorTest {
     assertThat(store.getObjects()).doesNotContainKey("streams/range");
   }
 
+  /** The original's node 0 is stopped, so nothing overwrites the marker of its copy. */
+  @Test
+  void shouldNotUseStoreAsCopyWhileAnyNodeOfOriginalRuns() {
+    process.crash();
+    List<StoreMonitor> copies = new ArrayList<>();
+    for (int nodeId = 0; nodeId < 2; nodeId++) {
+      MutableMetadataView copyView = new MutableMetadataView();
+      copies.add(
+          startMonitor(simulator.getHost("copy" + nodeId).startProcess(), store, copyView, nodeId));
+      copyView.publish(metadata.build());
+      simulator.runFor(Duration.ofSeconds(1));
+    }
+
+    boolean mayUpload =
+        simulator.tryRunUntil(
+            () -> copies.stream().anyMatch(StoreMonitor::mayUpload),
+            CHECK_INTERVAL.multipliedBy(20));
+
+    assertThat(mayUpload).isFalse();
+    assertThat(copies.getFirst().getProblem()).contains("object_store.read_only");
+    peer.crash();
+    simulator.runUntil(
+        () -> copies.stream().allMatch(StoreMonitor::mayDelete), CHECK_INTERVAL.multipliedBy(6));
+  }
+
   private void restartPeer(ObjectStore peerStore) {
     peer.crash();
     peer = simulator.getHost("node1").startProcess();
