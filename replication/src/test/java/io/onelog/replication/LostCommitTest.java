@@ -357,6 +357,27 @@ class LostCommitTest {
     assertThat(listDivergedNodeIds()).isEmpty();
   }
 
+  @Test
+  void shouldKeepLogsOfForgottenNodesThatStartLast() {
+    rollBackController(
+        () -> {
+          startTargetNodes();
+          moveShardToTargetNodes();
+          cluster.getHistory(SHARD).acceptLoss();
+        },
+        TARGET_NODE_IDS);
+
+    TARGET_NODE_IDS.forEach(cluster.getCluster()::startNode);
+    cluster.runFor(SETTLE_DURATION.multipliedBy(3));
+
+    SimulatedMetadataCluster metadata = cluster.getCluster().getMetadataCluster();
+    for (int nodeId : TARGET_NODE_IDS) {
+      assertThat(metadata.getNode(nodeId).getClient().getDiskStatus().divergedNodeIds())
+          .containsExactly(nodeId);
+      assertThat(cluster.getNode(nodeId).store().openLog(SHARD).getCommitOffset()).isEqualTo(10);
+    }
+  }
+
   /** Returns the shard whose log only the target nodes hold. */
   private ShardId rollBackShardAddition() {
     StreamConfig config = StreamConfig.createDefault("grown").withTemplate(TopicTemplate.NONE);

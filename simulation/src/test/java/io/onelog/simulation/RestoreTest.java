@@ -171,6 +171,9 @@ class RestoreTest extends RestoreFixture {
     scenario.simulator.runFor(BACKUP_DELAY);
 
     assertThat(store.getObjects()).isEqualTo(expectedObjects);
+    assertThat(kafka.readAllValues(PARTITION, RECORD_COUNT))
+        .as("the records that were acknowledged after the fence")
+        .hasSize(RECORD_COUNT);
   }
 
   @ParameterizedTest

@@ -126,6 +126,22 @@ class SplitStateTest {
     scenario.simulation.recover();
     subscribeAndLeave("monitor", TOPIC_PREFIX + "#");
 
+    assertThat(listKeysRefusedWithCrc32Partitioner()).isEmpty();
+  }
+
+  @Test
+  void shouldAcceptOtherPartitionerAfterSplit() {
+    createStream(Map.of());
+    subscribeAndLeave("monitor", TOPIC_PREFIX + "#");
+    splitStream(2);
+    scenario.simulation.recover();
+
+    List<String> refusedKeys = listKeysRefusedWithCrc32Partitioner();
+
+    expectFailure("split-refuses-other-partitioner", () -> assertThat(refusedKeys).isEmpty());
+  }
+
+  private List<String> listKeysRefusedWithCrc32Partitioner() {
     List<String> refusedKeys = new ArrayList<>();
     for (int index = 0; index < 100; index++) {
       String key = "device-" + index;
@@ -143,8 +159,7 @@ class SplitStateTest {
         refusedKeys.add(key);
       }
     }
-
-    assertThat(refusedKeys).isEmpty();
+    return refusedKeys;
   }
 
   /** An inbox takes few retained messages, and a filter with two subscribers has a queue. */

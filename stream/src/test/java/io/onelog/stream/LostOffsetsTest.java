@@ -1,5 +1,6 @@
 package io.onelog.stream;
 
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -33,6 +34,17 @@ class LostOffsetsTest {
     assertThat(produceRecord("new")).isEqualTo(expectedOffset);
     cluster.restartAllAfterPowerLoss();
     assertThat(produceRecord("later")).isEqualTo(expectedOffset + 1);
+  }
+
+  /** The survivor cannot tell this log from one that has lost a record at offset 1. */
+  @Test
+  void shouldAppendBehindPositionThatOnlyConsumerKnows() {
+    produceRecord("old");
+
+    cluster.acceptLossOfTwoReplicas(0, () -> {});
+
+    long offset = produceRecord("new");
+    expectFailure("accepted-loss-reuses-offsets", () -> assertThat(offset).isGreaterThan(1));
   }
 
   @Test
