@@ -13,6 +13,7 @@ import io.onelog.testkit.SimulatedHost;
 import io.onelog.tiering.backup.BackupObject;
 import io.onelog.tiering.layout.BackupKeys;
 import io.onelog.tiering.layout.ShardDirectory;
+import io.onelog.tiering.layout.StoreKeys;
 import io.onelog.tiering.restore.RestorePlanner;
 import java.io.IOException;
 import java.time.Duration;
@@ -77,6 +78,20 @@ class RestoreAfterChangeTest extends RestoreFixture {
     long startOffset = source.kafka.readStartOffset(TOPIC);
     assertThat(startOffset).isBetween(1L, RECORD_COUNT / 2L);
     assertThat(source.kafka.readAllValues(PARTITION, startOffset)).containsAllEntriesOf(expected);
+  }
+
+  /** Copies of the disks from before a cluster's first deletion leave such a marker. */
+  @Test
+  void shouldRemoveDeletionMarkerOfExistingStream() {
+    createTopic(Map.of());
+    ShardDirectory directory =
+        requireNonNull(ShardDirectory.find(cluster.getMetadata(), cluster.getShardId(PARTITION)));
+    String markerKey = StoreKeys.formatDeletionKey(directory.getStreamDirectory(), 0);
+    store.getObjects().put(markerKey, new byte[0]);
+
+    scenario.simulator.runFor(BACKUP_DELAY.multipliedBy(2));
+
+    assertThat(store.getObjects().containsKey(markerKey)).isFalse();
   }
 
   @Test

@@ -12,6 +12,7 @@ import io.onelog.testkit.SimulatedDisk;
 import io.onelog.testkit.SimulatedObjectStore.Fault;
 import io.onelog.tiering.layout.ObjectName;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -115,6 +116,42 @@ class TieringFaultsTest extends TieringFixture {
   }
 
   @Test
+  void shouldFreeFullFollowerThatHasLeftIsrBeforeUploads() {
+    store.setFaultProbability(Fault.REFUSED, 1);
+    SimulatedNode follower = listFollowers().getFirst();
+    limitFreeBytes(follower, 512 << 10);
+    for (int count = 0; count < 60 && isInIsr(follower); count++) {
+      scenario.runLoad(Duration.ofSeconds(1));
+    }
+    assertThat(isInIsr(follower)).isFalse();
+    scenario.runLoad(Duration.ofSeconds(1));
+
+    store.clearFaults();
+
+    runUntil(() -> isInIsr(follower));
+    assertThat(follower.getReplica(shardId).getLocalStartOffset()).isPositive();
+    follower.getHost().getDisk().setCapacityBytes(Long.MAX_VALUE);
+    finishWithNewGroup();
+  }
+
+  @Test
+  void shouldEvictOpenSegmentsOfFullFollowers() {
+    scenario.runLoad(LOAD_DURATION);
+    waitForUploads();
+    List<SimulatedNode> followers = listFollowers();
+
+    // Other shards take the space that an eviction frees.
+    for (int count = 0; count < 60; count++) {
+      followers.forEach(follower -> limitFreeBytes(follower, 48 << 10));
+      scenario.simulator.runFor(Duration.ofMillis(250));
+    }
+
+    assertThat(followers)
+        .map(follower -> follower.getReplica(shardId).getLocalStartOffset())
+        .containsOnly(getLeader().getCommitOffset());
+  }
+
+  @Test
   void shouldRebuildReplicaWithoutUploadedEntriesAndContinueItsUploads() {
     changeSetting("local.retention.ms", "-1");
     scenario.runLoad(LOAD_DURATION.multipliedBy(2));
@@ -172,5 +209,20 @@ class TieringFaultsTest extends TieringFixture {
 
     finishWithNewGroup();
     assertThat(scenario.getCount("onelog.replication.repairs")).isPositive();
+  }
+
+  private List<SimulatedNode> listFollowers() {
+    return cluster.getNodes(NodeRole.STORAGE).stream()
+        .filter(node -> node.getId() != cluster.getMetadata().getLeaderId(shardId))
+        .toList();
+  }
+
+  private boolean isInIsr(SimulatedNode node) {
+    return cluster.getMetadata().getShard(shardId).isr().contains(node.getId());
+  }
+
+  private static void limitFreeBytes(SimulatedNode node, long freeBytes) {
+    SimulatedDisk disk = node.getHost().getDisk();
+    disk.setCapacityBytes(disk.getUsedBytes() + freeBytes);
   }
 }

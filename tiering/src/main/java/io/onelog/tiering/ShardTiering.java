@@ -296,7 +296,8 @@ public final class ShardTiering {
   private boolean isUploadDue(LedShard shard, long nowNanos) {
     return shard.getPendingBytes() > 0
         && (shard.getWaitNanos(nowNanos) >= config.uploadInterval().toNanos()
-            || shard.getPendingBytes() >= getTargetBytes(shard));
+            || shard.getPendingBytes() >= getTargetBytes(shard)
+            || shard.log.isBlockedByFullDisks());
   }
 
   private long getTargetBytes(LedShard shard) {

@@ -78,6 +78,7 @@ public final class TieringService {
               nodeId,
               config.deletedStreamRetention().plus(config.collectionInterval()));
       environment.loop().schedulePeriodic(config.collectionInterval(), collector::startCollection);
+      environment.loop().schedulePeriodic(config.checkInterval(), collector::startFirstCollection);
       ControllerBackupWriter backups =
           new ControllerBackupWriter(
               environment.loop(), client, metadata, config.getBackupInterval(), controllerStates);

@@ -54,6 +54,10 @@ final class FollowerLink {
   private long nextIndex;
   private long durableIndex;
   private long admissionIndex;
+
+  /** The first index of the log that the last snapshot has given the follower. */
+  private long originIndex;
+
   private long minimumRound;
   private long sentRound;
   private long confirmedRound;
@@ -442,7 +446,9 @@ final class FollowerLink {
             || leaderState.isIntactMember(this)
             || (transfer != null && transfer.hasReachedLogEnd());
     if (lagEntries > 0 && !maySendEntries()) {
-      if (mode != Mode.PROBING) {
+      if (canSnapshotFreeSpace()) {
+        beginTransfer(true);
+      } else if (mode != Mode.PROBING) {
         beginProbing(log.getLastIndex());
       }
     } else if (lagEntries == 0 || (isNearEnd && log.readCached(nextIndex, cachedEntry))) {
@@ -478,6 +484,16 @@ final class FollowerLink {
         && !leaderState.hasResponsiveMember();
   }
 
+  /**
+   * A follower that gets no entries never learns that its own are uploaded. The snapshot replaces
+   * them, unless the follower has received none since the last one.
+   */
+  private boolean canSnapshotFreeSpace() {
+    return nextIndex != originIndex
+        && !leaderState.isIntactMember(this)
+        && leaderState.getLog().getRemoteTier().canSkipEntry(nextIndex);
+  }
+
   private boolean needsSnapshot() {
     return nextIndex < log.getFirstIndex()
         || (!leaderState.isIntactMember(this)
@@ -491,6 +507,7 @@ final class FollowerLink {
     if (origin != null) {
       minimumRound = leaderState.beginRound();
       nextIndex = origin.firstIndex();
+      originIndex = nextIndex;
       durableIndex = 0;
     }
     transfer =

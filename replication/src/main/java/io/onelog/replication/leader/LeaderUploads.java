@@ -39,6 +39,9 @@ public final class LeaderUploads implements UploadableLog {
   private boolean areCommitsPaused;
   private long lastBackupEndOffset = -1;
 
+  /** The end offset of the last range without records that this leader has uploaded. */
+  private long emptyRangeEndOffset;
+
   LeaderUploads(ReplicationContext context, LeaderState leaderState) {
     this.context = context;
     this.leaderState = leaderState;
@@ -180,9 +183,7 @@ public final class LeaderUploads implements UploadableLog {
   public long estimatePendingBytes() {
     long uploadOffset = getUploadOffset();
     if (uploadOffset >= log.getCommitOffset()) {
-      return uploadOffset > getLogStartOffset() && log.getRemoteTier().needsUploadWithoutRecords()
-          ? 1
-          : 0;
+      return uploadOffset > getLogStartOffset() && needsUploadWithoutRecords() ? 1 : 0;
     }
     double pendingBytes = 1;
     for (SegmentSummary segment : storedLog.getSegments()) {
@@ -194,6 +195,19 @@ public final class LeaderUploads implements UploadableLog {
       }
     }
     return (long) pendingBytes;
+  }
+
+  /** A full follower has its own segments, of which this node's eviction knows nothing. */
+  private boolean needsUploadWithoutRecords() {
+    return log.getRemoteTier().needsUploadWithoutRecords()
+        || (emptyRangeEndOffset < getRemoteIndex().getEndOffset()
+            && !leaderState.haveAllReplicasDiskSpace()
+            && context.getVersionGate().isActive(ClusterVersion.V4));
+  }
+
+  @Override
+  public boolean isBlockedByFullDisks() {
+    return !leaderState.isAvailableForWrites() && !leaderState.haveAllReplicasDiskSpace();
   }
 
   @Override
@@ -246,6 +260,9 @@ public final class LeaderUploads implements UploadableLog {
         log.getLogStartOffset(),
         log.getCommitIndex(),
         getShardId());
+    if (getRemoteIndex().isContinuedWithoutRecordsBy(index)) {
+      emptyRangeEndOffset = index.getEndOffset();
+    }
     leaderState.commitControlEntry(EntryType.REMOTE_INDEX, index.encode(), callback::accept);
   }
 

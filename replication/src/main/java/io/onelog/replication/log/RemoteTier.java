@@ -124,8 +124,7 @@ public final class RemoteTier {
   void prepareAppend(Entry entry) {
     if (entry.getType() == EntryType.REMOTE_INDEX) {
       RemoteIndex index = RemoteIndex.decode(entry.sliceState());
-      if (index.getEndOffset() == appliedIndex.getEndOffset()
-          && index.getLastIndex() > appliedIndex.getLastIndex()) {
+      if (appliedIndex.isContinuedWithoutRecordsBy(index)) {
         log.closeLastSegment();
       }
     }
@@ -169,7 +168,7 @@ public final class RemoteTier {
    */
   public boolean isFarBehindUploads(long nextIndex) {
     long lastIndex = storedIndex.getLastIndex();
-    if (nextIndex > lastIndex || !canSkipUploadedEntries()) {
+    if (!canSkipEntry(nextIndex)) {
       return false;
     }
     long skippedBytes =
@@ -181,6 +180,11 @@ public final class RemoteTier {
     return nextIndex <= log.getFirstIndex()
         || skippedBytes
             > (long) MAX_COPIED_SNAPSHOT_INTERVALS * context.getLimits().snapshotIntervalBytes();
+  }
+
+  /** Returns whether a follower that installs the stored snapshot continues after {@code index}. */
+  public boolean canSkipEntry(long index) {
+    return index <= storedIndex.getLastIndex() && canSkipUploadedEntries();
   }
 
   private boolean canSkipUploadedEntries() {

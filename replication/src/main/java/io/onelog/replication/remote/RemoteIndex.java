@@ -66,4 +66,9 @@ public record RemoteIndex(long startOffset, List<RemoteRange> ranges) {
         Math.max(startOffset, logStartOffset),
         ranges.stream().filter(range -> range.entries().endOffset() > logStartOffset).toList());
   }
+
+  /** Returns whether {@code later} adds only entries without records. */
+  public boolean isContinuedWithoutRecordsBy(RemoteIndex later) {
+    return later.getEndOffset() == getEndOffset() && later.getLastIndex() > getLastIndex();
+  }
 }

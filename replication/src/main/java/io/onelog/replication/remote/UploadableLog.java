@@ -85,6 +85,9 @@ public interface UploadableLog {
    */
   long estimatePendingBytes();
 
+  /** Returns whether the shard refuses writes while a replica's disk is full. */
+  boolean isBlockedByFullDisks();
+
   /** Returns whether the log holds, or once held, the entry with this index and epoch. */
   boolean hasEntry(long index, int epoch);
 

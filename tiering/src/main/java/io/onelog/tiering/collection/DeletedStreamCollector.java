@@ -43,6 +43,7 @@ public final class DeletedStreamCollector {
   private final Duration retention;
   private final long processToken;
   private boolean isCollecting;
+  private boolean hasStarted;
 
   public DeletedStreamCollector(
       EventLoop loop, StoreClient client, MetadataView view, int nodeId, Duration retention) {
@@ -61,11 +62,23 @@ public final class DeletedStreamCollector {
     if (!isCollecting
         && client.getMonitor().mayDelete()
         && view.isUpToDate()
-        && metadata.getDeletedStreamCount() > 0
         && !nodes.isEmpty()
         && nodes.getFirst().id() == nodeId) {
       isCollecting = true;
-      visitNextStream(ShardDirectory.STREAMS_PREFIX, "");
+      hasStarted = true;
+      // A rollback to before the first deletion leaves a marker, which a later one would inherit.
+      visitNextStream(
+          metadata.getDeletedStreamCount() > 0
+              ? ShardDirectory.STREAMS_PREFIX
+              : StoreKeys.DELETIONS_PREFIX,
+          "");
+    }
+  }
+
+  /** Starts the first pass as early as possible, to remove the markers that a rollback has left. */
+  public void startFirstCollection() {
+    if (!hasStarted) {
+      startCollection();
     }
   }
 
