@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -35,7 +36,7 @@ final class SimulatedConnection implements Connection {
   private final Consumer<SimulatedConnection> onTerminated;
   private final WireWriter queued = new WireWriter();
   private final Queue<Segment> inTransit = new ArrayDeque<>();
-  private final Queue<byte[]> received = new ArrayDeque<>();
+  private final Deque<byte[]> received = new ArrayDeque<>();
   private final ReceiveBuffer receiveBuffer = new ReceiveBuffer();
   private SimulatedConnection peer = this;
   private @Nullable ConnectionHandler handler;
@@ -280,6 +281,11 @@ final class SimulatedConnection implements Connection {
       if (bytes.length == 0) {
         abort();
         return;
+      }
+      int maxBytes = handler.getMaxReadBytes();
+      if (bytes.length > maxBytes) {
+        received.addFirst(Arrays.copyOfRange(bytes, maxBytes, bytes.length));
+        bytes = Arrays.copyOf(bytes, maxBytes);
       }
       peer.unreadByPeerBytes -= bytes.length;
       if (peer.queued.getSize() > 0) {

@@ -17,6 +17,11 @@ public interface ConnectionHandler extends Prefetchable {
    */
   default void onLayerInputConsumed() {}
 
+  /** Returns a positive bound on the next read from the socket, which keeps the other bytes. */
+  default int getMaxReadBytes() {
+    return Integer.MAX_VALUE;
+  }
+
   /** Called when {@link Connection#getQueuedBytes} has returned to zero. */
   default void onDrained() {}
 

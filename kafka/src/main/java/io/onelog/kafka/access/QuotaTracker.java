@@ -101,6 +101,17 @@ public final class QuotaTracker implements RequestThrottle {
   }
 
   @Override
+  public boolean mustWait(Permissions permissions, short apiId, long nowNanos) {
+    if (getQuota(permissions, apiId) == 0) {
+      return false;
+    }
+    synchronized (this) {
+      return queues.containsKey(new UsageKey(permissions.getPrincipal().name(), apiId))
+          || addUsage(permissions, apiId, 0, nowNanos) > 0;
+    }
+  }
+
+  @Override
   public @Nullable QueuedRequest enqueueRequest(
       Permissions permissions,
       short apiId,
@@ -112,7 +123,7 @@ public final class QuotaTracker implements RequestThrottle {
     }
     UsageKey key = new UsageKey(permissions.getPrincipal().name(), apiId);
     synchronized (this) {
-      if (!queues.containsKey(key) && addUsage(permissions, apiId, 0, nowNanos) == 0) {
+      if (!mustWait(permissions, apiId, nowNanos)) {
         return null;
       }
       QueueEntry entry = new QueueEntry(permissions, key, frameBytes, onFirstInQueue);

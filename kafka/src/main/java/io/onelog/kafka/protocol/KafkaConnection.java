@@ -133,6 +133,9 @@ final class KafkaConnection implements ConnectionHandler, RequestOrigin {
       }
       int frameStart = data.position() + Integer.BYTES;
       if (data.limit() - frameStart < size) {
+        if (!paused) {
+          quotaWait.admitFrameStart(data.slice(frameStart, data.limit() - frameStart), size);
+        }
         return;
       }
       nextIsProduce = data.getShort(frameStart) == ApiKeys.PRODUCE.id;
@@ -198,6 +201,11 @@ final class KafkaConnection implements ConnectionHandler, RequestOrigin {
   public void onInputMemoryChanged(int deltaBytes) {
     receiveBufferBytes += deltaBytes;
     updateMemory();
+  }
+
+  @Override
+  public int getMaxReadBytes() {
+    return quotaWait.getMaxReadBytes();
   }
 
   @Override
@@ -346,6 +354,11 @@ final class KafkaConnection implements ConnectionHandler, RequestOrigin {
       probe = new ClientLivenessProbe(getLoop(), socket);
     }
     probe.awaitOutcome(callback);
+  }
+
+  /** Counts the client's close, whose preceding input is still read. */
+  void recordAbandonment(String detail) {
+    acceptor.recordClose(socket, KafkaCloseReason.ABANDONED_REQUEST, detail);
   }
 
   boolean hasOneStartedRequest() {

@@ -46,6 +46,10 @@ final class MemoryBudget {
     return maxBytes - getUsedBytes();
   }
 
+  boolean isHalfFull() {
+    return getFreeBytes() < maxBytes / 2;
+  }
+
   void addAcceptor(ConnectionAcceptor acceptor) {
     acceptors.add(acceptor);
   }

@@ -15,6 +15,11 @@ public interface RequestThrottle {
     void leaveQueue();
   }
 
+  /** Returns whether a request of {@code apiId} would have to wait now. */
+  default boolean mustWait(Permissions permissions, short apiId, long nowNanos) {
+    return false;
+  }
+
   /**
    * Queues a request of {@code apiId}, or returns null if it may start now.
    *

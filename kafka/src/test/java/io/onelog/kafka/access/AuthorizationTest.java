@@ -13,7 +13,6 @@ import static io.onelog.metadata.access.AccessOperation.READ;
 import static io.onelog.metadata.access.AccessOperation.WRITE;
 import static io.onelog.metadata.access.Resource.CLUSTER;
 import static io.onelog.metadata.access.Resource.STREAM;
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.apache.kafka.common.protocol.Errors.NONE;
 import static org.apache.kafka.common.protocol.Errors.TOPIC_AUTHORIZATION_FAILED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -30,6 +29,7 @@ import io.onelog.kafka.testing.WireClient;
 import io.onelog.metadata.access.AccessChange;
 import io.onelog.metadata.access.Resource;
 import io.onelog.metadata.access.User;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,6 +59,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AuthorizationTest {
   private final SecuredCluster secured =
@@ -311,8 +312,10 @@ class AuthorizationTest {
         .isEqualTo(expectedOffset);
   }
 
-  @Test
-  void shouldStoreBatchesWithoutAcknowledgmentThatWaitForQuotaInFullMemory() {
+  /** With {@code firstBytes}, every frame has begun before the quota is exceeded. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 6_000})
+  void shouldStoreBatchesWithoutAcknowledgmentThatWaitForQuotaInFullMemory(int firstBytes) {
     ConnectionLimits limits =
         new ConnectionLimits(
             64,
@@ -329,10 +332,15 @@ class AuthorizationTest {
     int batchCount = 8;
     List<WireClient> producers =
         Stream.generate(() -> small.logIn(USER)).limit(batchCount).toList();
+    ByteBuffer frame =
+        WireClient.encodeFrame(
+            Requests.createProduce(0, createBatch("x".repeat(30_000))).setAcks((short) 0),
+            Requests.PRODUCE_VERSION,
+            0);
+    producers.forEach(producer -> producer.sendBytes(frame.slice(0, firstBytes)));
+    small.cluster.runFor(Duration.ofMillis(100));
     for (WireClient producer : producers) {
-      producer.send(
-          Requests.createProduce(0, createBatch("x".repeat(30_000))).setAcks((short) 0),
-          Requests.PRODUCE_VERSION);
+      producer.sendBytes(frame.slice(firstBytes, frame.limit() - firstBytes));
       small.cluster.runFor(Duration.ofMillis(100));
     }
     small.cluster.runFor(Duration.ofSeconds(40));
@@ -340,7 +348,7 @@ class AuthorizationTest {
     long endOffset =
         Requests.getResult(sendProduce(small.logIn("admin"), 1).awaitResponse()).baseOffset();
 
-    expectFailure("full-memory-drops-acks-0", () -> assertThat(endOffset).isEqualTo(batchCount));
+    assertThat(endOffset).isEqualTo(batchCount);
   }
 
   private static WireClient.Call<ProduceResponseData> sendProduce(

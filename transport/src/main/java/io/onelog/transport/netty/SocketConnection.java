@@ -293,13 +293,17 @@ final class SocketConnection extends SocketHandle implements Connection {
     for (int count = 0;
         count < MAX_READS_PER_CYCLE && (canDeliverInput() || closing) && socket.isOpen();
         count++) {
-      int length = socket.recv(readBuffer, 0, readBuffer.capacity());
+      int maxBytes =
+          closing
+              ? readBuffer.capacity()
+              : Math.min(readBuffer.capacity(), requireNonNull(handler).getMaxReadBytes());
+      int length = socket.recv(readBuffer, 0, maxBytes);
       if (length < 0) {
         abort();
       } else if (length > 0 && !closing) {
         receiveBuffer.deliver(readBuffer.clear().limit(length), requireNonNull(handler));
       }
-      if (length < readBuffer.capacity()) {
+      if (length < maxBytes) {
         if (exceptional && length > 0) {
           break;
         }

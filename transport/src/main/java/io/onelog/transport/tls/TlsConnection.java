@@ -246,6 +246,11 @@ final class TlsConnection implements Connection, ConnectionHandler {
   }
 
   @Override
+  public int getMaxReadBytes() {
+    return requireNonNull(handler).getMaxReadBytes();
+  }
+
+  @Override
   public void onInputMemoryChanged(int deltaBytes) {
     requireNonNull(handler).onInputMemoryChanged(deltaBytes);
   }
