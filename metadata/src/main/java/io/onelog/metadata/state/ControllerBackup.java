@@ -111,7 +111,9 @@ public final class ControllerBackup {
                             Stream.of(BaseOffset.createResolved(stream.getGapEndOffset())))),
             state.deletedTopics.listTopics().stream().flatMap(topic -> topic.endOffsets().stream()))
         .mapToLong(BaseOffset::offset)
-        .reduce(metadata.getFirstUnusedOffset(), Math::max);
+        .reduce(
+            Math.max(metadata.getFirstUnusedOffset(), state.forgottenOffsets.findGreatestOffset()),
+            Math::max);
   }
 
   /** Returns the storage nodes that the replication factor needs. */

@@ -63,7 +63,9 @@ final class ControllerState {
   /** The greatest leader epoch of any deleted stream. */
   int retiredLeaderEpoch;
 
-  final DeletedTopics deletedTopics = new DeletedTopics();
+  final DeletedTopics deletedTopics =
+      new DeletedTopics(topic -> SealRules.keepEndOffset(this, topic));
+  final ForgottenOffsets forgottenOffsets = new ForgottenOffsets();
   final UnreadReports unreadReports = new UnreadReports();
 
   /** The value of {@link #nextProducerId} when a stream was last deleted. */
@@ -121,7 +123,8 @@ final class ControllerState {
       @AddedIn(formatVersion = 5) long retiredIncarnation,
       @AddedIn(formatVersion = 5) List<StreamDeletion> recentDeletions,
       @AddedIn(formatVersion = 5) List<IdentifierSkip> identifierSkips,
-      @Since(ClusterVersion.V3) List<ControllerRecord.AddBackupChunk> backupChunks) {}
+      @Since(ClusterVersion.V3) List<ControllerRecord.AddBackupChunk> backupChunks,
+      @Since(ClusterVersion.V6) byte[] forgottenOffsets) {}
 
   static ControllerState decodeSnapshot(byte[] bytes, VersionGate versionGate) {
     ControllerState state = new ControllerState();
@@ -145,6 +148,7 @@ final class ControllerState {
     state.nextStreamId = snapshot.nextStreamId();
     state.retiredLeaderEpoch = snapshot.retiredLeaderEpoch();
     snapshot.deletedTopics().forEach(state.deletedTopics::addTopic);
+    state.forgottenOffsets.restoreCells(snapshot.forgottenOffsets());
     state.readers = snapshot.readers();
     state.unreadReports.restoreImage(snapshot.unreadReports());
     state.retiredProducerIdLimit = snapshot.retiredProducerIdLimit();
@@ -193,7 +197,8 @@ final class ControllerState {
             retiredIncarnation,
             recentDeletions,
             identifierSkips,
-            backupChunks);
+            backupChunks,
+            forgottenOffsets.copyCells());
     return () -> SNAPSHOT_CODEC.encode(snapshot, clusterVersion);
   }
 
@@ -306,7 +311,8 @@ final class ControllerState {
             retiredIncarnation,
             backup.recentDeletions,
             backup.identifierSkips,
-            List.of()));
+            List.of(),
+            backup.forgottenOffsets.copyCells()));
     invalidateMetadata();
   }
 

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /**
@@ -19,7 +20,7 @@ import java.util.function.UnaryOperator;
  * those groups is removed.
  */
 final class DeletedTopics {
-  /** Bounds the sum of {@link Topic#countItems}. Beyond it, the oldest deletions are forgotten. */
+  /** Bounds the sum of {@link Topic#countItems}. Beyond it, the oldest deletions are evicted. */
   static final int MAX_ITEM_COUNT = 100_000;
 
   /** A name with its table entry takes about as much heap as this many offsets. */
@@ -28,7 +29,12 @@ final class DeletedTopics {
   /** In the order of their last deletion. */
   private final SequencedMap<String, Topic> topicsByName = new LinkedHashMap<>();
 
+  private final Consumer<Topic> evictionListener;
   private int itemCount;
+
+  DeletedTopics(Consumer<Topic> evictionListener) {
+    this.evictionListener = evictionListener;
+  }
 
   /**
    * One name.
@@ -72,7 +78,9 @@ final class DeletedTopics {
             topic.hasOutcomes()));
     itemCount += topic.countItems();
     while (itemCount > MAX_ITEM_COUNT) {
-      removeName(topicsByName.firstEntry().getKey());
+      Topic oldest = topicsByName.firstEntry().getValue();
+      removeName(oldest.name());
+      evictionListener.accept(oldest);
     }
   }
 

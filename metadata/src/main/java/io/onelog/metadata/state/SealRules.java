@@ -76,6 +76,12 @@ final class SealRules {
     }
   }
 
+  /** Has a later stream with the name of the evicted {@code topic} start above all of its ends. */
+  static void keepEndOffset(ControllerState state, DeletedTopics.Topic topic) {
+    long endOffset = topic.endOffsets().stream().mapToLong(BaseOffset::offset).max().orElse(0);
+    state.forgottenOffsets.addName(topic.name(), endOffset, state.getClusterVersion());
+  }
+
   static CommandResult applyReports(ControllerState state, List<SealedShard> reports) {
     reports.stream()
         .collect(
@@ -123,7 +129,10 @@ final class SealRules {
    */
   static List<BaseOffset> listBaseOffsets(ControllerState state, String name, int shardCount) {
     List<BaseOffset> endOffsets = state.deletedTopics.listEndOffsets(name, shardCount);
-    long minOffset = state.getMetadataWithoutStreams().getFirstUnusedOffset();
+    long minOffset =
+        Math.max(
+            state.getMetadataWithoutStreams().getFirstUnusedOffset(),
+            state.forgottenOffsets.findEndOffset(name));
     return minOffset == 0
         ? endOffsets
         : IntStream.range(0, shardCount)

@@ -19,6 +19,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -141,7 +142,7 @@ class SealRulesTest extends StateMachineTestBase {
 
   @Test
   void shouldForgetOldestNamesBeyondTheLimit() {
-    DeletedTopics topics = new DeletedTopics();
+    DeletedTopics topics = new DeletedTopics(_ -> {});
     List<BaseOffset> endOffsets =
         Collections.nCopies(DeletedTopics.MAX_ITEM_COUNT / 3, BaseOffset.ZERO);
 
@@ -152,8 +153,43 @@ class SealRulesTest extends StateMachineTestBase {
     assertThat(topics.listTopics()).extracting(DeletedTopics.Topic::name).containsExactly("a", "c");
   }
 
+  @Test
+  void shouldContinueOffsetsOfNameThatLaterDeletionsHaveEvicted() {
+    NodeBuild build = new NodeBuild("new", 6, 5000);
+    List.of(0, 1, 2).forEach(nodeId -> applyRecord(createRegistration(nodeId, 1, build)));
+    for (Command command :
+        List.of(new Command.FinalizeUpgrade(6), new Command.ReportVersionPrepared(6))) {
+      List.of(0, 1, 2).forEach(nodeId -> executeCommand(nodeId, command));
+    }
+    int streamId = createAndDeleteReadStream(2);
+    reportShard(streamId, 0, 70, false);
+    reportShard(streamId, 1, 20, false);
+    int shardCount = 100;
+    for (int number = 0; number < DeletedTopics.MAX_ITEM_COUNT / shardCount; number++) {
+      int otherId = createAndDeleteReadStream("other" + number, shardCount);
+      assertThat(stateMachine.getMetadata().getSealedStreams().getFirst().baseOffsets()).isEmpty();
+      executeCommand(
+          0,
+          new Command.ReportSealedShards(
+              IntStream.range(0, shardCount)
+                  .mapToObj(
+                      index ->
+                          new Command.SealedShard(new ShardId(otherId, index), 9, false, false))
+                  .toList()));
+    }
+    stateMachine.restoreSnapshot(stateMachine.captureSnapshot().get());
+
+    createStream(2);
+
+    assertThat(getStream().baseOffsets()).containsExactly(createResolved(70), createResolved(70));
+  }
+
   private int createAndDeleteReadStream(int shardCount) {
-    int streamId = createStream(shardCount);
+    return createAndDeleteReadStream(NAME, shardCount);
+  }
+
+  private int createAndDeleteReadStream(String name, int shardCount) {
+    int streamId = createStream(name, shardCount);
     var offsets = Map.of(new ShardId(streamId, 0), new CommittedOffset(5, -1, ""));
     assertThat(executeCommand(0, new Command.CommitOffsets(GROUP_ID, -1, offsets)).isOk()).isTrue();
     deleteStream(streamId);
@@ -161,11 +197,15 @@ class SealRulesTest extends StateMachineTestBase {
   }
 
   private int createStream(int shardCount) {
+    return createStream(NAME, shardCount);
+  }
+
+  private int createStream(String name, int shardCount) {
     var config =
         new StreamConfig(TopicTemplate.NONE, StreamConfig.UNLIMITED, StreamConfig.UNLIMITED, false);
-    assertThat(executeCommand(0, new Command.CreateStream(NAME, shardCount, config, false)).isOk())
+    assertThat(executeCommand(0, new Command.CreateStream(name, shardCount, config, false)).isOk())
         .isTrue();
-    return getStream().id();
+    return requireNonNull(stateMachine.getMetadata().getStreamByName(name)).id();
   }
 
   private void deleteStream(int streamId) {
