@@ -110,6 +110,21 @@ class TransactionalProducerMemoryTest {
   }
 
   @Test
+  void shouldLeaveMemoryBesideBatchesOfSilentCoordinator() {
+    startCoordinators();
+    isCoordinatorSilent = true;
+    for (int count = 0; count < 200; count++) {
+      cluster
+          .getService(leaderId)
+          .appendValidated(createBatch(OPEN_PRODUCER_ID, 0, "silent", 100_000), _ -> {});
+      cluster.simulator.runFor(Duration.ofMillis(1));
+    }
+    isCoordinatorSilent = false;
+
+    assertThat(openTransaction(OPEN_PRODUCER_ID + 1)).isEqualTo(ProduceError.NONE);
+  }
+
+  @Test
   void shouldRefuseBatchThatAwaitedCoordinatorAcrossMarker() {
     startCoordinators();
     isCoordinatorSilent = true;
@@ -183,9 +198,18 @@ class TransactionalProducerMemoryTest {
   }
 
   private ProducedBatch createBatch(long producerId, int epoch, String transactionalId) {
+    return createBatch(producerId, epoch, transactionalId, 1);
+  }
+
+  private ProducedBatch createBatch(
+      long producerId, int epoch, String transactionalId, int valueBytes) {
     ByteBuffer bytes =
         MemoryRecords.withTransactionalRecords(
-                Compression.NONE, producerId, (short) epoch, 0, new SimpleRecord(1, new byte[1]))
+                Compression.NONE,
+                producerId,
+                (short) epoch,
+                0,
+                new SimpleRecord(1, new byte[valueBytes]))
             .buffer();
     return cluster
         .getService(leaderId)

@@ -1,21 +1,31 @@
 package io.onelog.stream.server.shard;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.capacity.HeapShare;
 import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.metadata.capacity.StateBudget.Account;
+import io.onelog.stream.protocol.TransactionCheck;
+import java.util.HashMap;
+import java.util.Map;
 
 /** The memory budgets of the state of a loop's stream shards. */
 final class ShardBudgets {
   private static final long MAX_LOOKUP_BYTES = 4 << 20;
   private static final long MAX_HELD_BYTES = 16 << 20;
 
+  /** A coordinator whose batches exceed this multiple of the free bytes gets no more. */
+  private static final int MAX_COORDINATOR_BYTES_PER_FREE_BYTE = 3;
+
   private final StateBudget retainedMessages;
   private final StateBudget producers;
   private final StateBudget packetIds;
   private final StateBudget clientFences;
+  private final Map<ShardId, Long> heldBytesByCoordinator = new HashMap<>();
   private long lookupBytes;
   private long heldBytes;
 
@@ -60,17 +70,35 @@ final class ShardBudgets {
 
   /**
    * As {@link #tryReserveLookupBytes}, for a batch that waits for its transaction's coordinator.
+   * The more a coordinator holds, the more it must leave free, so an unavailable one blocks no
+   * other.
    */
   boolean tryReserveHeldBytes(ProducedBatch batch) {
-    if (heldBytes >= MAX_HELD_BYTES) {
+    long sizeBytes = measureBatch(batch);
+    ShardId coordinatorId = findCoordinatorId(batch);
+    long freeBytes = Math.max(0, MAX_HELD_BYTES - heldBytes - sizeBytes);
+    if (heldBytes >= MAX_HELD_BYTES
+        || heldBytesByCoordinator.getOrDefault(coordinatorId, 0L)
+            > MAX_COORDINATOR_BYTES_PER_FREE_BYTE * freeBytes) {
       return false;
     }
-    heldBytes += measureBatch(batch);
+    heldBytes += sizeBytes;
+    heldBytesByCoordinator.merge(coordinatorId, sizeBytes, Long::sum);
     return true;
   }
 
   void releaseHeldBytes(ProducedBatch batch) {
-    heldBytes -= measureBatch(batch);
+    long sizeBytes = measureBatch(batch);
+    heldBytes -= sizeBytes;
+    heldBytesByCoordinator.computeIfPresent(
+        findCoordinatorId(batch), (_, bytes) -> bytes == sizeBytes ? null : bytes - sizeBytes);
+  }
+
+  /** Returns the batch's own shard if its image predates the coordinators. */
+  private static ShardId findCoordinatorId(ProducedBatch batch) {
+    String transactionalId = requireNonNull(batch.transaction()).transactionalId();
+    return requireNonNullElse(
+        TransactionCheck.findCoordinatorShard(batch.image(), transactionalId), batch.shardId());
   }
 
   @SuppressWarnings("ReferenceEquality") // A batch that needs no conversion has one buffer.
