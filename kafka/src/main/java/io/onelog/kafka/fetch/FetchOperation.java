@@ -50,6 +50,9 @@ final class FetchOperation {
   private static final Duration MEMORY_POLL_INTERVAL = Duration.ofMillis(20);
   private static final Duration LEADER_POLL_INTERVAL = Duration.ofSeconds(2);
 
+  /** How long a follower's disk may delay a consumer, which its leader can serve too. */
+  private static final Duration FOLLOWER_READ_TIMEOUT = Duration.ofSeconds(6);
+
   private static final int MIN_QUEUED_RESPONSE_BYTES = 64 << 10;
 
   /** No stream has this id. */
@@ -259,7 +262,10 @@ final class FetchOperation {
       reserveCachedBytes();
       discardRecords();
       state = State.AWAITING_PERMIT;
-      scheduleLeaderPoll(listLeaderEpochs());
+      scheduleLeaderPoll(
+          listLeaderEpochs(),
+          PartitionRead.anyMatches(reads, PartitionRead::isColdAtFollower),
+          getNowNanos());
       context
           .coldFetches()
           .addFetch(this, reads.stream().mapToLong(PartitionRead::getLagRecords).sum());
@@ -286,12 +292,18 @@ final class FetchOperation {
     }
   }
 
-  /** A stalled disk may never end a read, so the consumer is sent to the leader's successor. */
-  private void scheduleLeaderPoll(List<Integer> initialEpochs) {
+  /**
+   * A stalled disk may never end a read, so the consumer is sent to the leader's successor, or from
+   * a follower to its leader.
+   */
+  private void scheduleLeaderPoll(
+      List<Integer> initialEpochs, boolean isFollower, long startNanos) {
     Runnable poll =
         () -> {
-          if (listLeaderEpochs().equals(initialEpochs)) {
-            scheduleLeaderPoll(initialEpochs);
+          boolean isTimedOut =
+              isFollower && getNowNanos() - startNanos >= FOLLOWER_READ_TIMEOUT.toNanos();
+          if (!isTimedOut && listLeaderEpochs().equals(initialEpochs)) {
+            scheduleLeaderPoll(initialEpochs, isFollower, startNanos);
           } else {
             respondWithError(Errors.NOT_LEADER_OR_FOLLOWER);
           }

@@ -140,6 +140,10 @@ final class PartitionRead implements StreamedRecords {
     return status;
   }
 
+  boolean isColdAtFollower() {
+    return status == Status.COLD && requireNonNull(access).isFollower();
+  }
+
   int getMaxBytes() {
     return Math.max(0, query.partitionMaxBytes());
   }

@@ -20,6 +20,7 @@ import io.onelog.kafka.testing.WireClient;
 import io.onelog.replication.Replica;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -53,6 +54,21 @@ class FollowerFetchTest {
     assertThat(getValues(result)).containsExactly("a", "b");
     assertThat(result.highWatermark()).isEqualTo(2);
     assertThat(cluster.getCount(followerId, "onelog.kafka.forwarded", "api", "Fetch")).isZero();
+  }
+
+  @Test
+  void shouldReadFromLeaderWhileLocalDiskStalls() {
+    IntStream.range(0, 300).forEach(_ -> appendValues(leader, "x".repeat(20_000)));
+    cluster.runFor(Duration.ofSeconds(5));
+    Duration latency = Duration.ofHours(1);
+    cluster.getProcess(followerId).getHost().getDisk().setLatency(latency, latency);
+
+    WireClient.Call<FetchResponseData> call =
+        client.send(createFetch(0, 0), Requests.FETCH_VERSION);
+    cluster.runFor(Duration.ofSeconds(15));
+
+    assertThat(call.isDone()).isTrue();
+    assertThat(getValues(Requests.getResult(call.awaitResponse()))).startsWith("a", "b");
   }
 
   @Test
