@@ -31,6 +31,7 @@ import io.onelog.kafka.produce.ProducerIdHandler;
 import io.onelog.kafka.protocol.ApiRegistry;
 import io.onelog.kafka.protocol.ConnectionAcceptor;
 import io.onelog.kafka.protocol.ErrorCounter;
+import io.onelog.kafka.protocol.ForwardedMemory;
 import io.onelog.kafka.protocol.MainLoopApis;
 import io.onelog.kafka.protocol.NodeConnections;
 import io.onelog.kafka.site.FetchBalancer;
@@ -169,7 +170,12 @@ public final class KafkaService {
     RequestForwarder forwarder =
         sitePorts.isEmpty() ? null : new RequestForwarder(environment, cluster);
     new ForwardedRequestServer(
-        loop, cluster, forwarder, authorizer, List.of(registry, forwardedFetches));
+        loop,
+        cluster,
+        forwarder,
+        authorizer,
+        List.of(registry, forwardedFetches),
+        new ForwardedMemory(config.connections()));
     siteRouter =
         forwarder == null
             ? null

@@ -12,9 +12,6 @@ import org.jspecify.annotations.Nullable;
  * The shard loops of the request share it.
  */
 final class LargeBatchAdmission {
-  /** A smaller batch takes no more than a connection's other buffers. */
-  private static final int MIN_LARGE_BYTES = 64 << 10;
-
   private record Batch(long offset, int sizeBytes) {}
 
   /** The batches that a connection waits for, so that each attempt need not read them again. */
@@ -57,8 +54,7 @@ final class LargeBatchAdmission {
   }
 
   boolean tryAdmit(ShardId shardId, long offset, int sizeBytes, long nowNanos) {
-    if (sizeBytes <= Math.max(MIN_LARGE_BYTES, request.getResponseAllowanceBytes())
-        || tryReserve(shardId, sizeBytes, nowNanos)) {
+    if (request.fitsResponseAllowance(sizeBytes) || tryReserve(shardId, sizeBytes, nowNanos)) {
       return true;
     }
     refusedByShard.put(shardId, new Batch(offset, sizeBytes));

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * memory are for the connection's loop only.
  */
 public final class KafkaRequest {
+  /** A smaller batch takes no more than a connection's other buffers. */
+  private static final int MIN_LARGE_BATCH_BYTES = 64 << 10;
+
   private final RequestOrigin origin;
   private final RequestHeaderData header;
   private final int frameBytes;
@@ -148,6 +151,12 @@ public final class KafkaRequest {
   /** Returns the size of a response that the node's memory budget can afford, on any loop. */
   public int getResponseAllowanceBytes() {
     return origin.getResponseAllowanceBytes();
+  }
+
+  /** Returns whether {@code batchBytes} may be sent without a reservation, on any loop. */
+  public boolean fitsResponseAllowance(int batchBytes) {
+    return batchBytes
+        <= Math.max(isForwarded() ? 0 : MIN_LARGE_BATCH_BYTES, getResponseAllowanceBytes());
   }
 
   /**

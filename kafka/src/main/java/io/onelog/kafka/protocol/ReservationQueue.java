@@ -20,11 +20,21 @@ final class ReservationQueue {
   /** A connection keeps its position for this long after an attempt. */
   private static final long POSITION_NANOS = Duration.ofSeconds(5).toNanos();
 
+  /** The owner of at most one reservation. Its methods may be called on any loop. */
+  interface Holder {
+    boolean isClosed();
+
+    long getBytes();
+
+    /** For the queue. */
+    void setBytes(long newBytes);
+  }
+
   private record Claim(long bytes, long timeNanos) {}
 
   private final long maxBytes;
-  private final SequencedMap<ResponseReservation, Claim> waiting = new LinkedHashMap<>();
-  private final SequencedMap<ResponseReservation, Claim> granted = new LinkedHashMap<>();
+  private final SequencedMap<Holder, Claim> waiting = new LinkedHashMap<>();
+  private final SequencedMap<Holder, Claim> granted = new LinkedHashMap<>();
   private volatile long grantedBytes;
 
   ReservationQueue(long maxBytes) {
@@ -36,8 +46,7 @@ final class ReservationQueue {
     return Math.min(grantedBytes, maxBytes);
   }
 
-  synchronized boolean tryReserve(
-      ResponseReservation holder, long bytes, long freeBytes, long nowNanos) {
+  synchronized boolean tryReserve(Holder holder, long bytes, long freeBytes, long nowNanos) {
     while (!granted.isEmpty()
         && nowNanos - granted.firstEntry().getValue().timeNanos() > MAX_HOLD_NANOS) {
       release(granted.firstEntry().getKey());
@@ -64,7 +73,7 @@ final class ReservationQueue {
     return true;
   }
 
-  synchronized void release(ResponseReservation holder) {
+  synchronized void release(Holder holder) {
     Claim claim = granted.remove(holder);
     if (claim != null) {
       grantedBytes -= claim.bytes();
@@ -78,9 +87,9 @@ final class ReservationQueue {
   /**
    * Returns whether {@code roomBytes} suffice for {@code holder} and the active claims before it.
    */
-  private boolean isAdmissible(ResponseReservation holder, long roomBytes, long nowNanos) {
+  private boolean isAdmissible(Holder holder, long roomBytes, long nowNanos) {
     long sumBytes = 0;
-    for (Map.Entry<ResponseReservation, Claim> entry : waiting.entrySet()) {
+    for (Map.Entry<Holder, Claim> entry : waiting.entrySet()) {
       if (nowNanos - entry.getValue().timeNanos() <= ACTIVE_NANOS) {
         boolean isFirst = granted.isEmpty() && sumBytes == 0;
         sumBytes += entry.getValue().bytes();

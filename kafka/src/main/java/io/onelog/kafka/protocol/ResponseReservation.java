@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * One connection's memory in the {@link ReservationQueue}, which protects its response from
  * eviction until that is sent or stalls. Confined to the connection's loop, except as stated.
  */
-final class ResponseReservation {
+final class ResponseReservation implements ReservationQueue.Holder {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
   private static final long STALL_NANOS = Duration.ofSeconds(5).toNanos();
 
@@ -39,18 +39,18 @@ final class ResponseReservation {
             nowNanos);
   }
 
-  /** May be called on any loop. */
-  boolean isClosed() {
+  @Override
+  public boolean isClosed() {
     return connection.isClosed();
   }
 
-  /** May be called on any loop. */
-  long getBytes() {
+  @Override
+  public long getBytes() {
     return bytes;
   }
 
-  /** For the queue, on any loop. */
-  void setBytes(long newBytes) {
+  @Override
+  public void setBytes(long newBytes) {
     bytes = newBytes;
   }
 

@@ -196,13 +196,15 @@ public final class FetchRouter implements RequestRouter {
 
   private void forwardFetch(
       KafkaRequest request, FetchRequestData body, FetchParts parts, Runnable onDone) {
-    mainLoopRouter.forwardFetch(
-        request,
-        body,
-        response -> {
-          parts.addForwardedResults(response);
-          onDone.run();
-        });
+    new ForwardedFetch(
+            mainLoopRouter,
+            request,
+            body,
+            response -> {
+              parts.addForwardedResults(response);
+              onDone.run();
+            })
+        .start();
   }
 
   private void respond(KafkaRequest request, FetchRequestData body, FetchParts parts) {

@@ -2,10 +2,12 @@ package io.onelog.kafka.site;
 
 import static java.util.Objects.requireNonNull;
 
+import io.onelog.core.loop.Cancellable;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.kafka.protocol.AbandonedRequestCheck;
 import io.onelog.kafka.protocol.ApiRegistry;
+import io.onelog.kafka.protocol.ForwardedMemory;
 import io.onelog.kafka.protocol.KafkaCloseReason;
 import io.onelog.kafka.protocol.KafkaConnectionState;
 import io.onelog.kafka.protocol.KafkaRequest;
@@ -18,6 +20,7 @@ import io.onelog.transport.Message;
 import io.onelog.transport.Messenger;
 import io.onelog.transport.PeerListener;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,6 +38,12 @@ public final class ForwardedRequestServer implements PeerListener {
   private static final int MAX_REQUEST_COUNT = 16_384;
   private static final int MAX_RESPONSE_BYTES = Messenger.MAX_MESSAGE_BYTES - 1_024;
 
+  /** The memory of a smaller response is released as soon as that is sent. */
+  private static final int MIN_CONFIRMED_RESPONSE_BYTES = 4 << 10;
+
+  /** A node that is not registered answers no query. Clients give a request up after this long. */
+  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(30);
+
   private record AttemptKey(int nodeId, long attemptId) {}
 
   private final EventLoop loop;
@@ -43,7 +52,11 @@ public final class ForwardedRequestServer implements PeerListener {
   private final Messenger messenger;
   private final Authorizer authorizer;
   private final List<ApiRegistry> registries;
+  private final ForwardedMemory memory;
   private final Map<AttemptKey, RemoteClient> clients = new LinkedHashMap<>();
+
+  /** Each releases the memory of a response that its node has yet to receive. */
+  private final Map<AttemptKey, Runnable> releasesByAttempt = new LinkedHashMap<>();
 
   /**
    * Creates the server.
@@ -56,7 +69,9 @@ public final class ForwardedRequestServer implements PeerListener {
       ClusterView cluster,
       @Nullable RequestForwarder forwarder,
       Authorizer authorizer,
-      List<ApiRegistry> registries) {
+      List<ApiRegistry> registries,
+      ForwardedMemory memory) {
+    this.memory = memory;
     this.loop = loop;
     this.cluster = cluster;
     this.forwarder = forwarder;
@@ -80,6 +95,10 @@ public final class ForwardedRequestServer implements PeerListener {
 
   /** The sender may not know of the loss, so it is told. */
   private void abandonClients(Endpoint peer, Lane lane) {
+    releasesByAttempt.keySet().stream()
+        .filter(key -> peer.equals(Endpoint.ofNode(key.nodeId())))
+        .toList()
+        .forEach(this::releaseResponse);
     for (RemoteClient client : List.copyOf(clients.values())) {
       if (client.sender.equals(peer) && client.lane == lane) {
         client.refuseRequest();
@@ -139,11 +158,29 @@ public final class ForwardedRequestServer implements PeerListener {
   }
 
   private void handleClientStatus(Endpoint sender, ForwardedRequest.ClientStatus status) {
-    RemoteClient client = clients.get(new AttemptKey(sender.nodeId(), status.attemptId()));
+    AttemptKey key = new AttemptKey(sender.nodeId(), status.attemptId());
+    releaseResponse(key);
+    RemoteClient client = clients.get(key);
     if (client != null && status.isAbandoned()) {
       client.markClosed();
     } else if (client != null && !client.statusWaiters.isEmpty()) {
       client.statusWaiters.remove().accept(false);
+    }
+  }
+
+  /** Returns the release, which holds no record of the response. */
+  private Runnable scheduleRelease(AttemptKey key, ForwardedMemory.Account account) {
+    Cancellable timer = loop.schedule(CONFIRMATION_TIMEOUT, () -> releaseResponse(key));
+    return () -> {
+      timer.cancel();
+      account.close();
+    };
+  }
+
+  private void releaseResponse(AttemptKey key) {
+    Runnable release = releasesByAttempt.remove(key);
+    if (release != null) {
+      release.run();
     }
   }
 
@@ -154,6 +191,7 @@ public final class ForwardedRequestServer implements PeerListener {
     final Lane lane;
     final KafkaRequest request;
     final Queue<Consumer<Boolean>> statusWaiters = new ArrayDeque<>(0);
+    private final ForwardedMemory.Account account = memory.openAccount();
     private final String host;
     private final KafkaConnectionState state;
     private final long earliestSendNanos;
@@ -198,6 +236,9 @@ public final class ForwardedRequestServer implements PeerListener {
       if (!isClosed) {
         isClosed = true;
         clients.remove(key);
+        if (!releasesByAttempt.containsKey(key)) {
+          account.close();
+        }
         request.notifyClosed();
         while (!statusWaiters.isEmpty()) {
           statusWaiters.remove().accept(true);
@@ -245,13 +286,19 @@ public final class ForwardedRequestServer implements PeerListener {
       }
     }
 
-    /** The sender bounds the sizes of all of its fetches. */
     @Override
-    public void addRequestBytes(int addedBytes) {}
+    public void addRequestBytes(int addedBytes) {
+      account.addBytes(addedBytes);
+    }
+
+    @Override
+    public boolean tryReserveResponse(int batchBytes, long nowNanos) {
+      return account.tryReserve(batchBytes, nowNanos);
+    }
 
     @Override
     public int getResponseAllowanceBytes() {
-      return Integer.MAX_VALUE;
+      return memory.getResponseAllowanceBytes();
     }
 
     @Override
@@ -269,8 +316,19 @@ public final class ForwardedRequestServer implements PeerListener {
         close(KafkaCloseReason.UNENCODABLE_RESPONSE, "responseBytes=" + body.remaining());
         return;
       }
+      boolean needsConfirmation =
+          !isClosed && lane == Lane.BULK && body.remaining() >= MIN_CONFIRMED_RESPONSE_BYTES;
       sendMessage(new ForwardedRequest.Response(key.attemptId(), body));
+      if (needsConfirmation) {
+        awaitConfirmation();
+      }
       markClosed();
+    }
+
+    /** The query follows the response in its lane, so its answer shows that both have arrived. */
+    private void awaitConfirmation() {
+      sendMessage(new ForwardedRequest.ClientQuery(key.attemptId()));
+      releasesByAttempt.put(key, scheduleRelease(key, account));
     }
 
     @Override

@@ -7,6 +7,7 @@ import static io.onelog.kafka.testing.Requests.getResult;
 import static io.onelog.kafka.testing.Requests.getValues;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.onelog.kafka.KafkaConfig;
 import io.onelog.kafka.protocol.ConnectionLimits;
 import io.onelog.kafka.testing.KafkaCluster;
 import io.onelog.kafka.testing.WireClient;
@@ -37,6 +38,53 @@ class LargeBatchFetchTest {
   }
 
   @Test
+  void shouldSendForwardedBatchToEachConsumerInTurn() {
+    KafkaCluster sites =
+        KafkaCluster.createWithSites(KafkaConfig.DEFAULT.withConnections(createLimits()), false);
+    int entryId = sites.addNodeWithoutReplicas();
+    appendValues(sites.connectToLeader(0), VALUE);
+    List<WireClient> clients =
+        Stream.generate(() -> sites.connectInSite(entryId)).limit(8).toList();
+    clients.forEach(client -> client.setReadEnabled(false));
+    sites.getSimulator().getNetwork().setWindowBytes(20_000);
+
+    List<WireClient.Call<FetchResponseData>> calls =
+        clients.stream().map(LargeBatchFetchTest::startFetch).toList();
+    sites.runFor(Duration.ofSeconds(1));
+    clients.forEach(client -> client.setReadEnabled(true));
+    sites.runFor(Duration.ofSeconds(1));
+
+    assertThat(clients).noneMatch(WireClient::isClosed);
+    for (WireClient.Call<FetchResponseData> call : calls) {
+      assertThat(getValues(getResult(call.awaitResponse()))).containsExactly(VALUE);
+    }
+  }
+
+  @Test
+  void shouldReadNoMoreForAnotherNodeThanItsMemoryHolds() {
+    KafkaCluster sites =
+        KafkaCluster.createWithSites(KafkaConfig.DEFAULT.withConnections(createLimits()), false);
+    int entryId = sites.addNodeWithoutReplicas();
+    int leaderId = sites.getShard(0).leaderId();
+    List<WireClient.Call<FetchResponseData>> calls =
+        Stream.generate(() -> startFetch(sites.connectInSite(entryId))).limit(20).toList();
+    sites.runFor(Duration.ofMillis(100));
+    sites.getProcess(entryId).pause();
+
+    appendValues(sites.connectToLeader(0), VALUE);
+    sites.runFor(Duration.ofMillis(300));
+
+    assertThat(sites.getCount(leaderId, "onelog.kafka.fetch.bytes", "source", "cache"))
+        .isBetween(100_000.0, (double) MAX_MEMORY_BYTES);
+    sites.getProcess(entryId).resume();
+    sites.runFor(Duration.ofSeconds(3));
+    assertThat(calls).allMatch(WireClient.Call::isDone);
+    for (WireClient.Call<FetchResponseData> call : calls) {
+      assertThat(getValues(getResult(call.awaitResponse()))).containsExactly(VALUE);
+    }
+  }
+
+  @Test
   void shouldNotWaitForStalledConsumer() {
     WireClient stalled = cluster.connectToLeader(0);
     stalled.setReadEnabled(false);
@@ -54,19 +102,21 @@ class LargeBatchFetchTest {
     return client.send(createFetch(0, 50_000), FETCH_VERSION);
   }
 
-  private static KafkaCluster createCluster() {
+  private static ConnectionLimits createLimits() {
     ConnectionLimits defaults = ConnectionLimits.DEFAULT;
-    KafkaCluster cluster =
-        new KafkaCluster(
-            new ConnectionLimits(
-                defaults.maxConnections(),
-                defaults.maxRequestBytes(),
-                defaults.maxRequestFields(),
-                defaults.maxPipelinedProduces(),
-                defaults.maxQueuedResponseBytes(),
-                MAX_MEMORY_BYTES,
-                defaults.rate(),
-                defaults.idleTimeout()));
+    return new ConnectionLimits(
+        defaults.maxConnections(),
+        defaults.maxRequestBytes(),
+        defaults.maxRequestFields(),
+        defaults.maxPipelinedProduces(),
+        defaults.maxQueuedResponseBytes(),
+        MAX_MEMORY_BYTES,
+        defaults.rate(),
+        defaults.idleTimeout());
+  }
+
+  private static KafkaCluster createCluster() {
+    KafkaCluster cluster = new KafkaCluster(createLimits());
     appendValues(cluster.connectToLeader(0), VALUE);
     cluster.getSimulator().getNetwork().setWindowBytes(1_000);
     cluster.getSimulator().getNetwork().setHostDelay("client", Duration.ofMillis(5));
