@@ -57,8 +57,7 @@ public final class SiteRouter implements RequestRouter {
   @Override
   public void routeRequest(
       KafkaRequest request, ApiMessage body, Consumer<ApiMessage> localHandler) {
-    boolean isHeartbeat =
-        body instanceof HeartbeatRequestData || body instanceof ConsumerGroupHeartbeatRequestData;
+    boolean isHeartbeat = body instanceof HeartbeatRequestData || isConsumerHeartbeat(body);
     if (isHeartbeat && affinity.isMisdirected(request)) {
       request.respond(refuseRequest(request, body));
       return;
@@ -69,6 +68,12 @@ public final class SiteRouter implements RequestRouter {
     } else {
       sendParts(request, parts, computeDeadlineNanos(body), request::respond);
     }
+  }
+
+  /** Returns false for a leave, which is whole, and which its client does not repeat. */
+  private static boolean isConsumerHeartbeat(ApiMessage body) {
+    return body instanceof ConsumerGroupHeartbeatRequestData heartbeat
+        && heartbeat.memberEpoch() >= 0;
   }
 
   /** Fetches {@code body} from the leaders. Call it on the loop of {@code request}. */
@@ -127,9 +132,7 @@ public final class SiteRouter implements RequestRouter {
       return;
     }
     // A ConsumerGroupHeartbeat omits what its client has sent before, and is whole after an error.
-    boolean isRepeatable =
-        !AbandonedRequestCheck.isDestructive(part)
-            && !(part instanceof ConsumerGroupHeartbeatRequestData);
+    boolean isRepeatable = !AbandonedRequestCheck.isDestructive(part) && !isConsumerHeartbeat(part);
     forwarder.forwardRequest(
         request,
         part,

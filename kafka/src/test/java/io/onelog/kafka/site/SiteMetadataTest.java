@@ -19,6 +19,8 @@ import io.onelog.metadata.ShardInfo;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -87,6 +89,26 @@ class SiteMetadataTest {
     assertError(fetch(client, 0).errorCode(), Errors.NOT_LEADER_OR_FOLLOWER);
     assertThat(member.heartbeat()).isEqualTo(Errors.NOT_COORDINATOR);
     assertThat(listLeaderIds(client)).containsOnly(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, -2})
+  void shouldServeLeaveOnNodeThatDoesNotServeItsSite(int leaveEpoch) {
+    var heartbeat =
+        new ConsumerGroupHeartbeatRequestData()
+            .setGroupId(GroupClient.GROUP_ID)
+            .setMemberId("member")
+            .setInstanceId("instance")
+            .setRebalanceTimeoutMs(10_000)
+            .setTopicPartitions(List.of())
+            .setSubscribedTopicNames(List.of(KafkaCluster.TOPIC));
+    ConsumerGroupHeartbeatResponseData joined = cluster.connectInSite(1).call(heartbeat, 1);
+    assertError(joined.errorCode(), Errors.NONE);
+
+    ConsumerGroupHeartbeatResponseData left =
+        cluster.connect(0, "site1").call(heartbeat.setMemberEpoch(leaveEpoch), 1);
+
+    assertError(left.errorCode(), Errors.NONE);
   }
 
   @Test
