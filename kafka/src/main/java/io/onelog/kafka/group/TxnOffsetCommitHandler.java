@@ -88,6 +88,7 @@ final class TxnOffsetCommitHandler {
             parsed.offsets(),
             createFence(group, commit),
             findEarliestSendMs(request)),
+        request::isClosed,
         result -> {
           logRewinds(request, body, rewinds, result);
           if (result.status() == CoordinatorResult.Status.STALE_GENERATION) {

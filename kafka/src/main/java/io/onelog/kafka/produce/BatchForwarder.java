@@ -12,6 +12,8 @@ import io.onelog.core.loop.EventLoop;
 import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.security.Principal;
+import io.onelog.stream.protocol.TransactionalWrite;
+import io.onelog.stream.protocol.TransitTime;
 import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.record.RecordBatch;
 import io.onelog.stream.server.shard.ProduceCallback;
@@ -55,8 +57,19 @@ final class BatchForwarder implements PeerListener {
       Principal principal,
       boolean isIdempotent,
       long receivedNanos,
-      BooleanSupplier isClientClosed,
+      @Nullable BooleanSupplier isClientClosed,
       ProduceCallback callback) {
+    boolean isAbandoned() {
+      return isClientClosed != null && isClientClosed.getAsBoolean();
+    }
+
+    /** Returns whether a late append could follow its client's later batches, or an abort. */
+    boolean isUnfenced() {
+      TransactionalWrite transaction = batch.transaction();
+      return isClientClosed != null
+          && (transaction == null ? !isIdempotent : !transaction.addsShard());
+    }
+
     Write asResent() {
       return new Write(
           sequence,
@@ -114,15 +127,20 @@ final class BatchForwarder implements PeerListener {
         .register(
             ForwardedBatch.Result.class,
             (_, result) -> handleResult(result.attemptId(), result.toResult()));
+    cluster.getMessenger().register(ForwardedBatch.ClientQuery.class, this::answerClientQuery);
     cluster.getMessenger().addListener(this);
     cluster.getClient().addListener(_ -> requestRetry());
   }
 
-  /** As {@link BatchDispatcher#dispatchBatch}, wherever the shard's leader is. */
+  /**
+   * As {@link BatchDispatcher#dispatchBatch}, wherever the shard's leader is.
+   *
+   * @param isClientClosed null if the batch is to be stored even after its client's close
+   */
   void forwardBatch(
       ProducedBatch batch,
       Principal principal,
-      BooleanSupplier isClientClosed,
+      @Nullable BooleanSupplier isClientClosed,
       ProduceCallback callback) {
     if (!heldBytes.tryAddBatch(batch)) {
       callback.onComplete(heldBytes.createRefusal());
@@ -247,7 +265,7 @@ final class BatchForwarder implements PeerListener {
         write.batch().transaction() != null
             || (!write.isIdempotent()
                 && loop.getMonotonicNanos() - write.receivedNanos() >= RETRY_INTERVAL.toNanos());
-    if (isUnfenced && write.isClientClosed().getAsBoolean()) {
+    if (isUnfenced && write.isAbandoned()) {
       completeWrite(
           write,
           ProduceResult.createFailure(
@@ -274,7 +292,19 @@ final class BatchForwarder implements PeerListener {
             batch.isOnlyBatch(),
             batch.transaction(),
             batch.sent().duplicate(),
-            batch.isResent() && versionGate.isActive(ClusterVersion.V4)));
+            batch.isResent() && versionGate.isActive(ClusterVersion.V4),
+            write.isUnfenced()
+                ? TransitTime.getSendTimeMs(loop.getClock(), versionGate)
+                : TransitTime.UNCHECKED));
+  }
+
+  private void answerClientQuery(Endpoint leader, ForwardedBatch.ClientQuery query) {
+    ShardQueue queue = queuesByAttemptId.get(query.attemptId());
+    boolean isAbandoned =
+        queue == null || requireNonNull(queue.sentByAttemptId.get(query.attemptId())).isAbandoned();
+    cluster
+        .getMessenger()
+        .send(leader, new ForwardedBatch.ClientStatus(query.attemptId(), isAbandoned));
   }
 
   private void handleResult(long attemptId, ProduceResult result) {

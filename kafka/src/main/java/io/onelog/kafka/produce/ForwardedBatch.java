@@ -6,6 +6,7 @@ import io.onelog.core.codec.Since;
 import io.onelog.core.codec.TypeId;
 import io.onelog.security.Principal;
 import io.onelog.stream.protocol.TransactionalWrite;
+import io.onelog.stream.protocol.TransitTime;
 import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.record.RecordError;
 import io.onelog.stream.server.shard.ProduceResult;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param accessVersion the version of the users and rules that allowed {@code principal} to write
  * @param isResent whether the sender has sent these bytes before, and got no result
+ * @param sendTimeMs see {@link TransitTime}; set only if no sequence or epoch fences a late copy
  */
 @Since(ClusterVersion.V3)
 @TypeId(1503)
@@ -32,8 +34,19 @@ record ForwardedBatch(
     boolean isOnlyBatch,
     @Nullable TransactionalWrite transaction,
     ByteBuffer bytes,
-    @Since(ClusterVersion.V4) boolean isResent)
+    @Since(ClusterVersion.V4) boolean isResent,
+    @Since(ClusterVersion.V6) long sendTimeMs)
     implements Message {
+  /** Asks the sender of a late batch whether its client still awaits it. */
+  @Since(ClusterVersion.V6)
+  @TypeId(3100)
+  record ClientQuery(long attemptId) implements Message {}
+
+  /** The answer to {@link ClientQuery}. */
+  @Since(ClusterVersion.V6)
+  @TypeId(3101)
+  record ClientStatus(long attemptId, boolean isAbandoned) implements Message {}
+
   /** The leader's {@link ProduceResult}, whose {@code error} is given by its Kafka code. */
   @Since(ClusterVersion.V3)
   @TypeId(1504)

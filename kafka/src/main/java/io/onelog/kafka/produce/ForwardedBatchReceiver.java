@@ -28,7 +28,11 @@ import org.jspecify.annotations.Nullable;
 final class ForwardedBatchReceiver {
   /** The bytes of {@code message} were borrowed, and {@code write} holds their copy. */
   private record Arrival(
-      Endpoint sender, ForwardedBatch message, PartitionWrite write, int sizeBytes) {}
+      Endpoint sender,
+      ForwardedBatch message,
+      PartitionWrite write,
+      int sizeBytes,
+      LateBatchCheck.@Nullable Query query) {}
 
   private final EventLoop loop;
   private final ClusterView cluster;
@@ -36,8 +40,9 @@ final class ForwardedBatchReceiver {
   private final Supplier<BatchValidation> validationFactory;
   private final HeldBytes heldBytes;
   private final OpenBatchCounter openBatches;
+  private final LateBatchCheck lateBatches;
 
-  /** The first batch of each queue is being validated, or waits for the next cycle. */
+  /** The first batch of each queue is being validated, or waits for its query or the next cycle. */
   private final Map<ShardId, Queue<Arrival>> arrivalsByShard = new HashMap<>();
 
   // Created by the first batch, which a cluster without sites never has.
@@ -54,6 +59,8 @@ final class ForwardedBatchReceiver {
     this.validationFactory = validationFactory;
     this.heldBytes = heldBytes;
     this.openBatches = new OpenBatchCounter(cluster);
+    this.lateBatches =
+        new LateBatchCheck(dispatcher.getShards().getEnvironment(), cluster.getMessenger());
     cluster.registerRequestHandler(ForwardedBatch.class, this::receiveBatch);
   }
 
@@ -74,7 +81,8 @@ final class ForwardedBatchReceiver {
             message.shardId(), message.bytes(), new ProduceResponseData.PartitionProduceResponse());
     Queue<Arrival> queue =
         arrivalsByShard.computeIfAbsent(message.shardId(), _ -> new ArrayDeque<>());
-    queue.add(new Arrival(sender, message, write, sizeBytes));
+    queue.add(
+        new Arrival(sender, message, write, sizeBytes, lateBatches.startQuery(sender, message)));
     if (queue.size() == 1) {
       validateBatches(message.shardId(), queue);
     }
@@ -87,6 +95,11 @@ final class ForwardedBatchReceiver {
     while (!queue.isEmpty()) {
       if (loop.getWorkBudget().isExhausted()) {
         loop.executeInNextCycle(() -> validateBatches(shardId, queue));
+        return;
+      }
+      LateBatchCheck.Query query = queue.element().query();
+      if (query != null && query.isPending()) {
+        query.setListener(() -> validateBatches(shardId, queue));
         return;
       }
       ClusterMetadata image = cluster.getMetadata();
@@ -120,6 +133,12 @@ final class ForwardedBatchReceiver {
     if (batch == null) {
       sendResult(
           sender, message, ProduceResult.createFailure(ProduceError.NOT_LEADER_OR_FOLLOWER, null));
+    } else if (arrival.query() != null && arrival.query().isAbandoned()) {
+      sendResult(
+          sender,
+          message,
+          ProduceResult.createFailure(
+              ProduceError.REQUEST_TIMED_OUT, "the batch has reached the leader late"));
     } else if (hasLostAccess(message)) {
       // The retry is judged by the node that the client is connected to.
       sendResult(

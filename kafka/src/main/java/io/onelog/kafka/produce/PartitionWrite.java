@@ -63,13 +63,12 @@ final class PartitionWrite {
     return outcome;
   }
 
-  /** Returns whether the unvalidated batch is from a producer without idempotence. */
-  boolean lacksSequence() {
+  /** Returns the header of the unvalidated batch, or null if it has none. */
+  @Nullable RecordBatch findHeader() {
     try {
-      return new RecordBatch().wrap(getBytes(), getBytes().position()).getProducerId()
-          == RecordBatch.NO_PRODUCER_ID;
+      return new RecordBatch().wrap(getBytes(), getBytes().position());
     } catch (InvalidBatchException _) { // The validation reports it.
-      return false;
+      return null;
     }
   }
 
@@ -98,7 +97,7 @@ final class PartitionWrite {
       boolean isDiscardable = expectsResponse || batch.transaction() != null;
       writer
           .forwarder()
-          .forwardBatch(batch, principal, () -> isDiscardable && request.isClosed(), callback);
+          .forwardBatch(batch, principal, isDiscardable ? request::isClosed : null, callback);
     }
   }
 

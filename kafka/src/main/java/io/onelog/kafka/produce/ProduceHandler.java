@@ -1,6 +1,7 @@
 package io.onelog.kafka.produce;
 
 import static io.onelog.core.codec.ClusterVersion.V3;
+import static io.onelog.core.codec.ClusterVersion.V6;
 
 import io.micrometer.core.instrument.Counter;
 import io.onelog.core.Environment;
@@ -21,6 +22,7 @@ import io.onelog.kafka.protocol.KafkaCloseReason;
 import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.stream.protocol.TransactionalWrite;
 import io.onelog.stream.record.ProduceError;
+import io.onelog.stream.record.RecordBatch;
 import io.onelog.stream.record.RecordError;
 import io.onelog.stream.server.shard.ProduceResult;
 import java.time.Duration;
@@ -95,11 +97,7 @@ final class ProduceHandler {
     void start(ProduceRequestData body) {
       // Without a response, a refusal would lose the batches.
       boolean isMisdirected = acks != 0 && affinity.isMisdirected(request);
-      TransactionalWrite transaction =
-          body.transactionalId() == null
-              ? null
-              : new TransactionalWrite(
-                  body.transactionalId(), request.getVersion() >= FIRST_VERSION_ADDING_PARTITIONS);
+      TransactionalWrite transaction = describeTransaction(body);
       for (TopicProduceData topic : body.topicData()) {
         TopicProduceResponse topicResult = new TopicProduceResponse().setName(topic.name());
         response.responses().add(topicResult);
@@ -149,15 +147,40 @@ final class ProduceHandler {
       AbandonedRequestCheck check = request.getClientState().getAbandonedRequestCheck();
       boolean isUnfenced =
           transaction == null
-              ? check.followsSilence() && writes.stream().anyMatch(PartitionWrite::lacksSequence)
+              ? check.followsSilence() && hasOldUnsequencedBatch()
               : !transaction.addsShard();
       if (isUnfenced && acks != 0) {
-        // A site port forwards a late batch even if the shard has another leader by now.
-        boolean mayProbe = transaction != null || request.getClientState().getSite() != null;
-        check.admitUnfencedWrite(request, mayProbe, batches::processBatches);
+        check.admitUnfencedProduce(request, batches::processBatches, completion::runAction);
       } else {
         batches.processBatches();
       }
+    }
+
+    private @Nullable TransactionalWrite describeTransaction(ProduceRequestData body) {
+      if (body.transactionalId() == null) {
+        return null;
+      }
+      boolean addsShard = request.getVersion() >= FIRST_VERSION_ADDING_PARTITIONS;
+      AbandonedRequestCheck check = request.getClientState().getAbandonedRequestCheck();
+      return new TransactionalWrite(
+          body.transactionalId(),
+          addsShard,
+          !addsShard && versionGate.isActive(V6) ? check.getSilence() : null);
+    }
+
+    /** Returns whether a batch lacks a sequence, and no record shows the request to be recent. */
+    private boolean hasOldUnsequencedBatch() {
+      boolean lacksSequence = false;
+      long maxTimestamp = RecordBatch.NO_TIMESTAMP;
+      for (PartitionWrite write : writes) {
+        RecordBatch header = write.findHeader();
+        if (header != null) {
+          lacksSequence |= header.getProducerId() == RecordBatch.NO_PRODUCER_ID;
+          maxTimestamp = Math.max(maxTimestamp, header.getMaxTimestamp());
+        }
+      }
+      return lacksSequence
+          && !AbandonedRequestCheck.isRecent(maxTimestamp, loop.getClock().getTimeMillis());
     }
 
     /**

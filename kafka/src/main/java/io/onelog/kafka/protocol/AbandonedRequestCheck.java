@@ -1,13 +1,17 @@
 package io.onelog.kafka.protocol;
 
 import io.onelog.core.loop.EventLoop;
+import io.onelog.stream.protocol.TransactionalWrite;
 import java.time.Duration;
 import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
 import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Discards a destructive request that TCP delivers after its client has timed out and closed the
@@ -24,8 +28,12 @@ public final class AbandonedRequestCheck {
   private static final int FIRST_FENCED_TXN_OFFSET_COMMIT_VERSION = 5;
 
   private long lastRequestNanos;
-  private long closeDeadlineNanos = Long.MIN_VALUE;
+  private long closeDeadlineNanos = Long.MIN_VALUE / 2;
   private boolean followsSilence;
+  private boolean hasDiscardedProduce;
+
+  /** The latest silence of the connection, which is null once a response has followed it. */
+  private TransactionalWrite.@Nullable Silence silence;
 
   AbandonedRequestCheck(long acceptedAtNanos) {
     lastRequestNanos = acceptedAtNanos;
@@ -38,10 +46,22 @@ public final class AbandonedRequestCheck {
     followsSilence = nowNanos - lastRequestNanos >= MIN_SILENCE.toNanos();
     if (followsSilence) {
       closeDeadlineNanos = nowNanos + CLOSE_TIMEOUT.toNanos();
+      long nowMs = loop.getClock().getTimeMillis();
+      long silenceMs = Duration.ofNanos(nowNanos - request.getEarliestSendNanos()).toMillis();
+      silence = new TransactionalWrite.Silence(nowMs - silenceMs, nowMs);
+    } else if (request.getEarliestSendNanos() > closeDeadlineNanos - CLOSE_TIMEOUT.toNanos()) {
+      silence = null;
     }
     lastRequestNanos = nowNanos;
+    if (hasDiscardedProduce && !(body instanceof ProduceRequestData data && data.acks() == 0)) {
+      request.complete();
+      return;
+    }
     if (isUnfencedTransactionRequest(body, request.getVersion())) {
-      admitUnfencedWrite(request, true, dispatcher);
+      checkUnfencedWrite(
+          request,
+          dispatcher,
+          () -> request.closeConnection(KafkaCloseReason.ABANDONED_REQUEST, "an unfenced write"));
       return;
     }
     if (nowNanos >= closeDeadlineNanos || !isDestructive(body)) {
@@ -68,24 +88,33 @@ public final class AbandonedRequestCheck {
    * connection. It may then have repeated {@code request}, which is the latest to have been
    * admitted, and sent later ones, and no epoch or sequence would tell.
    *
-   * @param mayProbe false to consider only a close that has arrived
+   * <p>Otherwise it runs {@code discarder}, which must complete {@code request}. Of the
+   * connection's remaining requests, only those with {@code acks=0} are then executed, since their
+   * producer repeats nothing.
    */
-  public void admitUnfencedWrite(KafkaRequest request, boolean mayProbe, Runnable dispatcher) {
+  public void admitUnfencedProduce(KafkaRequest request, Runnable dispatcher, Runnable discarder) {
+    checkUnfencedWrite(
+        request,
+        dispatcher,
+        () -> {
+          hasDiscardedProduce = true;
+          request.getConnection().recordAbandonment("an unfenced write");
+          discarder.run();
+        });
+  }
+
+  private void checkUnfencedWrite(KafkaRequest request, Runnable dispatcher, Runnable discarder) {
     KafkaConnection connection = request.getConnection();
     if (connection.isAbandoned()) {
-      request.closeConnection(KafkaCloseReason.ABANDONED_REQUEST, "an unfenced write");
-    } else if (mayProbe && followsSilence && connection.hasOneStartedRequest()) {
+      discarder.run();
+    } else if (followsSilence && connection.hasOneStartedRequest()) {
       Runnable suspensionEnd = request.suspendConnection();
       request.addMemoryBytes(request.getFrameBytes());
       request.checkAbandoned(
           request.getLoop(),
           isAbandoned -> {
             request.addMemoryBytes(-request.getFrameBytes());
-            if (isAbandoned) {
-              request.closeConnection(KafkaCloseReason.ABANDONED_REQUEST, "an unfenced write");
-            } else {
-              dispatcher.run();
-            }
+            (isAbandoned ? discarder : dispatcher).run();
             suspensionEnd.run();
           });
     } else {
@@ -98,10 +127,29 @@ public final class AbandonedRequestCheck {
     return followsSilence;
   }
 
-  /** Returns whether a late {@code body} would join or begin a later transaction of its epoch. */
+  /** Returns the silence that the latest request, or one pipelined before it, has ended. */
+  public TransactionalWrite.@Nullable Silence getSilence() {
+    return silence;
+  }
+
+  /**
+   * Returns whether a request whose newest record has {@code timestampMs} was sent too recently for
+   * its client to have timed out. TCP delivers a late request as it does one whose client has
+   * closed without awaiting the response, so only its content separates the two.
+   */
+  public static boolean isRecent(long timestampMs, long nowMs) {
+    return timestampMs > nowMs - MIN_SILENCE.toMillis()
+        && timestampMs < nowMs + MIN_SILENCE.toMillis();
+  }
+
+  /**
+   * Returns whether a late {@code body} would join or begin a later transaction of its epoch, or
+   * fence the producer that has repeated it.
+   */
   public static boolean isUnfencedTransactionRequest(ApiMessage body, int version) {
     return body instanceof AddPartitionsToTxnRequestData
         || body instanceof AddOffsetsToTxnRequestData
+        || (body instanceof InitProducerIdRequestData init && init.transactionalId() != null)
         || (body instanceof TxnOffsetCommitRequestData
             && version < FIRST_FENCED_TXN_OFFSET_COMMIT_VERSION);
   }

@@ -124,7 +124,7 @@ public final class TransactionHandler {
           if (isClosed) {
             refuser.accept(Errors.COORDINATOR_NOT_AVAILABLE);
           } else {
-            coordinators.submitOperation(init, responder);
+            coordinators.submitOperation(init, request::isClosed, responder);
           }
         });
   }
@@ -204,6 +204,7 @@ public final class TransactionHandler {
       Function<Short, ApiMessage> responseFactory) {
     coordinators.submitOperation(
         add,
+        request::isClosed,
         result -> {
           if (result.isOk()) {
             request

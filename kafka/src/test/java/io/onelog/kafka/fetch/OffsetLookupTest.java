@@ -83,7 +83,7 @@ class OffsetLookupTest {
     cluster.runFor(Duration.ofSeconds(1));
     MemoryRecords later =
         MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(200, new byte[0]));
-    producer.send(createProduce(0, later), PRODUCE_VERSION);
+    producer.send(createProduce(0, later).setAcks((short) 0), PRODUCE_VERSION);
     cluster.runFor(Duration.ofSeconds(1));
     network.heal();
 

@@ -8,7 +8,6 @@ import static io.onelog.kafka.testing.Requests.fetch;
 import static io.onelog.kafka.testing.Requests.getResult;
 import static io.onelog.kafka.testing.Requests.getValues;
 import static io.onelog.kafka.testing.Requests.produce;
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.kafka.testing.KafkaCluster;
@@ -25,10 +24,12 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -134,10 +135,52 @@ class ForwardedProduceTest {
     for (int round = 0; round < roundCount; round++) {
       sendLateBatch(cluster.connect(leaderId), (short) 1, false);
     }
-    List<String> values = getValues(fetch(client, 0));
 
-    expectFailure(
-        "late-batch-follows-newer-ones", () -> assertThat(values).hasSize(2 * roundCount));
+    assertThat(getValues(fetch(client, 0))).hasSize(2 * roundCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0, 1", "true, 0, 1", "false, -1500, 0", "true, -1500, 0", "true, 60000, 0"})
+  void shouldStoreBatchThatPrecedesCloseOnlyIfItIsRecent(
+      boolean usesSitePort, long timestampOffsetMs, int valueCount) {
+    WireClient closing = usesSitePort ? cluster.connectInSite(entryId) : cluster.connect(leaderId);
+    cluster.runFor(Duration.ofSeconds(2));
+    long nowMs = cluster.getProcess(leaderId).getClock().getTimeMillis();
+    SimpleRecord record = new SimpleRecord(nowMs + timestampOffsetMs, new byte[1]);
+
+    sendWithClose(
+        closing,
+        usesSitePort ? entryId : leaderId,
+        createProduce(0, MemoryRecords.withRecords(Compression.NONE, record)));
+
+    assertThat(getValues(fetch(client, 0))).hasSize(valueCount);
+  }
+
+  @Test
+  void shouldStoreOnlyBatchWithoutAcknowledgmentBehindDiscardedBatch() {
+    WireClient closing = cluster.connect(leaderId);
+    cluster.runFor(Duration.ofSeconds(2));
+
+    sendWithClose(
+        closing,
+        leaderId,
+        createProduce(0, createBatch("late")),
+        createProduce(0, createBatch("later")),
+        createProduce(0, createBatch("unacknowledged")).setAcks((short) 0));
+
+    assertThat(getValues(fetch(client, 0))).containsExactly("unacknowledged");
+  }
+
+  /** Has {@code nodeId} read {@code requests} when the close has already arrived. */
+  private void sendWithClose(WireClient closing, int nodeId, ProduceRequestData... requests) {
+    cluster.getProcess(nodeId).pause();
+    for (ProduceRequestData request : requests) {
+      closing.send(request, PRODUCE_VERSION);
+    }
+    closing.closeGracefully();
+    cluster.runFor(Duration.ofMillis(20));
+    cluster.getProcess(nodeId).resume();
+    cluster.runFor(Duration.ofSeconds(1));
   }
 
   /** Returns the values of the shard, after two batches and a late copy of the first. */
@@ -173,6 +216,30 @@ class ForwardedProduceTest {
     cluster.runFor(Duration.ofSeconds(6));
 
     assertThat(getValues(fetch(cluster.connectToLeader(0), 0))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"700, 1, false, abc", "700, 1, true, ac", "200, 1, true, ac", "700, 0, true, abc"})
+  void shouldDiscardBatchesBehindCutLinkOnlyIfTheirClientMayHaveRepeatedThem(
+      int cutMs, short acks, boolean isClosed, String expectedValues) {
+    produce(client, 0, createBatch("a"));
+    var network = cluster.getSimulator().getNetwork();
+    network.blockLink(
+        cluster.getProcess(entryId).getHost().getName(),
+        cluster.getProcess(leaderId).getHost().getName());
+
+    client.send(createProduce(0, createBatch("b")).setAcks(acks), PRODUCE_VERSION);
+    cluster.runFor(Duration.ofMillis(cutMs));
+    if (isClosed) {
+      client.closeGracefully();
+    }
+    network.heal();
+    (isClosed ? cluster.connectInSite(entryId) : client)
+        .send(createProduce(0, createBatch("c")).setAcks((short) 0), PRODUCE_VERSION);
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(getValues(fetch(cluster.connectToLeader(0), 0)))
+        .containsExactly(expectedValues.split(""));
   }
 
   @Test

@@ -119,9 +119,51 @@ class SameEpochTransactionTest {
     var _ = abandoned.send(producer.createProduce(0, "late"), 11);
     cluster.runFor(SILENCE);
 
+    assertThat(commitAndRead()).containsExactly("committed");
+  }
+
+  @Test
+  void shouldContinueTransactionOnSilentConnectionIfClientRepeatsBatch() {
+    producer.sendValue(0, "aborted");
+    WireClient other = connectAndIdle(cluster.getShard(0).leaderId());
+    beginNextTransaction(false, 1);
+    producer.sendValue(0, "first");
+
+    assertThat(producer.produceValue(other, 0, "second")).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    assertThat(producer.produceValue(other, 0, "second")).isEqualTo(Errors.NONE);
+
+    assertThat(commitAndRead()).containsExactly("first", "second");
+  }
+
+  @Test
+  void shouldRefuseNoBatchOfProducerThatKeepsItsConnectionAcrossAbort() {
+    producer.sendValue(0, "aborted");
+    WireClient client = connectAndIdle(cluster.getShard(0).leaderId());
+    beginNextTransaction(false, 1);
+
+    var _ = client.send(producer.createProduce(0, "first"), 11);
+    producer.setSequence(0, 2);
+    assertThat(producer.produceValue(client, 0, "second")).isEqualTo(Errors.NONE);
+    cluster.runFor(SILENCE);
+    assertThat(producer.produceValue(client, 0, "third")).isEqualTo(Errors.NONE);
+
+    assertThat(commitAndRead()).containsExactly("first", "second", "third");
+  }
+
+  /** The producer skips the sequence of the batch that it has given up. */
+  @Test
+  void shouldDiscardBatchThatBeginsTransactionBehindProxy() {
+    producer.sendValue(0, "aborted");
+    WireClient abandoned = connectAndIdle(cluster.getShard(0).leaderId());
+    beginNextTransaction(false, 1);
+
+    var _ = abandoned.send(producer.createProduce(0, "late"), 11);
+    cluster.runFor(SILENCE);
+    producer.setSequence(0, 2);
+    var _ = produceWithRetries("committed");
+
     List<String> values = commitAndRead();
-    expectFailure(
-        "late-close-joins-transaction", () -> assertThat(values).containsExactly("committed"));
+    expectFailure("late-close-joins-transaction", () -> assertThat(values).doesNotContain("late"));
   }
 
   @Test

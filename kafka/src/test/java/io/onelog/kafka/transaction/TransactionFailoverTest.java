@@ -24,6 +24,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.message.EndTxnResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -104,6 +105,110 @@ class TransactionFailoverTest {
     cluster.runFor(Duration.ofSeconds(6));
 
     assertThat(Requests.getValues(Requests.fetch(cluster.connectToLeader(0), 0))).isEmpty();
+  }
+
+  /** The link holds the batch until the next transaction has added its partition. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldStoreBatchBehindCutLinkOnlyIfItsClientStillWaits(boolean isAbandoned) {
+    KafkaCluster cluster = KafkaCluster.createWithSites(false);
+    int leaderId = cluster.getShard(0).leaderId();
+    TransactionalProducer producer = TransactionalProducer.start(cluster, leaderId, false);
+    int entryId = findThirdNode(leaderId, producer.findCoordinatorId());
+    assertThat(producer.addPartitions(TOPIC, 0)).containsExactly(Errors.NONE);
+    WireClient client = cluster.connectInSite(entryId);
+    blockLink(cluster, entryId, leaderId);
+
+    var _ = client.send(producer.createProduce(0, "delayed"), 11);
+    cluster.runFor(Duration.ofMillis(700));
+    if (isAbandoned) {
+      client.closeGracefully();
+      assertThat(producer.endTransaction(false)).isEqualTo(Errors.NONE);
+      assertThat(producer.addPartitions(TOPIC, 0)).containsExactly(Errors.NONE);
+    }
+    cluster.getSimulator().getNetwork().heal();
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(producer.endTransaction(true)).isEqualTo(Errors.NONE);
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(producer.readCommittedValues(0)).hasSize(isAbandoned ? 0 : 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 700})
+  void shouldNotFenceProducerByInitThatCutLinkHasDelayed(int cutMs) {
+    KafkaCluster cluster = KafkaCluster.createWithSites(false);
+    TransactionalProducer producer = TransactionalProducer.start(cluster, 0, false);
+    int coordinatorId = producer.findCoordinatorId();
+    int entryId = findThirdNode(coordinatorId, coordinatorId);
+    WireClient abandoned = cluster.connectInSite(entryId);
+    // This gives the node a block of producer ids.
+    producer.setConnection(abandoned);
+    assertThat(producer.initProducer(TIMEOUT_MS)).isEqualTo(Errors.NONE);
+    blockLink(cluster, entryId, coordinatorId);
+
+    var _ = abandoned.send(createFirstInit(producer), 4);
+    cluster.runFor(Duration.ofMillis(cutMs));
+    abandoned.closeGracefully();
+    producer.setConnection(cluster.connect(coordinatorId));
+    assertThat(producer.initProducer(TIMEOUT_MS)).isEqualTo(Errors.NONE);
+    cluster.getSimulator().getNetwork().heal();
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(producer.addPartitions(TOPIC, 0)).containsExactly(Errors.NONE);
+  }
+
+  @Test
+  void shouldRepeatLateRequestWhileItsClientWaits() {
+    KafkaCluster cluster = KafkaCluster.createWithSites(false);
+    TransactionalProducer producer = TransactionalProducer.start(cluster, 0, false);
+    int coordinatorId = producer.findCoordinatorId();
+    int entryId = findThirdNode(coordinatorId, coordinatorId);
+    producer.setConnection(cluster.connectInSite(entryId));
+    blockLink(cluster, entryId, coordinatorId);
+    cluster
+        .getSimulator()
+        .schedule(Duration.ofMillis(700), cluster.getSimulator().getNetwork()::heal);
+
+    assertThat(producer.addPartitions(TOPIC, 0)).containsExactly(Errors.NONE);
+  }
+
+  @Test
+  void shouldNotFenceProducerByInitThatArrivesBeforeItsClose() {
+    KafkaCluster cluster = new KafkaCluster();
+    TransactionalProducer producer = TransactionalProducer.start(cluster, 0, false);
+    // The network draws the delay of each close.
+    for (int round = 0; round < 10; round++) {
+      WireClient abandoned = cluster.connect(0);
+      cluster.runFor(Duration.ofSeconds(2));
+      assertThat(producer.initProducer(TIMEOUT_MS)).isEqualTo(Errors.NONE);
+
+      var _ = abandoned.send(createFirstInit(producer), 4);
+      abandoned.closeGracefully();
+      cluster.runFor(Duration.ofSeconds(1));
+
+      assertThat(producer.addPartitions(TOPIC, 0)).containsExactly(Errors.NONE);
+    }
+  }
+
+  private static InitProducerIdRequestData createFirstInit(TransactionalProducer producer) {
+    return producer.createInit(TIMEOUT_MS).setProducerId(-1).setProducerEpoch((short) -1);
+  }
+
+  private static int findThirdNode(int firstId, int secondId) {
+    return IntStream.range(0, KafkaCluster.NODE_COUNT)
+        .filter(nodeId -> nodeId != firstId && nodeId != secondId)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static void blockLink(KafkaCluster cluster, int sourceId, int targetId) {
+    cluster
+        .getSimulator()
+        .getNetwork()
+        .blockLink(
+            cluster.getProcess(sourceId).getHost().getName(),
+            cluster.getProcess(targetId).getHost().getName());
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.stream.protocol.TransactionCheck;
+import io.onelog.stream.protocol.TransitTime;
 import io.onelog.transaction.protocol.CoordinatorOperation;
 import io.onelog.transaction.protocol.CoordinatorRequest;
 import io.onelog.transaction.protocol.CoordinatorResult;
@@ -25,6 +26,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -43,17 +45,26 @@ public final class TransactionClient {
     final CoordinatorOperation operation;
     final Consumer<CoordinatorResult> callback;
     final long deadlineNanos;
+    final BooleanSupplier isAbandoned;
 
     /** {@link ShardInfo#NO_NODE} unless an attempt is in flight. */
     int leaderId = ShardInfo.NO_NODE;
 
     int leaderEpoch;
+    long sendTimeMs;
+
+    /**
+     * Set once an attempt was late. The next ones are not checked, or a slow link would pass none.
+     */
+    boolean isLinkSlow;
 
     Call(
         ShardId shardId,
         CoordinatorOperation operation,
         Consumer<CoordinatorResult> callback,
-        long deadlineNanos) {
+        long deadlineNanos,
+        BooleanSupplier isAbandoned) {
+      this.isAbandoned = isAbandoned;
       this.shardId = shardId;
       this.operation = operation;
       this.callback = callback;
@@ -100,9 +111,18 @@ public final class TransactionClient {
   /** {@code callback} runs exactly once, possibly during this call. */
   public void submitOperation(
       CoordinatorOperation operation, Consumer<CoordinatorResult> callback) {
+    submitOperation(operation, () -> false, callback);
+  }
+
+  /** As above, for a client's request, which is not repeated once {@code isAbandoned} is true. */
+  public void submitOperation(
+      CoordinatorOperation operation,
+      BooleanSupplier isAbandoned,
+      Consumer<CoordinatorResult> callback) {
     startCall(
         TransactionCheck.findCoordinatorShard(view.getMetadata(), operation.transactionalId()),
         operation,
+        isAbandoned,
         callback);
   }
 
@@ -131,6 +151,7 @@ public final class TransactionClient {
     startCall(
         shardIds.getFirst(),
         new CoordinatorOperation.ListIds(lastName),
+        () -> false,
         page -> {
           if (!page.isOk()) {
             callback.accept(page);
@@ -146,6 +167,7 @@ public final class TransactionClient {
   private void startCall(
       @Nullable ShardId shardId,
       CoordinatorOperation operation,
+      BooleanSupplier isAbandoned,
       Consumer<CoordinatorResult> callback) {
     if (shardId == null || !versionGate.isActive(V3)) {
       callback.accept(CoordinatorResult.createFailure(Status.UNAVAILABLE));
@@ -156,7 +178,12 @@ public final class TransactionClient {
       nextRequestId = loop.getRandom().nextLong();
     }
     sendAttempt(
-        new Call(shardId, operation, callback, loop.getMonotonicNanos() + CALL_TIMEOUT.toNanos()));
+        new Call(
+            shardId,
+            operation,
+            callback,
+            loop.getMonotonicNanos() + CALL_TIMEOUT.toNanos(),
+            isAbandoned));
     retryTimer.request();
   }
 
@@ -168,9 +195,14 @@ public final class TransactionClient {
     if (shard != null && shard.hasLeader()) {
       call.leaderId = shard.leaderId();
       call.leaderEpoch = shard.leaderEpoch();
+      call.sendTimeMs =
+          call.isLinkSlow
+              ? TransitTime.UNCHECKED
+              : TransitTime.getSendTimeMs(loop.getClock(), versionGate);
       messenger.send(
           messenger.getShardEndpoint(call.leaderId, call.shardId),
-          new CoordinatorRequest(requestId, call.shardId, call.leaderEpoch, call.operation));
+          new CoordinatorRequest(
+              requestId, call.shardId, call.leaderEpoch, call.operation, call.sendTimeMs));
     }
   }
 
@@ -178,6 +210,8 @@ public final class TransactionClient {
     Call call = callsByRequestId.get(reply.requestId());
     if (call != null && reply.result().status() == Status.UNAVAILABLE) {
       call.leaderId = ShardInfo.NO_NODE;
+      call.isLinkSlow |=
+          TransitTime.isLate(call.sendTimeMs, CoordinatorRequest.MAX_TRANSIT_MS, loop.getClock());
     } else if (call != null) {
       callsByRequestId.remove(reply.requestId());
       call.callback.accept(reply.result());
@@ -189,12 +223,14 @@ public final class TransactionClient {
     for (long requestId : List.copyOf(callsByRequestId.keySet())) {
       Call call = requireNonNull(callsByRequestId.get(requestId));
       ShardInfo shard = view.getMetadata().getShard(call.shardId);
-      if (nowNanos >= call.deadlineNanos) {
+      boolean needsAttempt =
+          call.leaderId == ShardInfo.NO_NODE
+              || shard == null
+              || shard.leaderEpoch() != call.leaderEpoch;
+      if (nowNanos >= call.deadlineNanos || (needsAttempt && call.isAbandoned.getAsBoolean())) {
         callsByRequestId.remove(requestId);
         call.callback.accept(CoordinatorResult.createFailure(Status.UNAVAILABLE));
-      } else if (call.leaderId == ShardInfo.NO_NODE
-          || shard == null
-          || shard.leaderEpoch() != call.leaderEpoch) {
+      } else if (needsAttempt) {
         callsByRequestId.remove(requestId);
         sendAttempt(call);
       }

@@ -1,6 +1,7 @@
 package io.onelog.transaction.protocol;
 
 import static io.onelog.core.codec.ClusterVersion.V3;
+import static io.onelog.core.codec.ClusterVersion.V6;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.Since;
@@ -12,12 +13,20 @@ import io.onelog.transport.Message;
  *
  * @param leaderEpoch any other leader refuses the request, so a copy that was sent before a
  *     failover cannot follow its repetition
+ * @param sendTimeMs the elapsed time of this attempt, or 0 if it may be executed at any time
  */
 @Since(V3)
 @TypeId(1903)
 public record CoordinatorRequest(
-    long requestId, ShardId shardId, int leaderEpoch, CoordinatorOperation operation)
+    long requestId,
+    ShardId shardId,
+    int leaderEpoch,
+    CoordinatorOperation operation,
+    @Since(V6) long sendTimeMs)
     implements Message {
+  /** A request that has taken longer is refused, and repeated if its client still waits. */
+  public static final long MAX_TRANSIT_MS = 500;
+
   /** Goes to the request's sender. */
   @Since(V3)
   @TypeId(1904)

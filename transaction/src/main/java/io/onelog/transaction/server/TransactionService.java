@@ -26,6 +26,7 @@ public final class TransactionService {
   private final Messenger messenger;
   private final ReplicaManager replicas;
   private final StateBudget budget;
+  private final RequestOrder requestOrder;
 
   public TransactionService(
       Environment environment,
@@ -35,6 +36,7 @@ public final class TransactionService {
       ReplicaManager replicas) {
     this.messenger = messenger;
     this.replicas = replicas;
+    requestOrder = new RequestOrder(environment.loop().getClock());
     context =
         new CoordinatorContext(
             environment,
@@ -63,7 +65,9 @@ public final class TransactionService {
     Consumer<CoordinatorResult> callback =
         result -> sendReply(sender, new CoordinatorRequest.Reply(request.requestId(), result));
     Coordinator coordinator = findCoordinator(request.shardId());
-    if (coordinator == null || coordinator.getLeaderEpoch() != request.leaderEpoch()) {
+    if (coordinator == null
+        || coordinator.getLeaderEpoch() != request.leaderEpoch()
+        || !requestOrder.admitRequest(request)) {
       callback.accept(CoordinatorResult.createFailure(CoordinatorResult.Status.UNAVAILABLE));
     } else {
       coordinator.handleOperation(request.operation(), callback);

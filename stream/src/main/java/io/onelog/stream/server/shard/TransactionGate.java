@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.onelog.core.ShardId;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.stream.protocol.TransactionCheck;
+import io.onelog.stream.protocol.TransactionalWrite;
 import io.onelog.stream.record.InvalidBatchException;
 import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.record.RecordBatch;
@@ -98,6 +99,24 @@ final class TransactionGate {
           ProduceError.INVALID_TXN_STATE,
           "producerId=" + header.getProducerId() + " has an open transaction");
     }
+    if (header.isTransactional() && mayBeOfEarlierTransaction(header, produced)) {
+      throw new InvalidBatchException(
+          ProduceError.NOT_ENOUGH_REPLICAS,
+          "the transaction has begun on another connection; resend the batch");
+    }
+  }
+
+  /**
+   * Returns whether the open transaction has begun while the connection of {@code produced} was
+   * silent. Its producer may have left that connection before an abort, and then repeats nothing.
+   */
+  private boolean mayBeOfEarlierTransaction(RecordBatch header, ProducedBatch produced) {
+    TransactionalWrite.Silence silence = requireNonNull(produced.transaction()).silence();
+    OpenTransaction open = transactions.findOpenTransaction(header.getProducerId());
+    return silence != null
+        && open != null
+        && silence.containsTime(open.startTimeMillis())
+        && transactions.findLastMarker(header.getProducerId()) != null;
   }
 
   /** Returns whether the batch of {@code producerId} at {@code offset} may never be committed. */
