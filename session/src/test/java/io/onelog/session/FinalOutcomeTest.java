@@ -1,6 +1,5 @@
 package io.onelog.session;
 
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -208,11 +207,60 @@ class FinalOutcomeTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void shouldReportGapForUnroutedCommandsOfDeletedStream(boolean hasFailover) {
-    deleteStreamWithUnroutedCommands(1, hasFailover);
+    deleteStreamWithUnroutedCommands(3, hasFailover);
 
-    expectFailure(
-        "deleted-stream-lacks-outcomes",
-        () -> assertThat(events.formatOutcomes()).isNotEmpty().containsOnly("gap"));
+    assertThat(events.formatOutcomes()).containsExactly("gap");
+    assertThat(sumGapCounts()).isEqualTo(3);
+  }
+
+  @Test
+  void shouldReportNoGapForDeletedStreamThatWasRouted() {
+    new Device(cluster, "d1").connect(0).subscribe(TOPIC, 1);
+    sendCommand("a", 1, NO_EXPIRY);
+    cluster.runForSeconds(2);
+    cluster.deleteStream(SessionCluster.COMMANDS);
+    cluster.runForSeconds(20);
+    failOverSessionShards();
+
+    assertThat(events.formatOutcomes()).containsExactly("d1 a delivered");
+  }
+
+  @Test
+  void shouldCountUnroutedCommandsOnceTheirShardHasReported() {
+    new Device(cluster, "d1").connect(0).subscribe(TOPIC, 1);
+    cluster.getSessionShard("d1").setWritable(false);
+    for (int index = 0; index < 2; index++) {
+      cluster.produce(
+          new ShardId(SessionCluster.COMMANDS, index),
+          List.of(SessionCluster.createMessage(TOPIC, 1, "a")));
+    }
+    cluster.runForSeconds(2);
+    cluster.deleteStream(SessionCluster.COMMANDS, index -> index == 0);
+    cluster.getSessionShard("d1").setWritable(true);
+    cluster.runForSeconds(20);
+    assertThat(sumGapCounts()).isOne();
+
+    failOverSessionShards();
+    cluster.reportEndOffsets(SessionCluster.COMMANDS, _ -> true);
+    cluster.runForSeconds(2);
+    assertThat(sumGapCounts()).isEqualTo(2);
+  }
+
+  @Test
+  void shouldCountCommandsOfStreamThatSessionShardHasNeverRead() {
+    InMemoryShard sessionShard = cluster.getSessionShard("x");
+    cluster.deleteStream(SessionCluster.COMMANDS);
+    cluster.runForSeconds(3);
+    sessionShard.setCommitsHeld(true);
+    cluster.createStream(10, "commands", "sites/{key}");
+    cluster.publish("sites/x", 1, "");
+    cluster.runForSeconds(3);
+    cluster.deleteStream(10);
+    cluster.failOver(sessionShard, 0);
+    sessionShard.setCommitsHeld(false);
+    cluster.runForSeconds(10);
+
+    assertThat(sumGapCounts()).isOne();
   }
 
   @Test
@@ -273,6 +321,7 @@ class FinalOutcomeTest {
     InMemoryShard sessionShard = cluster.getSessionShard("d1");
     sessionShard.setWritable(false);
     IntStream.range(0, commandCount).forEach(index -> sendCommand("c" + index, 1, NO_EXPIRY));
+    cluster.runForSeconds(2);
     sessionShard.setCommitsHeld(hasFailover);
     cluster.deleteStream(SessionCluster.COMMANDS);
     cluster.settle();
@@ -286,6 +335,12 @@ class FinalOutcomeTest {
     failOverSessionShards();
     cluster.runForSeconds(20);
     assertThat(device.payloads).isEmpty();
+  }
+
+  private long sumGapCounts() {
+    return events.getDeliveries().stream()
+        .mapToLong(event -> Long.parseLong(event.getOrDefault("count", "0")))
+        .sum();
   }
 
   private String findIdInOtherShard(String clientId) {

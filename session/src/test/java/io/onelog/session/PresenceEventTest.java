@@ -147,13 +147,22 @@ class PresenceEventTest {
   }
 
   @Test
-  void shouldReportNothingWhileSwitchedOffOrForSharedGroup() {
+  void shouldReportOnlyGapForSwitchedOffPeriodAndNothingForSharedGroup() {
     cluster.setEvents(StreamKind.PRESENCE_EVENTS_ID, EventSetting.OFF);
-    device.connect(0);
+    device.connect(0).connect(1);
+    cluster.runForSeconds(2);
+    cluster.failOver(cluster.getSessionShard("d1"), 0);
+    cluster.runForSeconds(2);
+    assertThat(events.getPresence()).isEmpty();
+
     cluster.setEvents(StreamKind.PRESENCE_EVENTS_ID, EventSetting.ON);
     device.subscribe("$share/g/a", 1);
     cluster.settle();
 
-    assertThat(events.getPresence()).isEmpty();
+    assertThat(events.getPresence())
+        .singleElement()
+        .satisfies(
+            gap -> assertThat(gap).containsEntry("event", "gap").containsEntry("count", "3"));
+    assertThat(cluster.getCount("onelog.session.events.lost")).isZero();
   }
 }

@@ -358,10 +358,26 @@ final class ControllerState {
   /** Adds {@code stream}, which has just been removed or sealed, to the recent deletions. */
   void recordDeletion(StreamInfo stream) {
     int number = nextStreamId - streams.countUnsealedSequentialStreams();
+    StreamDeletion deletion =
+        new StreamDeletion(
+            number,
+            stream.id(),
+            stream.config().template(),
+            DeletedOffsetRanges.createRanges(this, stream));
     recentDeletions =
         Stream.concat(
-                recentDeletions.stream().skip(recentDeletions.size() / MAX_RECENT_DELETIONS),
-                Stream.of(new StreamDeletion(number, stream.id(), stream.config().template())))
+                DeletedOffsetRanges.trimRanges(recentDeletions).stream()
+                    .skip(recentDeletions.size() / MAX_RECENT_DELETIONS),
+                Stream.of(deletion))
+            .toList();
+    invalidateMetadata();
+  }
+
+  /** Replaces the recent deletion of {@code streamId}, if there is one. */
+  void updateDeletion(int streamId, UnaryOperator<StreamDeletion> update) {
+    recentDeletions =
+        recentDeletions.stream()
+            .map(deletion -> deletion.streamId() == streamId ? update.apply(deletion) : deletion)
             .toList();
     invalidateMetadata();
   }

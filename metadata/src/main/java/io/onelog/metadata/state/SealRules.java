@@ -8,11 +8,13 @@ import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.StreamDeletion.OffsetRange;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.StreamSeal;
 import io.onelog.metadata.TopicTemplate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -89,12 +91,15 @@ final class SealRules {
   static void removeLostShards(ControllerState state, List<Integer> lostIds) {
     List<SealedShard> reports = new ArrayList<>();
     for (StreamInfo stream : state.getMetadata().getSealedStreams()) {
+      Map<Integer, Long> endOffsetsByIndex = new TreeMap<>();
       stream.forEachShard(
           (shardId, shard) -> {
             if (lostIds.containsAll(shard.replicas())) {
               reports.add(new SealedShard(shardId, 0, false, false));
+              endOffsetsByIndex.put(shardId.index(), OffsetRange.LOST);
             }
           });
+      DeletedOffsetRanges.recordEndOffsets(state, stream.id(), endOffsetsByIndex);
     }
     applyReports(state, reports);
   }
@@ -157,6 +162,13 @@ final class SealRules {
       }
     }
     storeSealedStream(state, stream, shards, new StreamSeal(unreportedIndexes, unsavedIndexes));
+    DeletedOffsetRanges.recordEndOffsets(
+        state,
+        streamId,
+        reports.stream()
+            .collect(
+                Collectors.toMap(
+                    report -> report.shardId().index(), SealedShard::endOffset, Math::max)));
 
     UnaryOperator<List<BaseOffset>> resolver = offsets -> resolveOffsets(offsets, reports);
     state.deletedTopics.updateEndOffsets(stream.name(), resolver);

@@ -12,6 +12,8 @@ import io.onelog.metadata.CommittedOffset;
 import io.onelog.metadata.EventSetting;
 import io.onelog.metadata.NodeBuild;
 import io.onelog.metadata.StreamConfig;
+import io.onelog.metadata.StreamDeletion;
+import io.onelog.metadata.StreamDeletion.OffsetRange;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.metadata.protocol.MetadataDelta;
@@ -120,12 +122,7 @@ class SealRulesTest extends StateMachineTestBase {
         List.of(new Command.FinalizeUpgrade(4), new Command.ReportVersionPrepared(4))) {
       List.of(0, 1, 2).forEach(nodeId -> executeCommand(nodeId, command));
     }
-    StreamConfig silent =
-        new StreamConfig(
-            TopicTemplate.parse("orders/{key}"),
-            StreamConfig.UNLIMITED,
-            StreamConfig.UNLIMITED,
-            false);
+    StreamConfig silent = createConfig(EventSetting.DEFAULT);
     StreamConfig reported = silent.withEvents(EventSetting.ON);
     executeCommand(0, new Command.CreateStream(NAME, 1, reported, false));
     int streamId = getStream().id();
@@ -137,6 +134,36 @@ class SealRulesTest extends StateMachineTestBase {
     createStream(1);
 
     assertThat(getStream().baseOffsets()).containsExactly(createResolved(70));
+  }
+
+  @Test
+  void shouldPublishOffsetRangesOfDeletedStreamWithOutcomes() {
+    NodeBuild build = new NodeBuild("new", 6, 5000);
+    List.of(0, 1, 2).forEach(nodeId -> applyRecord(createRegistration(nodeId, 1, build)));
+    for (Command command :
+        List.of(new Command.FinalizeUpgrade(6), new Command.ReportVersionPrepared(6))) {
+      List.of(0, 1, 2).forEach(nodeId -> executeCommand(nodeId, command));
+    }
+    executeCommand(0, new Command.CreateStream(NAME, 2, createConfig(EventSetting.ON), false));
+    int streamId = getStream().id();
+    deleteStream(streamId);
+    reportShard(streamId, 1, 70, false);
+
+    assertThat(stateMachine.getMetadata().getRecentDeletions().getLast().offsetRanges())
+        .containsExactly(new OffsetRange(0, OffsetRange.PENDING), new OffsetRange(0, 70));
+  }
+
+  @Test
+  void shouldTrimOldestOffsetRanges() {
+    StreamDeletion deletion =
+        new StreamDeletion(
+            1,
+            1,
+            TopicTemplate.NONE,
+            Collections.nCopies(DeletedOffsetRanges.MAX_RANGE_COUNT, new OffsetRange(0, 1)));
+
+    assertThat(DeletedOffsetRanges.trimRanges(List.of(deletion, deletion)))
+        .containsExactly(deletion.withOffsetRanges(List.of()), deletion);
   }
 
   @Test
@@ -183,5 +210,14 @@ class SealRulesTest extends StateMachineTestBase {
 
   private StreamInfo getStream() {
     return requireNonNull(stateMachine.getMetadata().getStreamByName(NAME));
+  }
+
+  private static StreamConfig createConfig(EventSetting events) {
+    return new StreamConfig(
+            TopicTemplate.parse("orders/{key}"),
+            StreamConfig.UNLIMITED,
+            StreamConfig.UNLIMITED,
+            false)
+        .withEvents(events);
   }
 }

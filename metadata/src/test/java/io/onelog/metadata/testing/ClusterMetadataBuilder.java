@@ -154,8 +154,17 @@ public final class ClusterMetadataBuilder {
           new StreamDeletion(
               nextStreamId - streams.headMap(StreamKind.FIRST_RESERVED_ID).size(),
               streamId,
-              stream.config().template()));
+              stream.config().template(),
+              null));
     }
+    return this;
+  }
+
+  /** Sets the {@link StreamDeletion#offsetRanges} of the deleted stream {@code streamId}. */
+  public ClusterMetadataBuilder setOffsetRanges(
+      int streamId, List<StreamDeletion.OffsetRange> ranges) {
+    deletions.replaceAll(
+        each -> each.streamId() == streamId ? each.withOffsetRanges(ranges) : each);
     return this;
   }
 

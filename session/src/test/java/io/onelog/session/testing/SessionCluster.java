@@ -12,6 +12,7 @@ import io.onelog.metadata.MutableMetadataView;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.StreamDeletion.OffsetRange;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.StreamKind;
 import io.onelog.metadata.VoterSet;
@@ -36,6 +37,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -336,7 +338,14 @@ public final class SessionCluster {
     publishMetadata();
   }
 
+  /** Deletes a stream whose leaders report their ends at once. */
   public void deleteStream(int streamId) {
+    deleteStream(streamId, _ -> true);
+  }
+
+  /** Deletes a stream, of which only the shards that {@code hasReported} have a known end. */
+  public void deleteStream(int streamId, IntPredicate hasReported) {
+    boolean hasOutcomes = hasEvents && getMetadata().getStream(streamId).requestsOutcomes();
     shards
         .values()
         .forEach(
@@ -346,6 +355,27 @@ public final class SessionCluster {
     shards.values().stream()
         .filter(shard -> shard.writable)
         .forEach(shard -> shard.deletionNumber = deletionNumber);
+    if (hasOutcomes) {
+      reportEndOffsets(streamId, hasReported);
+    } else {
+      publishMetadata();
+    }
+  }
+
+  /** Publishes the ends of those shards of a deleted stream that {@code hasReported}. */
+  public void reportEndOffsets(int streamId, IntPredicate hasReported) {
+    metadata.setOffsetRanges(
+        streamId,
+        shards.values().stream()
+            .filter(shard -> shard.shardId.streamId() == streamId)
+            .map(
+                shard ->
+                    new OffsetRange(
+                        0,
+                        hasReported.test(shard.shardId.index())
+                            ? shard.getEndOffset(shard.entries.size())
+                            : OffsetRange.PENDING))
+            .toList());
     publishMetadata();
   }
 

@@ -2,6 +2,7 @@ package io.onelog.session.server.state;
 
 import static io.onelog.core.codec.ClusterVersion.V3;
 import static io.onelog.core.codec.ClusterVersion.V4;
+import static io.onelog.core.codec.ClusterVersion.V6;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.Since;
@@ -88,4 +89,13 @@ public sealed interface EventChange {
   @Since(V4)
   @TypeId(14)
   record MarkStreamsKnown(int nextStreamId) implements EventChange {}
+
+  /**
+   * Records where routing has ended in the stream of {@link
+   * io.onelog.metadata.StreamDeletion#number} {@code deletionNumber}, by shard index. Empty {@code
+   * offsets} remove them.
+   */
+  @Since(V6)
+  @TypeId(3150)
+  record SetUnroutedOffsets(int deletionNumber, long[] offsets) implements EventChange {}
 }

@@ -2,11 +2,14 @@ package io.onelog.session.server.state;
 
 import static io.onelog.core.codec.ClusterVersion.V3;
 import static io.onelog.core.codec.ClusterVersion.V4;
+import static io.onelog.core.codec.ClusterVersion.V6;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.codec.Since;
 import io.onelog.core.codec.WireWriter;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -19,15 +22,20 @@ public final class EventState {
       List<EventQueue.Image> queues,
       List<ReportedStream.Image> streams,
       @Since(V4) List<HeldEvents.Image> heldEvents,
-      @Since(V4) int nextUnknownStreamId) {}
+      @Since(V4) int nextUnknownStreamId,
+      @Since(V6) int lastDeletionNumber,
+      @Since(V6) List<EventChange.SetUnroutedOffsets> unroutedOffsets) {}
 
   private final List<EventQueue> queues =
       Stream.generate(EventQueue::new).limit(EventQueue.Id.values().length).toList();
   private final Int2ObjectHashMap<ReportedStream> streamsById = new Int2ObjectHashMap<>();
   private final HeldEvents held = new HeldEvents();
+  private final Map<Integer, EventChange.SetUnroutedOffsets> unroutedByDeletionNumber =
+      new TreeMap<>();
   private final WireWriter scratch = new WireWriter();
   private long nextSequence;
   private int nextUnknownStreamId;
+  private int lastDeletionNumber;
 
   @SuppressWarnings("EnumOrdinal") // The snapshot has the same order.
   public EventQueue getQueue(EventQueue.Id id) {
@@ -41,6 +49,16 @@ public final class EventState {
   /** Returns the id of the last {@link EventChange.MarkStreamsKnown}, or 0. */
   public int getNextUnknownStreamId() {
     return nextUnknownStreamId;
+  }
+
+  /** Returns the greatest number in any {@link EventChange.SetUnroutedOffsets}, or 0. */
+  public int getLastDeletionNumber() {
+    return lastDeletionNumber;
+  }
+
+  /** Returns the offsets of the deleted streams whose unrouted records have yet to be counted. */
+  public List<EventChange.SetUnroutedOffsets> listUnroutedOffsets() {
+    return List.copyOf(unroutedByDeletionNumber.values());
   }
 
   public long getNextSequence() {
@@ -105,6 +123,7 @@ public final class EventState {
       case EventChange.ResumeOutcomes resume ->
           requireNonNull(findStream(resume.streamId())).resumeOutcomes(resume.offsets());
       case EventChange.MarkStreamsKnown mark -> nextUnknownStreamId = mark.nextStreamId();
+      case EventChange.SetUnroutedOffsets unrouted -> setUnroutedOffsets(unrouted);
       case EventChange.ForgetMatches forget ->
           requireNonNull(findStream(forget.streamId())).forgetMatches(forget.endOffsets());
       case EventChange.Hold hold -> held.addElement(nextSequence++, hold.element());
@@ -118,10 +137,20 @@ public final class EventState {
     }
   }
 
+  private void setUnroutedOffsets(EventChange.SetUnroutedOffsets unrouted) {
+    lastDeletionNumber = Math.max(lastDeletionNumber, unrouted.deletionNumber());
+    if (unrouted.offsets().length == 0) {
+      unroutedByDeletionNumber.remove(unrouted.deletionNumber());
+    } else {
+      unroutedByDeletionNumber.put(unrouted.deletionNumber(), unrouted);
+    }
+  }
+
   /** Returns null in the initial state, which is the only one before cluster version 3. */
   @Nullable Image takeImage() {
     if (nextSequence == 0
         && nextUnknownStreamId == 0
+        && lastDeletionNumber == 0
         && streamsById.isEmpty()
         && queues.stream().allMatch(queue -> queue.getOpenGap() == null)) {
       return null;
@@ -131,13 +160,17 @@ public final class EventState {
         queues.stream().map(EventQueue::takeImage).toList(),
         listStreamIds().stream().map(id -> requireNonNull(findStream(id)).takeImage()).toList(),
         held.takeImage(),
-        nextUnknownStreamId);
+        nextUnknownStreamId,
+        lastDeletionNumber,
+        listUnroutedOffsets());
   }
 
   void restoreImage(@Nullable Image image) {
     if (image != null) {
       nextSequence = image.nextSequence();
       nextUnknownStreamId = image.nextUnknownStreamId();
+      lastDeletionNumber = image.lastDeletionNumber();
+      image.unroutedOffsets().forEach(this::setUnroutedOffsets);
       image.heldEvents().forEach(event -> held.addElement(event.sequence(), event.element()));
       for (int index = 0; index < queues.size(); index++) {
         queues.get(index).restoreImage(image.queues().get(index));

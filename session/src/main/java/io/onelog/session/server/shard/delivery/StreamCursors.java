@@ -218,11 +218,12 @@ public final class StreamCursors {
       if (isUnused(streamId) && state.hasBacklogCursors(streamId)) {
         backlogRemover.startPass();
       } else if (isUnused(streamId) && !hasQueuedOutcomes(streamId)) {
+        // The log's observer reads the last positions.
+        log.appendOperation(new SessionOperation.DropCursors(streamId));
         context
             .router()
             .recordCommitOffsets(
                 streamId, Objects.requireNonNull(positionsByStreamId.remove(streamId)));
-        log.appendOperation(new SessionOperation.DropCursors(streamId));
         completeBarriers();
       }
     }

@@ -19,6 +19,7 @@ import io.onelog.stream.protocol.EventBatch;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A leader's access to the {@link EventQueue}s. An event is only buffered, so it shares its entry
@@ -91,10 +92,18 @@ public final class Outbox {
     deliveryForwarder.forwardInheritedEvents();
   }
 
-  /** Returns whether the event stream {@code streamId} exists and is switched on. */
-  public boolean isEnabled(int streamId) {
-    StreamInfo stream = context.metadataView().getMetadata().getStream(streamId);
+  boolean hasPresenceStream() {
+    return findPresenceStream() != null;
+  }
+
+  /** Returns whether the stream of presence events exists and is switched on. */
+  boolean isPresenceEnabled() {
+    StreamInfo stream = findPresenceStream();
     return stream != null && stream.areEventsEnabled();
+  }
+
+  private @Nullable StreamInfo findPresenceStream() {
+    return context.metadataView().getMetadata().getStream(StreamKind.PRESENCE_EVENTS_ID);
   }
 
   public long getTimeMillis() {
@@ -198,7 +207,9 @@ public final class Outbox {
     heldEventResolver.onTick(isWritable);
     if (isWritable) {
       deferredRanges.releaseFinishedRanges();
-      closeGapIfPossible(EventQueue.Id.PRESENCE);
+      if (isPresenceEnabled()) {
+        closeGapIfPossible(EventQueue.Id.PRESENCE);
+      }
       closeGapIfPossible(EventQueue.Id.DELIVERIES);
     }
   }

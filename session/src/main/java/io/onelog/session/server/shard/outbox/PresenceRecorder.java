@@ -2,9 +2,9 @@ package io.onelog.session.server.shard.outbox;
 
 import static java.util.Objects.requireNonNull;
 
-import io.onelog.metadata.StreamKind;
 import io.onelog.session.SharedFilter;
 import io.onelog.session.protocol.GatewayIds;
+import io.onelog.session.server.state.EventChange;
 import io.onelog.session.server.state.EventQueue;
 import io.onelog.session.server.state.OutboxEvent;
 import io.onelog.session.server.state.Session;
@@ -59,11 +59,16 @@ public final class PresenceRecorder {
   }
 
   private boolean isReported(String clientId) {
-    return outbox.isEnabled(StreamKind.PRESENCE_EVENTS_ID)
-        && !clientId.startsWith(SharedFilter.GROUP_ID_PREFIX);
+    return outbox.hasPresenceStream() && !clientId.startsWith(SharedFilter.GROUP_ID_PREFIX);
   }
 
   private void addEvent(OutboxEvent event) {
-    outbox.addEvent(EventQueue.Id.PRESENCE, event);
+    if (outbox.isPresenceEnabled()) {
+      outbox.addEvent(EventQueue.Id.PRESENCE, event);
+    } else {
+      // The gap stays open until presence is switched on again.
+      outbox.bufferChange(
+          new EventChange.CountLost(EventQueue.Id.PRESENCE, 1, outbox.getTimeMillis()));
+    }
   }
 }

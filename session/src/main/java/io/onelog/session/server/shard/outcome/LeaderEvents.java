@@ -20,6 +20,7 @@ public final class LeaderEvents {
   private final OutcomeCoverage coverage;
   private final UnmatchedResolver resolver;
   private final OfflineExpirer expirer;
+  private final UnroutedRecordCounter unroutedRecords;
 
   public LeaderEvents(
       SessionShardContext context,
@@ -40,6 +41,7 @@ public final class LeaderEvents {
     resolver = new UnmatchedResolver(context, services.messenger(), state, log, outbox, cursors);
     expirer =
         new OfflineExpirer(context, replica, state, log, services.commands(), outcomes, parts);
+    unroutedRecords = new UnroutedRecordCounter(context, state.getEvents(), outbox, cursors);
     PresenceRecorder presence = new PresenceRecorder(state, outbox);
     DiscardRecorder discards =
         new DiscardRecorder(context, state, log, outcomes, cursors::getPositions);
@@ -47,6 +49,7 @@ public final class LeaderEvents {
         operation -> {
           presence.observeOperation(operation);
           discards.observeOperation(operation);
+          unroutedRecords.observeOperation(operation);
         });
   }
 
@@ -86,6 +89,7 @@ public final class LeaderEvents {
     expirer.onTick();
     if (replica.isWritable()) {
       resolver.onTick();
+      unroutedRecords.onTick();
     }
   }
 
