@@ -287,6 +287,44 @@ class OutageExpiryTest {
     assertThat(device.connect(0).session.sessionPresent()).isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, 11", "7, 3", "2, 25", "11, 11"})
+  void shouldCreditConnectThatWaitsInPartitionedGateway(int offlineSeconds, int partitionSeconds) {
+    reconnectWithDelayedWill();
+    cluster.runForSeconds(20);
+    device.dropConnection();
+    cluster.runForSeconds(offlineSeconds - 1);
+    var network = cluster.getSimulator().getNetwork();
+    network.partition(List.of("host4"), List.of("host0", "host1", "host2"));
+    cluster.runForSeconds(1);
+    device.startConnect(1);
+    cluster.runForSeconds(partitionSeconds + 1);
+    network.heal();
+    cluster.runUntil(() -> device.session != null);
+    cluster.runForSeconds(20);
+
+    assertThat(device.session.sessionPresent()).isEqualTo(offlineSeconds < 10);
+    assertThat(cluster.getStreams().getPublishedWills()).hasSize(offlineSeconds < 10 ? 0 : 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldExpireSessionAfterRestartOrLeaseOfSilentGateway(boolean isRestarted) {
+    cluster.runForSeconds(20);
+    device.dropConnection();
+    if (isRestarted) {
+      cluster.restartGateway(1);
+    } else {
+      cluster
+          .getSimulator()
+          .getNetwork()
+          .partition(List.of("host4"), List.of("host0", "host1", "host2"));
+    }
+    cluster.runForSeconds(isRestarted ? 11 : 35);
+
+    assertThat(cluster.getCount("onelog.session.expired")).isOne();
+  }
+
   @Test
   void shouldLogClockOnlyWhileSessionIsOffline() {
     device.disconnect();

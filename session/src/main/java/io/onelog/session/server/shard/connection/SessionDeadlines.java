@@ -37,8 +37,11 @@ final class SessionDeadlines {
   private final SessionClock sessionClock;
   private final ClusterClock clusterClock;
 
-  /** By the session clock: the deadline of a session's will if it has one, and else its expiry. */
-  private final NavigableSet<Deadline> deadlines = new TreeSet<>(ORDER);
+  /** By the session clock, for the sessions that have no will or expire before its delay ends. */
+  private final NavigableSet<Deadline> expiryDeadlines = new TreeSet<>(ORDER);
+
+  /** By the session clock, for the other sessions. */
+  private final NavigableSet<Deadline> willClockDeadlines = new TreeSet<>(ORDER);
 
   /** By elapsed time. */
   private final NavigableSet<Deadline> willDeadlines = new TreeSet<>(ORDER);
@@ -90,7 +93,7 @@ final class SessionDeadlines {
   void addClockDeadline(Session session) {
     Deadline next = createDeadline(session, (ConnectionState.Offline) session.getConnectionState());
     if (session.getWill() != null || !isReadingIndex || next.atMs() < readEndMs) {
-      deadlines.add(next);
+      getClockDeadlines(session).add(next);
     }
   }
 
@@ -147,7 +150,7 @@ final class SessionDeadlines {
 
   void removeSession(Session session) {
     if (session.getConnectionState() instanceof ConnectionState.Offline offline) {
-      deadlines.remove(createDeadline(session, offline));
+      getClockDeadlines(session).remove(createDeadline(session, offline));
       Deadline willDeadline = willDeadlinesBySessionId.remove(session.getSessionId());
       if (willDeadline != null) {
         willDeadlines.remove(willDeadline);
@@ -158,16 +161,16 @@ final class SessionDeadlines {
   boolean containsSession(Session session) {
     return session.getConnectionState() instanceof ConnectionState.Offline offline
         && (uncommittedStarts.containsKey(session)
-            || deadlines.contains(createDeadline(session, offline)));
+            || getClockDeadlines(session).contains(createDeadline(session, offline)));
   }
 
-  /** Returns whether {@code session} has a will that was due {@code ageMs} ago. */
+  /** Returns whether {@code session} has a will whose own delay had passed {@code ageMs} ago. */
   boolean isWillDue(Session session, long ageMs) {
     Will will = session.getWill();
     if (will == null) {
       return false;
     }
-    return hasPassed(session, getNextDelaySeconds(session), ageMs)
+    return hasPassed(session, will.delaySeconds(), ageMs)
         || (session.getConnectionState() instanceof ConnectionState.Offline offline
             && offline.elapsedMs() != ConnectionState.Offline.UNKNOWN_TIME
             && hasElapsed(offline.elapsedMs() + will.delaySeconds() * 1000 + ageMs));
@@ -178,14 +181,32 @@ final class SessionDeadlines {
     return hasPassed(session, session.getExpirySeconds(), ageMs);
   }
 
-  /** Returns a listed session whose will was due or that had expired {@code ageMs} ago. */
-  @Nullable Session findDueSession(long ageMs) {
+  /**
+   * Returns a listed session whose will was due or that had expired {@code ageMs} ago. An expiry
+   * must also precede the last contact with each of {@code silentGateways}.
+   */
+  @Nullable Session findDueSession(long ageMs, SilentGateways silentGateways) {
     if (!willDeadlines.isEmpty() && hasElapsed(willDeadlines.first().atMs() + ageMs)) {
       return willDeadlines.first().session();
     }
-    return !deadlines.isEmpty() && deadlines.first().atMs() + ageMs <= sessionClock.getMillis()
-        ? deadlines.first().session()
+    if (isFirstDue(willClockDeadlines, ageMs)) {
+      return willClockDeadlines.first().session();
+    }
+    return isFirstDue(expiryDeadlines, ageMs)
+            && isFirstDue(expiryDeadlines, silentGateways.getMaxAgeMs())
+        ? expiryDeadlines.first().session()
         : null;
+  }
+
+  private boolean isFirstDue(NavigableSet<Deadline> deadlines, long ageMs) {
+    return !deadlines.isEmpty() && deadlines.first().atMs() + ageMs <= sessionClock.getMillis();
+  }
+
+  private NavigableSet<Deadline> getClockDeadlines(Session session) {
+    Will will = session.getWill();
+    return will != null && will.delaySeconds() <= session.getExpirySeconds()
+        ? willClockDeadlines
+        : expiryDeadlines;
   }
 
   private boolean hasPassed(Session session, long delaySeconds, long ageMs) {

@@ -76,6 +76,7 @@ public final class SessionLifecycle {
   private final SessionDeadlines deadlines;
   private final GracePeriods gracePeriods;
   private final WaitingConnects waitingConnects;
+  private final SilentGateways silentGateways;
   private final InheritedTimerDelay inheritedTimerDelay;
   private final SequencedSet<Session> sessionsAwaitingRules = new LinkedHashSet<>();
 
@@ -110,6 +111,7 @@ public final class SessionLifecycle {
     deadlines =
         new SessionDeadlines(state.getStateIndex(), log.getClock(), context.loop().getClock());
     waitingConnects = new WaitingConnects(context.loop(), context.config().timeouts());
+    silentGateways = new SilentGateways(context.loop(), context.config().timeouts());
     gracePeriods = new GracePeriods(context.config().timeouts());
     gracePeriods.startPeriod(this::inheritSessions, this::checkInheritedSession);
     arbiter.setInterruptionListener(this::onConnectInterrupted);
@@ -122,6 +124,7 @@ public final class SessionLifecycle {
   /** Tells the new {@code channel} if none of its gateway's connections needs to attach. */
   public void onChannelOpened(GatewayChannel channel) {
     inheritedTimerDelay.onChannelOpened(channel);
+    silentGateways.onChannelOpened(channel);
     if (context.versionGate().isActive(ClusterVersion.V4)
         && !state.getStateIndex().hasConnectedSessions(channel.getGatewayId())) {
       channel.sendEvent(new SessionEvent.ConnectionsEnded());
@@ -135,6 +138,7 @@ public final class SessionLifecycle {
 
   /** Ends the connections of the closed {@code channel} that do not attach again in time. */
   public void startGracePeriod(GatewayChannel channel) {
+    silentGateways.onChannelClosed(channel);
     AttachRequester requester = attachments.getRequester();
     if (requester.isContinued(channel.getGatewayId())) {
       gracePeriods.startPeriod(
@@ -269,6 +273,7 @@ public final class SessionLifecycle {
   /** Must be called at every tick, even if the shard is not writable. */
   public void onTick(boolean isWritable) {
     waitingConnects.countTick(isWritable);
+    silentGateways.countTick(isWritable);
     if (isWritable) {
       gracePeriods.countWritableTick();
       if (inheritedTimerDelay.countWritableTick()) {
@@ -303,7 +308,9 @@ public final class SessionLifecycle {
       return true;
     }
     Session session =
-        remainingDeadlineCount > 0 ? deadlines.findDueSession(waitingConnects.getMaxAgeMs()) : null;
+        remainingDeadlineCount > 0
+            ? deadlines.findDueSession(waitingConnects.getMaxAgeMs(), silentGateways)
+            : null;
     if (session != null) {
       remainingDeadlineCount--;
       checkDeadlines(session, 0);
@@ -512,7 +519,9 @@ public final class SessionLifecycle {
       Session session, long willDeferralMs, long heldAgeMs, boolean isInterrupted) {
     deadlines.removeSession(session);
     long connectAgeMs = Math.max(heldAgeMs, waitingConnects.getMaxAgeMs());
-    boolean hasExpired = deadlines.hasExpired(session, connectAgeMs);
+    boolean hasExpired =
+        deadlines.hasExpired(session, connectAgeMs)
+            && deadlines.hasExpired(session, silentGateways.getMaxAgeMs());
     if (session.getWill() != null
         && (hasExpired || deadlines.isWillDue(session, Math.max(willDeferralMs, connectAgeMs)))) {
       if (context.access().isWillDeniedByStaleRules(session)) {
