@@ -293,6 +293,15 @@ public final class ClusterMetadata {
   }
 
   /**
+   * Returns whether the stream's deletion is recent and has {@link StreamDeletion#offsetRanges}.
+   */
+  public boolean isDeletedWithOutcomes(int streamId) {
+    return isStreamDeleted(streamId)
+        && recentDeletions.stream()
+            .anyMatch(each -> each.streamId() == streamId && each.offsetRanges() != null);
+  }
+
+  /**
    * Returns the skips after losses in the controller, oldest first. Their stream ids count as
    * {@linkplain #isStreamDeleted deleted}, but may belong to a stream whose creation the controller
    * has lost.

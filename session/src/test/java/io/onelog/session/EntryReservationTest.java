@@ -289,7 +289,7 @@ class EntryReservationTest {
   void shouldCountGapIfStreamOfInheritedReservationIsDeleted() {
     reserveEntry(createCommand("a", 1, NO_EXPIRY), true);
 
-    cluster.deleteStream(SessionCluster.COMMANDS);
+    cluster.deleteStream(SessionCluster.COMMANDS, _ -> false);
     cluster.runForSeconds(2);
 
     assertThat(device.payloads).isEmpty();

@@ -217,12 +217,29 @@ class FinalOutcomeTest {
   void shouldReportNoGapForDeletedStreamThatWasRouted() {
     new Device(cluster, "d1").connect(0).subscribe(TOPIC, 1);
     sendCommand("a", 1, NO_EXPIRY);
-    cluster.runForSeconds(2);
     cluster.deleteStream(SessionCluster.COMMANDS);
     cluster.runForSeconds(20);
     failOverSessionShards();
 
     assertThat(events.formatOutcomes()).containsExactly("d1 a delivered");
+  }
+
+  @Test
+  void shouldCountCommandInFlightAtDeletionOnlyInItsSessionShard() {
+    Device device = new Device(cluster, "d1").connect(0).subscribe(TOPIC, 1);
+    cluster.runForSeconds(2);
+    MqttMessage command = SessionCluster.createMessage(TOPIC, 1, "a");
+    InMemoryShard source = cluster.getShard(cluster.getStreams().resolveShard(command));
+    source.setCommitsHeld(true);
+    cluster.publish(command);
+    cluster.settle();
+    cluster.sealStream(SessionCluster.COMMANDS);
+    cluster.settle();
+    source.setCommitsHeld(false);
+    cluster.runForSeconds(20);
+
+    assertThat(device.payloads).isEmpty();
+    assertThat(sumGapCounts()).isOne();
   }
 
   @Test

@@ -15,6 +15,7 @@ import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamDeletion.OffsetRange;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.StreamKind;
+import io.onelog.metadata.StreamSeal;
 import io.onelog.metadata.VoterSet;
 import io.onelog.metadata.access.AccessChange;
 import io.onelog.metadata.capacity.HeapShare;
@@ -34,6 +35,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -346,6 +348,23 @@ public final class SessionCluster {
   /** Deletes a stream, of which only the shards that {@code hasReported} have a known end. */
   public void deleteStream(int streamId, IntPredicate hasReported) {
     boolean hasOutcomes = hasEvents && getMetadata().getStream(streamId).requestsOutcomes();
+    removeStream(streamId);
+    if (hasOutcomes) {
+      reportEndOffsets(streamId, hasReported);
+    } else {
+      publishMetadata();
+    }
+  }
+
+  /** As {@link #deleteStream(int)} for a stream with outcomes, but its shards remain. */
+  public void sealStream(int streamId) {
+    removeStream(streamId);
+    metadata.putStream(
+        getMetadata().getStream(streamId).withSeal(new StreamSeal(Set.of(), Set.of())));
+    reportEndOffsets(streamId, _ -> true);
+  }
+
+  private void removeStream(int streamId) {
     shards
         .values()
         .forEach(
@@ -355,11 +374,6 @@ public final class SessionCluster {
     shards.values().stream()
         .filter(shard -> shard.writable)
         .forEach(shard -> shard.deletionNumber = deletionNumber);
-    if (hasOutcomes) {
-      reportEndOffsets(streamId, hasReported);
-    } else {
-      publishMetadata();
-    }
   }
 
   /** Publishes the ends of those shards of a deleted stream that {@code hasReported}. */

@@ -11,6 +11,7 @@ import io.onelog.session.server.state.ActiveSubscription;
 import io.onelog.session.server.state.IndexEntry;
 import io.onelog.session.server.state.SubscriptionIndex;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
@@ -59,6 +60,30 @@ final class MessagePageRouter {
       }
     }
     return true;
+  }
+
+  /** Has each target count the messages of a deleted stream that it would have been routed. */
+  void countPage(PollProgress progress, StreamInterest interest, MessagePage page) {
+    BitSet shardIndexes = new BitSet();
+    for (SourceMessage message : page.messages()) {
+      collectMatches(message.message().topic());
+      matches.forEach(match -> shardIndexes.set(match.getShardIndex()));
+      matches.clear();
+      int homeIndex = interest.findReportingShard(message.message().topic());
+      if (homeIndex >= 0) {
+        shardIndexes.set(homeIndex);
+      }
+      for (int shardIndex : shardIndexes.stream().toArray()) {
+        PollProgress.Receiver receiver =
+            progress.admitMessage(shardIndex, page.shardIndex(), message.offset());
+        if (receiver != null) {
+          receiver.positions()[page.shardIndex()] = message.offset() + 1;
+          receiver.target().countUnroutedRecord();
+        }
+      }
+      shardIndexes.clear();
+    }
+    progress.setRoutedOffset(page.shardIndex(), page.nextOffset());
   }
 
   /** Offers each record of {@code notice} to its home shard, if one subscription there matches. */

@@ -28,6 +28,8 @@ final class PollProgress {
   /** The session shards that could not take a message. They get nothing more from this poll. */
   private final BitSet skippedShards = new BitSet();
 
+  private boolean isStreamDeleted;
+
   PollProgress(
       Poll poll,
       Int2ObjectHashMap<Receiver> receiversByShard,
@@ -36,6 +38,11 @@ final class PollProgress {
     this.receiversByShard = receiversByShard;
     this.currentTargets = currentTargets;
     routedOffsets = poll.offsets().clone();
+  }
+
+  /** Keeps the receivers, although they drop their cursors in the stream. */
+  void markStreamDeleted() {
+    isStreamDeleted = true;
   }
 
   Poll getPoll() {
@@ -109,7 +116,7 @@ final class PollProgress {
     RouteTarget target = receiver.target();
     return !skippedShards.get(sessionShardIndex)
         && target.equals(currentTargets.get(sessionShardIndex))
-        && target.getPositions(poll.streamId()) == receiver.positions()
+        && (isStreamDeleted || target.getPositions(poll.streamId()) == receiver.positions())
         && target.isWritable();
   }
 

@@ -86,6 +86,11 @@ final class PolledSource {
     return canceled.getPoll().pollId();
   }
 
+  /** Returns the current poll, unless it omits records of its keys. */
+  @Nullable PollProgress findCompletePoll() {
+    return progress != null && progress.getPoll().excludedTopics().isEmpty() ? progress : null;
+  }
+
   /** Polls from the lowest positions of {@code receivers}, unless there is nothing to ask for. */
   void sendPoll(
       StreamInterest interest,

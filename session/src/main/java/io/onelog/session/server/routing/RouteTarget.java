@@ -47,6 +47,9 @@ public interface RouteTarget {
   /** Passes the records of {@code source} in a range that was deleted before it was routed. */
   void skipDeletedRecords(ShardId source, long offset, long endOffset);
 
+  /** Takes the place of {@link #routeMessage} once the record's stream is deleted. */
+  void countUnroutedRecord();
+
   /** The answer to a poll of the stream has been routed. */
   void onPositionsAdvanced(int streamId);
 

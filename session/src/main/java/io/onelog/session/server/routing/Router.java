@@ -2,6 +2,7 @@ package io.onelog.session.server.routing;
 
 import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
+import io.onelog.core.loop.BudgetedJob;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.CommandSubmitter;
@@ -26,6 +27,8 @@ import java.util.function.Consumer;
 public final class Router {
   private final Map<Integer, RouteTarget> targets = new TreeMap<>();
   private final Map<Integer, StreamPoller> pollers = new TreeMap<>();
+  private final Map<Integer, DeletedStreamPolls> deletedStreamPolls = new TreeMap<>();
+  private final BudgetedJob deletedStreamJob;
   private final AnnouncedOffsets announcedOffsets;
   private final MetadataView metadataView;
   private final ReadIntents readIntents;
@@ -50,6 +53,10 @@ public final class Router {
         environment.getShared(
             AnnouncedOffsets.class,
             () -> new AnnouncedOffsets(config.timeouts().heartbeatInterval()));
+    deletedStreamJob =
+        new BudgetedJob(
+            loop,
+            () -> deletedStreamPolls.values().stream().anyMatch(DeletedStreamPolls::countNextPage));
     readIntents = new ReadIntents(loop, controller);
     context =
         new StreamPoller.Context(
@@ -191,10 +198,18 @@ public final class Router {
     return announcedOffsets.getLatestOffset(source);
   }
 
+  /** Returns whether the positions in the deleted stream {@code streamId} may still advance. */
+  public boolean isAwaitingLastReplies(int streamId) {
+    return deletedStreamPolls.containsKey(streamId);
+  }
+
   /** Repeats the polls that have timed out, and the read intents. */
   public void onTick() {
     readIntents.submitIntents();
     pollers.values().forEach(StreamPoller::onTick);
+    deletedStreamPolls.values().forEach(DeletedStreamPolls::advancePositions);
+    long nowNanos = context.loop().getMonotonicNanos();
+    deletedStreamPolls.values().removeIf(polls -> polls.deadlineNanos() <= nowNanos);
   }
 
   private StreamPoller getPoller(int streamId) {
@@ -206,7 +221,22 @@ public final class Router {
     StreamPoller poller = pollers.get(reply.streamId());
     if (poller != null) {
       poller.handleReply(sender, reply);
+    } else if (deletedStreamPolls.containsKey(reply.streamId())) {
+      deletedStreamPolls.get(reply.streamId()).handleReply(reply);
+      deletedStreamJob.runSteps();
     }
+  }
+
+  /** A live poll reports its progress once per {@code maxPollWait}. */
+  private void keepLastPolls(StreamInterest interest) {
+    List<PollProgress> polls = getPoller(interest.getStreamId()).listCompletePolls();
+    polls.forEach(PollProgress::markStreamDeleted);
+    long deadlineNanos =
+        context.loop().getMonotonicNanos() + 2 * context.routing().maxPollWait().toNanos();
+    deletedStreamPolls.put(
+        interest.getStreamId(),
+        new DeletedStreamPolls(interest, polls, context.pageRouter(), deadlineNanos));
+    deletedStreamJob.scheduleSteps();
   }
 
   private void updateMetadata(ClusterMetadata updated) {
@@ -217,6 +247,9 @@ public final class Router {
     metadata = updated;
     List<StreamInterest> polledInterests =
         pollers.keySet().stream().map(interests::findInterest).filter(Objects::nonNull).toList();
+    polledInterests.stream()
+        .filter(interest -> updated.isDeletedWithOutcomes(interest.getStreamId()))
+        .forEach(this::keepLastPolls);
     boolean streamsChanged = interests.updateStreams(updated);
     for (int streamId : changedStreamIds) {
       StreamInfo stream = updated.getStream(streamId);

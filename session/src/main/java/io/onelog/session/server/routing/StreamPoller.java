@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -114,6 +115,14 @@ final class StreamPoller {
                     .getReadableOffset(endpoint, shard, context.loop().getMonotonicNanos()))
         .max()
         .orElse(Poll.NO_OFFSET);
+  }
+
+  /** Must precede {@link #close}. See {@link PolledSource#findCompletePoll}. */
+  List<PollProgress> listCompletePolls() {
+    return sources.values().stream()
+        .map(PolledSource::findCompletePoll)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   /** Stops polling a stream that was deleted. */

@@ -10,6 +10,7 @@ import io.onelog.core.ShardId;
 import io.onelog.core.codec.VersionGate;
 import io.onelog.core.loop.WorkBudget;
 import io.onelog.core.time.AppendTime;
+import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
@@ -173,7 +174,8 @@ final class LogScanner {
     } else {
       selector = (record, _) -> filter.acceptsKey(KeyHashes.hashKey(record.getKey()));
     }
-    startScan(replica, selection, selector, candidates, budget, callback);
+    StreamInfo stream = metadataView.getMetadata().getStream(replica.getShardId().streamId());
+    startScan(replica, stream, selection, selector, candidates, budget, callback);
   }
 
   /**
@@ -197,11 +199,27 @@ final class LogScanner {
     }
     Selection range =
         Selection.ofRange(fromOffset, endOffset, KeyFilter.ALL_KEYS, Integer.MAX_VALUE);
-    startScan(replica, range, selector, CandidateFinder.ALL_OFFSETS, budget, callback);
+    startScan(
+        replica,
+        findPolledStream(replica),
+        range,
+        selector,
+        CandidateFinder.ALL_OFFSETS,
+        budget,
+        callback);
+  }
+
+  /** A poll also gets the last records of a sealed stream with outcomes, which it must count. */
+  private @Nullable StreamInfo findPolledStream(Replica replica) {
+    ClusterMetadata metadata = metadataView.getMetadata();
+    int streamId = replica.getShardId().streamId();
+    return metadata.isDeletedWithOutcomes(streamId)
+        ? metadata.getStoredStream(streamId)
+        : metadata.getStream(streamId);
   }
 
   private long findDeliveryStartOffset(Replica replica) {
-    StreamInfo stream = metadataView.getMetadata().getStream(replica.getShardId().streamId());
+    StreamInfo stream = findPolledStream(replica);
     return stream == null ? 0 : stream.getDeliveryStartOffset(replica.getShardId().index());
   }
 
@@ -227,12 +245,12 @@ final class LogScanner {
 
   private void startScan(
       Replica replica,
+      @Nullable StreamInfo stream,
       Selection selection,
       RecordSelector selector,
       CandidateFinder candidates,
       Budget budget,
       Consumer<@Nullable MessagePage> callback) {
-    StreamInfo stream = metadataView.getMetadata().getStream(replica.getShardId().streamId());
     if (stream == null) {
       callback.accept(null);
       return;

@@ -370,7 +370,7 @@ final class PendingPoll {
   }
 
   private int findGrownShardCount() {
-    StreamInfo stream = context.metadataView().getMetadata().getStream(poll.streamId());
+    StreamInfo stream = context.metadataView().getMetadata().getStoredStream(poll.streamId());
     return stream == null || stream.growthSteps().isEmpty() ? 0 : stream.getShardCount();
   }
 

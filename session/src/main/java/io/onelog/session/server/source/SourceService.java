@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -122,14 +123,17 @@ public final class SourceService {
     sourcesByStreamId.values().removeIf(source -> !source.checkDeadlines(nowNanos));
   }
 
+  /** The polls of a stream with outcomes run until they end, and report its last records. */
   private void removeDeletedStreams(ClusterMetadata metadata) {
+    IntPredicate isRemoved =
+        streamId -> metadata.isStreamDeleted(streamId) && !metadata.isDeletedWithOutcomes(streamId);
     sourcesByStreamId.forEachInt(
         (streamId, source) -> {
-          if (metadata.isStreamDeleted(streamId)) {
+          if (isRemoved.test(streamId)) {
             source.close();
           }
         });
-    sourcesByStreamId.keySet().removeIfInt(metadata::isStreamDeleted);
+    sourcesByStreamId.keySet().removeIfInt(isRemoved);
   }
 
   private void handlePoll(Endpoint peer, Poll poll) {

@@ -114,6 +114,11 @@ public final class InboxRouter implements RouteTarget {
   }
 
   @Override
+  public void countUnroutedRecord() {
+    recorder.countUnroutedRecord();
+  }
+
+  @Override
   public void onStreamsChanged() {
     cursors.reconcileStreams();
   }

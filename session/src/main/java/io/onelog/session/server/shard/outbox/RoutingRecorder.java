@@ -132,6 +132,11 @@ public final class RoutingRecorder {
     }
   }
 
+  /** Counts in a gap a record whose stream was deleted before it was routed. */
+  public void countUnroutedRecord() {
+    outbox.countLostEvents(EventQueue.Id.DELIVERIES, 1);
+  }
+
   /**
    * Returns the offline sessions that would get {@code message} at QoS 0, and for which nothing
    * keeps it.

@@ -1,8 +1,11 @@
 package io.onelog.session.server.shard.outcome;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.onelog.core.codec.ClusterVersion;
 import io.onelog.metadata.StreamDeletion;
 import io.onelog.metadata.StreamDeletion.OffsetRange;
+import io.onelog.session.server.routing.Router;
 import io.onelog.session.server.shard.SessionShardContext;
 import io.onelog.session.server.shard.delivery.StreamCursors;
 import io.onelog.session.server.shard.outbox.Outbox;
@@ -11,7 +14,10 @@ import io.onelog.session.server.state.EventQueue;
 import io.onelog.session.server.state.EventState;
 import io.onelog.session.server.state.SessionOperation;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts in a gap the records of a deleted stream that this shard has not routed. It logs its last
@@ -20,12 +26,15 @@ import java.util.List;
  */
 final class UnroutedRecordCounter {
   /** Replaces the position in a shard whose records are counted. */
-  private static final long COUNTED = -1;
+  private static final long COUNTED = Long.MAX_VALUE;
 
   private final SessionShardContext context;
   private final EventState events;
   private final Outbox outbox;
   private final StreamCursors cursors;
+
+  /** By deletion number, the positions that the {@link Router} advances after they are logged. */
+  private final Map<Integer, long[]> lastPositions = new HashMap<>();
 
   UnroutedRecordCounter(
       SessionShardContext context, EventState events, Outbox outbox, StreamCursors cursors) {
@@ -59,6 +68,9 @@ final class UnroutedRecordCounter {
       }
       // A shard that has not been read is counted from its base.
       long[] positions = cursors.getPositions(deletion.streamId());
+      if (positions != null) {
+        lastPositions.put(deletion.number(), positions);
+      }
       outbox.bufferChange(
           new EventChange.SetUnroutedOffsets(
               deletion.number(),
@@ -68,8 +80,18 @@ final class UnroutedRecordCounter {
   }
 
   private void countRecords(EventChange.SetUnroutedOffsets unrouted) {
-    List<OffsetRange> ranges = findRanges(unrouted.deletionNumber());
-    long[] offsets = unrouted.offsets().clone();
+    StreamDeletion deletion = findDeletion(unrouted.deletionNumber());
+    if (deletion != null && context.router().isAwaitingLastReplies(deletion.streamId())) {
+      return;
+    }
+    // The controller may have discarded the ranges.
+    List<OffsetRange> ranges =
+        deletion == null ? List.of() : requireNonNullElse(deletion.offsetRanges(), List.of());
+    long[] positions = lastPositions.remove(unrouted.deletionNumber());
+    long[] offsets =
+        positions == null
+            ? unrouted.offsets().clone()
+            : Arrays.copyOf(positions, unrouted.offsets().length);
     long recordCount = 0;
     for (int index = 0; index < offsets.length; index++) {
       OffsetRange range =
@@ -93,14 +115,11 @@ final class UnroutedRecordCounter {
     }
   }
 
-  /** Returns an empty list if the controller has discarded the ranges. */
-  private List<OffsetRange> findRanges(int deletionNumber) {
-    for (StreamDeletion deletion : getDeletions()) {
-      if (deletion.number() == deletionNumber && deletion.offsetRanges() != null) {
-        return deletion.offsetRanges();
-      }
-    }
-    return List.of();
+  private @Nullable StreamDeletion findDeletion(int deletionNumber) {
+    return getDeletions().stream()
+        .filter(deletion -> deletion.number() == deletionNumber)
+        .findFirst()
+        .orElse(null);
   }
 
   private List<StreamDeletion> getDeletions() {
