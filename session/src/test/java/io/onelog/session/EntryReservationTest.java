@@ -4,6 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
+import io.onelog.session.server.shard.leader.SessionAdministration.Action;
+import io.onelog.session.server.shard.leader.SessionShard;
+import io.onelog.session.server.state.SessionDescription;
+import io.onelog.session.server.state.SessionOperation;
 import io.onelog.session.testing.Device;
 import io.onelog.session.testing.InMemoryEvents;
 import io.onelog.session.testing.InMemoryShard;
@@ -16,9 +20,11 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -286,6 +292,75 @@ class EntryReservationTest {
   }
 
   @Test
+  void shouldKeepShardCountOfRetainedScanThatConfirmationRestarts() {
+    cluster.publishRetained(TOPIC, 1, "old");
+    cluster.growStream(SessionCluster.COMMANDS, "devices/{key}/commands/#");
+    cluster.runForSeconds(3);
+    commands.setCommitsHeld(true);
+    cluster.produce(source, List.of(createCommand("a", 1, NO_EXPIRY)));
+    runForMillis(20);
+    cluster.failOver(sessions, 0);
+    cluster.settle();
+    device.subscribe(TOPIC, 2);
+    cluster.growStream(SessionCluster.COMMANDS, "devices/{key}/commands/#");
+    cluster.runForSeconds(2);
+
+    commands.setCommitsHeld(false);
+    cluster.runForSeconds(2);
+
+    assertThat(sessions.listOperations())
+        .filteredOn(SessionOperation.StartRetainedScan.class::isInstance)
+        .last()
+        .hasFieldOrPropertyWithValue("shardCount", 2 * SessionCluster.SHARD_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldDescribeNoEntryWhoseRecordMayBeUncommitted(boolean isInherited) {
+    reserveEntry(createCommand("a", 1, NO_EXPIRY), isInherited);
+    List<SessionDescription> descriptions = new ArrayList<>();
+
+    ((SessionShard) sessions.getLeaderStateMachine())
+        .getAdministration()
+        .applyAction(
+            "d1", Action.DESCRIBE, 0, report -> descriptions.add(report.session()), () -> {});
+    cluster.runForSeconds(1);
+
+    assertThat(descriptions)
+        .singleElement()
+        .extracting(SessionDescription::pendingCount)
+        .isEqualTo(0);
+    assertThat(countCanceledReservations()).isEqualTo(isInherited ? 0 : 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void shouldDeliverFromOtherShardsBehindInheritedReservation(
+      boolean isTruncated, boolean hasSecondFailover) {
+    reserveEntry(createCommand("a", 2, NO_EXPIRY), true);
+    commands.setAvailable(false, false);
+    cluster.produce(otherSource, List.of(createCommand("b", 2, NO_EXPIRY)));
+    assertDelivered("b");
+    if (hasSecondFailover) {
+      cluster.failOver(sessions, 0);
+      cluster.produce(otherSource, List.of(createCommand("c", 2, NO_EXPIRY)));
+      assertDelivered("b", "c");
+    }
+
+    if (isTruncated) {
+      cluster.failOverWithTruncation(commands, 0);
+    }
+    commands.setAvailable(true, true);
+    commands.setCommitsHeld(false);
+    cluster.publish(createCommand("d", 2, NO_EXPIRY));
+
+    assertDelivered(
+        Stream.of("b", hasSecondFailover ? "c" : "", isTruncated ? "" : "a", "d")
+            .filter(name -> !name.isEmpty())
+            .toArray(String[]::new));
+  }
+
+  @Test
   void shouldCountGapIfStreamOfInheritedReservationIsDeleted() {
     reserveEntry(createCommand("a", 1, NO_EXPIRY), true);
 
@@ -472,6 +547,59 @@ class EntryReservationTest {
         .filteredOn(outcome -> !outcome.contains("no_subscriber"))
         .containsExactlyInAnyOrderElementsOf(
             expected.stream().map(name -> "d1 " + name + " delivered").toList());
+  }
+
+  /** Two stream shards stall and fail, so that each one's entries overtake those of the other. */
+  @ParameterizedTest
+  @MethodSource("streamSeeds")
+  void shouldKeepOrderOfEachShardWhileOthersOvertakeIt(long seed) {
+    startCluster(seed);
+    Random random = new Random(seed);
+    List<ShardId> sources = List.of(source, otherSource);
+    List<List<String>> expected = List.of(new ArrayList<>(), new ArrayList<>());
+    for (int step = 0; step < 200; step++) {
+      int index = random.nextInt(2);
+      InMemoryShard shard = cluster.getShard(sources.get(index));
+      List<String> names = expected.get(index);
+      switch (random.nextInt(14)) {
+        case 0, 1 -> cluster.failOver(sessions, random.nextInt(sessions.getUncommittedCount() + 1));
+        case 2 -> {
+          int lostCount = random.nextInt(shard.getUncommittedCount() + 1);
+          cluster.failOverWithTruncation(shard, shard.getUncommittedCount() - lostCount);
+          names.subList(names.size() - lostCount, names.size()).clear();
+        }
+        case 3 -> sessions.commitDelay = Duration.ofMillis(1 << random.nextInt(10));
+        case 4, 5 -> shard.setCommitsHeld(random.nextBoolean());
+        case 6 -> shard.setAvailable(random.nextBoolean(), random.nextBoolean());
+        case 7 -> {
+          if (device.session != null && device.closeReason == null && random.nextInt(3) == 0) {
+            device.dropConnection();
+            device.startConnect(random.nextInt(2));
+          }
+        }
+        default -> {
+          names.add(index + "-" + step);
+          cluster.produce(
+              sources.get(index), List.of(createCommand(names.getLast(), 2, NO_EXPIRY)));
+        }
+      }
+      runForMillis(1 << random.nextInt(11));
+    }
+    for (ShardId each : sources) {
+      cluster.getShard(each).setAvailable(true, true);
+      cluster.getShard(each).setCommitsHeld(false);
+    }
+    cluster.runForSeconds(30);
+
+    for (int index = 0; index < sources.size(); index++) {
+      String prefix = index + "-";
+      assertThat(device.payloads)
+          .filteredOn(name -> name.startsWith(prefix))
+          .isEqualTo(expected.get(index));
+    }
+    assertThat(events.formatOutcomes())
+        .containsExactlyInAnyOrderElementsOf(
+            device.payloads.stream().map(name -> "d1 " + name + " delivered").toList());
   }
 
   /** Slow commits, timeouts and clean starts give each command one outcome, and starve none. */

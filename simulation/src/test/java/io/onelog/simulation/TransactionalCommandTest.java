@@ -61,6 +61,26 @@ class TransactionalCommandTest {
             isCommit ? List.of("before", "transactional", "after") : List.of("before", "after"));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void shouldDeliverFromOtherStreamsWhileTransactionIsOpen(boolean isCommit) {
+    ScriptedDevice device = subscribeDevice("a", "orders/a");
+    assertThat(device.subscribe("alarms/a")).isEqualTo(2);
+    producer.appendRecord("a", "transactional");
+    appendCommand("a", "after");
+    scenario.simulator.runFor(COMMAND_DEADLINE);
+    scenario.publishMessage("alarms/a", "alarm", false);
+    scenario.simulator.runFor(Duration.ofSeconds(2));
+    assertThat(device.getPayloads()).containsExactly("alarm");
+
+    producer.endTransaction(isCommit);
+    scenario.simulator.runFor(COMMAND_DEADLINE);
+
+    assertThat(device.getPayloads())
+        .isEqualTo(
+            isCommit ? List.of("alarm", "transactional", "after") : List.of("alarm", "after"));
+  }
+
   @Test
   void shouldBroadcastOnlyCommittedRecordsToConnectedAndOfflineDevices() {
     List<ScriptedDevice> devices =

@@ -1,7 +1,9 @@
 package io.onelog.session.testing;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.FormatHeader;
 import io.onelog.core.codec.RecordCodec;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.core.time.AppendTime;
@@ -89,8 +91,8 @@ public final class InMemoryShard {
     RecordCodec<SessionOperation> codec = RecordCodec.of(SessionOperation.class);
     List<SessionOperation> operations = new ArrayList<>();
     for (Entry entry : entries) {
-      WireReader reader = new WireReader(entry.sliceState());
-      reader.readByte();
+      WireReader reader =
+          new FormatHeader(7, 7).read(new WireReader(entry.sliceState()), new VersionGate());
       while (reader.hasRemaining()) {
         operations.add(codec.read(reader));
       }

@@ -8,6 +8,7 @@ import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.time.ClusterClock;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.EventSetting;
+import io.onelog.metadata.GrowthStep;
 import io.onelog.metadata.MutableMetadataView;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
@@ -33,6 +34,7 @@ import io.onelog.testkit.Simulator;
 import io.onelog.transport.Endpoint;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -396,6 +398,25 @@ public final class SessionCluster {
   public void skipStreamId() {
     metadata.skipStreamId();
     publishMetadata();
+  }
+
+  /** Doubles the shard count of a stream with MQTT topics, without a split's hand-offs. */
+  public void growStream(int streamId, String template) {
+    StreamInfo stream = getMetadata().getStream(streamId);
+    int shardCount = 2 * stream.getShardCount();
+    List<ShardInfo> grown =
+        new ArrayList<>(
+            metadata
+                .addStream(streamId, stream.name(), template, shardCount)
+                .build()
+                .getStream(streamId)
+                .shards());
+    Collections.copy(grown, stream.shards());
+    List<GrowthStep> steps = new ArrayList<>(stream.growthSteps());
+    steps.add(new GrowthStep(stream.getShardCount(), shardCount, List.of(), Map.of(), Set.of()));
+    metadata.putStream(stream.withShards(grown).withGrowth(steps, null));
+    publishMetadata();
+    createShards(getMetadata().getStream(streamId));
   }
 
   /** Doubles the shard count of a stream without MQTT topics. */

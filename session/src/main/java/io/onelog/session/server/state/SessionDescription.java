@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,20 +56,22 @@ public record SessionDescription(
   /**
    * Describes {@code session}.
    *
-   * @param sendSequence the inbox sequence below which its current connection was sent entries
+   * @param sequences the inbox entries to describe, in ascending order
+   * @param isSent whether its current connection was sent the entry with a sequence
    * @param pendingStartIndex the number of oldest entries that are not listed
    * @param expiredSequences the entries that can no longer be sent
    */
   public static SessionDescription describeSession(
       Session session,
       @Nullable Endpoint gateway,
-      long sendSequence,
+      long[] sequences,
+      LongPredicate isSent,
       int pendingStartIndex,
       Set<Long> expiredSequences) {
     Inbox inbox = session.getInbox();
     List<PendingDelivery> pending = new ArrayList<>();
     int pendingCount = 0;
-    for (long sequence : inbox.listSequences()) {
+    for (long sequence : sequences) {
       InboxEntry entry = inbox.getEntry(sequence);
       if (entry != null
           && pendingCount++ >= pendingStartIndex
@@ -80,7 +83,7 @@ public record SessionDescription(
                 entry.options().qos(),
                 entry.received()
                     ? DeliveryState.RECEIVED
-                    : getUnreceivedState(session, sequence, sendSequence, expiredSequences)));
+                    : getUnreceivedState(session, sequence, isSent, expiredSequences)));
       }
     }
     Map<ShardId, Long> backlog = new TreeMap<>();
@@ -104,8 +107,8 @@ public record SessionDescription(
   }
 
   private static DeliveryState getUnreceivedState(
-      Session session, long sequence, long sendSequence, Set<Long> expiredSequences) {
-    if (sequence < sendSequence) {
+      Session session, long sequence, LongPredicate isSent, Set<Long> expiredSequences) {
+    if (isSent.test(sequence)) {
       return DeliveryState.SENT;
     }
     if (expiredSequences.contains(sequence)) {

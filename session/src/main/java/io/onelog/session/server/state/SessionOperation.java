@@ -176,6 +176,7 @@ public sealed interface SessionOperation {
    * @param callNumber identifies the SUBSCRIBE within its connection, so that a replay queues
    *     nothing
    * @param excludesMovedKeys whether each scan gets a {@link RetainedScan#shardCount}
+   * @param shardCount that value for a scan that is restarted, or 0 for the present shard count
    */
   @TypeId(16)
   record StartRetainedScan(
@@ -183,11 +184,17 @@ public sealed interface SessionOperation {
       long callNumber,
       String filter,
       List<ShardId> sources,
-      @Since(ClusterVersion.V3) boolean excludesMovedKeys)
+      @Since(ClusterVersion.V3) boolean excludesMovedKeys,
+      @Since(ClusterVersion.V6) int shardCount)
       implements SessionOperation {
     public StartRetainedScan(
         long sessionId, long callNumber, String filter, List<ShardId> sources) {
-      this(sessionId, callNumber, filter, sources, false);
+      this(sessionId, callNumber, filter, sources, false, 0);
+    }
+
+    /** Returns the {@link RetainedScan#shardCount} in a stream of {@code presentShardCount}. */
+    int resolveShardCount(int presentShardCount) {
+      return excludesMovedKeys && shardCount == 0 ? presentShardCount : shardCount;
     }
   }
 

@@ -451,7 +451,7 @@ public final class SessionShardState {
     ActiveSubscription subscription = getSubscription(session, start.filter());
     for (ShardId source : start.sources()) {
       long offset = getCursor(source);
-      int shardCount = start.excludesMovedKeys() ? getStreamCursors(source).length : 0;
+      int shardCount = start.resolveShardCount(getStreamCursors(source).length);
       BacklogCursor cursor =
           Objects.requireNonNullElse(
               session.findBacklogCursor(source), BacklogCursor.of(source, offset));

@@ -28,6 +28,7 @@ import io.onelog.session.server.state.Inbox;
 import io.onelog.session.server.state.InboxEntry;
 import io.onelog.session.server.state.Session;
 import io.onelog.session.server.state.SessionOperation;
+import io.onelog.session.server.state.SessionShardState;
 import io.onelog.stream.mapping.MessageProperties;
 import io.onelog.stream.mapping.MqttMessage;
 import io.onelog.stream.protocol.ConnectionEpochs;
@@ -57,6 +58,7 @@ public final class Dispatcher {
   private final InboxPolicy policy;
   private final PayloadReader payloads;
   private final EntryWithholder withholder;
+  private final SourceBlocker blocker;
   private final PacketIdConfirmer packetIds;
   private final QueueReader queues;
   private final BudgetedJob resumeJob;
@@ -73,7 +75,7 @@ public final class Dispatcher {
       Replica replica,
       OperationLog log,
       MessageCache cache,
-      EntryReservationTable reservations,
+      SessionShardState state,
       StreamCursors cursors,
       InboxPolicy policy,
       Consumer<Session> onEntryCompleted,
@@ -93,10 +95,11 @@ public final class Dispatcher {
     this.context = context;
     this.log = log;
     this.cache = cache;
-    this.reservations = reservations;
+    reservations = state.getEntryReservations();
     completer = new DeliveryCompleter(log, outcomes, onEntryCompleted);
-    payloads = new PayloadReader(context, completer, cache, reservations, this::dispatchInbox);
     withholder = new EntryWithholder(context, this::dispatchInbox);
+    blocker = new SourceBlocker(context, state.getShares(), withholder, this::dispatchInbox);
+    payloads = new PayloadReader(context, completer, cache, reservations, blocker);
     packetIds = new PacketIdConfirmer(log, this::dispatchInbox);
     resumeJob = new BudgetedJob(context.loop(), this::resumeNextConnection);
     queues =
@@ -120,6 +123,10 @@ public final class Dispatcher {
             policy,
             outcomes,
             this::dispatchAfterCommit);
+  }
+
+  SourceBlocker getBlocker() {
+    return blocker;
   }
 
   /** Takes the {@code message} of the entry that was just added to the inbox. */
@@ -268,6 +275,7 @@ public final class Dispatcher {
     backlogs.resumeRefills();
     queues.retryWaitingConnections();
     withholder.onTick();
+    blocker.onTick();
     expiries.logChangedDefaults();
   }
 
@@ -279,7 +287,8 @@ public final class Dispatcher {
     request.failures().forEach(failure -> completer.addFailure(receiver, failure));
     Inbox inbox = receiver.session.getInbox();
     for (long sequence : withheldSequences) {
-      EntryWithholder.reportIfDropped(receiver, sequence);
+      // If the drop is lost, the next leader must not take the entry for a delivered one.
+      log.runAfterCommit(() -> EntryWithholder.reportIfDropped(receiver, sequence));
     }
     for (long sequence = inbox.getHeadSequence();
         sequence < nextSequence;
@@ -343,8 +352,8 @@ public final class Dispatcher {
   }
 
   /** See {@link ExpiredEntrySearch#startSearch}. */
-  public void findExpiredEntries(Session session, int startIndex, Consumer<Set<Long>> onResult) {
-    ExpiredEntrySearch.startSearch(context, expiries, session, startIndex, onResult);
+  public void findExpiredEntries(Session session, long[] sequences, Consumer<Set<Long>> onResult) {
+    ExpiredEntrySearch.startSearch(context, expiries, session, sequences, onResult);
   }
 
   public void setWritable(Receiver receiver, boolean writable) {
@@ -392,7 +401,7 @@ public final class Dispatcher {
     }
     queues.requestTurn(receiver);
     // Messages that wait behind a payload read would fill the cache, and then be read twice.
-    if (!receiver.readingPayloads) {
+    if (receiver.payloadRead == null) {
       backlogs.refillInbox(receiver);
     }
   }
@@ -425,10 +434,16 @@ public final class Dispatcher {
           .sendEvent(new SessionEvent.Release(receiver.getConnectionId(), sequence));
       return true;
     }
-    if (!receiver.hasRoomFor(entry.options().qos())
-        || reservations.findByEntry(receiver.session, sequence) != null
+    boolean isBlocked = blocker.isBlocked(receiver, sequence, entry.source());
+    if ((!isBlocked
+            && (!receiver.hasRoomFor(entry.options().qos())
+                || reservations.findByEntry(receiver.session, sequence) != null))
         || (entry.options().qos() == 2 && !packetIds.checkOrConfirmPacketId(receiver, sequence))) {
       return false;
+    }
+    if (isBlocked) {
+      blocker.withholdEntry(receiver, sequence);
+      return true;
     }
     if (!expiries.checkOrLogDefault(entry)) {
       dispatchAfterCommit(receiver);

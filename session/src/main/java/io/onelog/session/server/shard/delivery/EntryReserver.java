@@ -1,6 +1,7 @@
 package io.onelog.session.server.shard.delivery;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.session.SharedFilter;
@@ -45,6 +46,9 @@ public final class EntryReserver {
 
   /** After this many ticks, a stalled stream shard no longer delays the session's other entries. */
   private static final int TIMEOUT_TICKS = 3;
+
+  /** How often an inherited reservation, which has no timeout, may block its source. */
+  private static final int BLOCK_INTERVAL_TICKS = 5;
 
   private record RecordId(ShardId source, long offset) {
     static RecordId of(EntryReservation reservation) {
@@ -180,8 +184,9 @@ public final class EntryReserver {
    * after a confirmed record. The cursor has not been read since a SUBSCRIBE created it, and skips
    * no other record of {@code session}, because that would have canceled the reservation.
    */
-  private static List<SessionOperation> createCursorAdvance(
+  private List<SessionOperation> createCursorAdvance(
       Session session, BacklogCursor cursor, long offset) {
+    boolean keepsShardCount = context.versionGate().isActive(ClusterVersion.V6);
     List<SessionOperation> operations = new ArrayList<>();
     for (RetainedScan scan : cursor.retainedScans().values()) {
       operations.add(
@@ -190,7 +195,8 @@ public final class EntryReserver {
               session.getRetainedCallNumber(),
               scan.filter(),
               List.of(cursor.source()),
-              scan.shardCount() > 0));
+              scan.shardCount() > 0,
+              keepsShardCount ? scan.shardCount() : 0));
     }
     operations.add(
         new SessionOperation.Refill(session.getSessionId(), cursor.source(), List.of(), offset));
@@ -225,6 +231,16 @@ public final class EntryReserver {
       } else if (isInherited(reservation) && hasLaterLeader(reservation) && probedRecords.add(id)) {
         cursors.awaitBarrier(id.source().streamId(), skipped -> finishProbe(id, skipped));
       }
+    }
+    if (tickCount % BLOCK_INTERVAL_TICKS == 0) {
+      List.copyOf(table.getReservations()).forEach(this::blockSourceIfInherited);
+    }
+  }
+
+  private void blockSourceIfInherited(EntryReservation reservation) {
+    Receiver receiver = findReceiver(reservation);
+    if (receiver != null && isInherited(reservation)) {
+      dispatcher.getBlocker().checkReservation(receiver, reservation);
     }
   }
 
@@ -333,9 +349,7 @@ public final class EntryReserver {
     InboxEntry entry = session.getInbox().getEntry(sequence);
     Receiver receiver = receivers.findActiveReceiver(session);
     // A gateway's position beyond the entry shows that its record is committed.
-    if (entry != null
-        && !entry.received()
-        && (receiver == null || receiver.sendSequence <= sequence)) {
+    if (entry != null && !entry.received() && (receiver == null || !receiver.hasSent(sequence))) {
       outcomes.dropEntry(session, sequence, DeliveryResult.ABORTED);
     }
     // A new leader would take an entry that the gateway's position has passed for a delivered one.
@@ -360,5 +374,9 @@ public final class EntryReserver {
     probedRecords.remove(id);
     truncatedRecords.remove(id);
     log.bufferOperation(new SessionOperation.EndReservation(id.source(), id.offset()));
+    Receiver receiver = findReceiver(reservation);
+    if (receiver != null) {
+      dispatcher.getBlocker().endWait(receiver, reservation.sequence());
+    }
   }
 }

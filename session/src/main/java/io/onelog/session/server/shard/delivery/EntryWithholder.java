@@ -62,16 +62,20 @@ final class EntryWithholder {
     }
   }
 
-  /** Also tells the gateway, which otherwise replays the entry as complete after a failover. */
+  /** Tells the gateway, which otherwise replays the entry as complete after a failover. */
+  static void reportWithheld(Receiver receiver, long sequence) {
+    receiver
+        .getChannel()
+        .sendEvent(new SessionEvent.Withhold(receiver.getConnectionId(), sequence, true));
+  }
+
   void withholdEntry(Receiver receiver, long sequence, long expiryMs) {
     if (getEntries(receiver).addEntry(sequence, expiryMs)) {
-      receiver
-          .getChannel()
-          .sendEvent(new SessionEvent.Withhold(receiver.getConnectionId(), sequence, true));
+      reportWithheld(receiver, sequence);
     }
   }
 
-  /** Takes an entry that was withheld on the connection's previous channel. */
+  /** Retries an entry that was withheld on the previous channel, or for a blocked source. */
   void restoreEntry(Receiver receiver, long sequence) {
     getEntries(receiver).retryEntry(sequence);
   }

@@ -7,7 +7,6 @@ import io.onelog.session.server.protocol.SourceMessage;
 import io.onelog.session.server.shard.SessionShardContext;
 import io.onelog.session.server.state.InboxEntry;
 import io.onelog.session.server.state.Session;
-import io.onelog.session.server.state.SessionDescription;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -43,22 +42,19 @@ final class ExpiredEntrySearch {
     timer = context.loop().schedule(READ_TIMEOUT, this::finishSearch);
   }
 
-  /** Gives {@code onResult} the sequences of the expired ones in the page at {@code startIndex}. */
+  /** Gives {@code onResult} those of {@code sequences} whose entries have expired. */
   static void startSearch(
       SessionShardContext context,
       ExpiryResolver expiries,
       Session session,
-      int startIndex,
+      long[] sequences,
       Consumer<Set<Long>> onResult) {
-    if (session.getInbox().getEntryCount() <= startIndex) {
+    if (sequences.length == 0) {
       onResult.accept(Set.of());
       return;
     }
     ExpiredEntrySearch search = new ExpiredEntrySearch(context, expiries, session, onResult);
-    Arrays.stream(session.getInbox().listSequences())
-        .skip(startIndex)
-        .limit(SessionDescription.MAX_LISTED_DELIVERIES)
-        .forEach(search::readEntry);
+    Arrays.stream(sequences).forEach(search::readEntry);
   }
 
   private void readEntry(long sequence) {

@@ -22,19 +22,19 @@ final class PayloadReader {
   private final DeliveryCompleter completer;
   private final MessageCache cache;
   private final EntryReservationTable reservations;
-  private final Consumer<Receiver> onRead;
+  private final SourceBlocker blocker;
 
   PayloadReader(
       SessionShardContext context,
       DeliveryCompleter completer,
       MessageCache cache,
       EntryReservationTable reservations,
-      Consumer<Receiver> onRead) {
+      SourceBlocker blocker) {
     this.context = context;
     this.completer = completer;
     this.cache = cache;
     this.reservations = reservations;
-    this.onRead = onRead;
+    this.blocker = blocker;
   }
 
   /**
@@ -42,17 +42,19 @@ final class PayloadReader {
    * the later entries from there.
    */
   void readPayloads(Receiver receiver, ShardId source) {
-    if (receiver.readingPayloads) {
+    if (receiver.payloadRead != null) {
       return;
     }
-    receiver.readingPayloads = true;
     long firstSequence = EntryWithholder.findDueSequence(receiver, 0);
+    SourceWait read = blocker.startRead(receiver, source, firstSequence);
     long firstOffset =
         Objects.requireNonNull(receiver.session.getInbox().getEntry(firstSequence)).offset();
     if (context
         .logReader()
         .getTransactions()
-        .tryAwaitOutcome(source, firstOffset, receiver::isActive, () -> finishRead(receiver))) {
+        .tryAwaitOutcome(
+            source, firstOffset, receiver::isActive, () -> blocker.finishRead(receiver, read))) {
+      read.isUndecided = true;
       completer.markUndecided(source, firstOffset);
       return;
     }
@@ -80,10 +82,14 @@ final class PayloadReader {
             source,
             Selection.ofOffsets(offsets.toLongArray()),
             receiver::isActive,
-            page -> storePayloads(receiver, sequences.toLongArray(), page));
+            page -> storePayloads(receiver, read, sequences.toLongArray(), page));
   }
 
-  private void storePayloads(Receiver receiver, long[] sequences, MessagePage page) {
+  private void storePayloads(
+      Receiver receiver, SourceWait read, long[] sequences, MessagePage page) {
+    if (finishIfBlocking(receiver, read)) {
+      return;
+    }
     NavigableMap<Long, InboxEntry> replacedEntries = new TreeMap<>();
     List<SourceMessage> messages = page.messages();
     int messageIndex = 0;
@@ -109,16 +115,21 @@ final class PayloadReader {
         storeMessage(receiver, sequence, message);
       } else if (sequence == sequences[0]) {
         completer.markUndecided(entry.source(), entry.offset());
-        // The later entries wait too, which keeps this session's order.
+        read.isUndecided = true;
         context
             .logReader()
             .getTransactions()
-            .awaitOutcome(entry.source(), message, receiver::isActive, () -> finishRead(receiver));
+            .awaitOutcome(
+                entry.source(),
+                message,
+                receiver::isActive,
+                () -> blocker.finishRead(receiver, read));
         return;
       }
     }
     readCopies(
         receiver,
+        read,
         replacedEntries,
         replacedEntries.values().stream().mapToLong(InboxEntry::scanOffset).min().orElse(0));
   }
@@ -128,7 +139,10 @@ final class PayloadReader {
    * replaced after retention had deleted their records.
    */
   private void readCopies(
-      Receiver receiver, NavigableMap<Long, InboxEntry> entriesBySequence, long searchOffset) {
+      Receiver receiver,
+      SourceWait read,
+      NavigableMap<Long, InboxEntry> entriesBySequence,
+      long searchOffset) {
     entriesBySequence
         .keySet()
         .removeIf(sequence -> receiver.session.getInbox().getEntry(sequence) == null);
@@ -141,19 +155,22 @@ final class PayloadReader {
     if (entriesBySequence.isEmpty()
         || !(cache.hasFreeCapacity()
             || entriesBySequence.containsKey(EntryWithholder.findDueSequence(receiver, 0)))) {
-      finishRead(receiver);
+      blocker.finishRead(receiver, read);
       return;
     }
     long[] sequences = entriesBySequence.keySet().stream().mapToLong(Long::longValue).toArray();
     long[] offsets = entriesBySequence.values().stream().mapToLong(InboxEntry::offset).toArray();
     Consumer<MessagePage> onPage =
         page -> {
+          if (finishIfBlocking(receiver, read)) {
+            return;
+          }
           for (SourceMessage message : page.messages()) {
             long sequence = sequences[Arrays.binarySearch(offsets, message.offset())];
             entriesBySequence.remove(sequence);
             storeMessage(receiver, sequence, message);
           }
-          readCopies(receiver, entriesBySequence, page.nextOffset());
+          readCopies(receiver, read, entriesBySequence, page.nextOffset());
         };
     context
         .logReader()
@@ -164,9 +181,13 @@ final class PayloadReader {
             onPage);
   }
 
-  private void finishRead(Receiver receiver) {
-    receiver.readingPayloads = false;
-    onRead.accept(receiver);
+  /** The entries of a read that has blocked its source are withheld, and then read again. */
+  private boolean finishIfBlocking(Receiver receiver, SourceWait read) {
+    boolean isBlocking = !read.equals(receiver.payloadRead);
+    if (isBlocking) {
+      blocker.finishRead(receiver, read);
+    }
+    return isBlocking;
   }
 
   private void storeMessage(Receiver receiver, long sequence, SourceMessage message) {

@@ -15,7 +15,7 @@ public final class Receiver extends InboxOwner {
   public final InFlightLimits limits;
 
   /** Inbox entries below this sequence have been sent on this connection, or skipped. */
-  public long sendSequence;
+  long sendSequence;
 
   /** Inbox entries below this sequence are committed, so their packet ids are final. */
   long committedSequence;
@@ -37,12 +37,16 @@ public final class Receiver extends InboxOwner {
 
   public boolean writable = true;
 
-  boolean readingPayloads;
+  /** The read for which the deliveries wait, if any. */
+  @Nullable SourceWait payloadRead;
+
+  /** Null unless a source is blocked. */
+  SourceBlocker.@Nullable BlockedEntries blocked;
 
   /** Whether the {@link PacketIdConfirmer} awaits the gateway's answer or its commit. */
   boolean isConfirmingPacketIds;
 
-  /** Null unless a rule has denied an entry since the last one that a retry sent. */
+  /** Null until a rule has denied an entry, or a withheld one is retried. */
   @Nullable WithheldEntries withheld;
 
   /** By sequence, the gateway's reports whose deliveries have yet to end. Null instead of empty. */
@@ -66,6 +70,13 @@ public final class Receiver extends InboxOwner {
   /** See {@link Attachment#isEstablished}. */
   public boolean isEstablished() {
     return attachment.isEstablished();
+  }
+
+  /** Returns whether the unfinished entry at {@code sequence} was sent on this connection. */
+  public boolean hasSent(long sequence) {
+    return sequence < sendSequence
+        && (withheld == null || !withheld.containsEntry(sequence))
+        && (blocked == null || !blocked.sequences().contains(sequence));
   }
 
   /** Returns the first sequence that must not be sent or skipped before a further commit. */

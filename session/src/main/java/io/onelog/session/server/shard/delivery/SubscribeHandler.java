@@ -262,7 +262,8 @@ public final class SubscribeHandler {
                   callNumber,
                   filter,
                   sources,
-                  context.router().getInterests().hasGrownStream()));
+                  context.router().getInterests().hasGrownStream(),
+                  0));
         }
       }
     }

@@ -54,6 +54,10 @@ public final class WithheldEntries {
     return expiryTimesMs.size() + retrySequences.size();
   }
 
+  boolean containsEntry(long sequence) {
+    return expiryTimesMs.containsKey(sequence) || retrySequences.contains(sequence);
+  }
+
   boolean isEmpty() {
     return expiryTimesMs.isEmpty() && retrySequences.isEmpty();
   }

@@ -11,12 +11,16 @@ import io.onelog.session.server.shard.connection.SessionLifecycle;
 import io.onelog.session.server.shard.delivery.Dispatcher;
 import io.onelog.session.server.shard.delivery.ReceiverTable;
 import io.onelog.session.server.state.Credential;
+import io.onelog.session.server.state.EntryReservation;
+import io.onelog.session.server.state.EntryReservationTable;
 import io.onelog.session.server.state.Session;
 import io.onelog.session.server.state.SessionDescription;
 import io.onelog.session.server.state.SessionShardState;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** What an operator can ask of the leader of a session shard. */
@@ -93,7 +97,10 @@ public final class SessionAdministration {
     // The client id may have another session by the end of the search.
     dispatcher.findExpiredEntries(
         session,
-        pendingStartIndex,
+        streamPendingSequences(session)
+            .skip(pendingStartIndex)
+            .limit(SessionDescription.MAX_LISTED_DELIVERIES)
+            .toArray(),
         expired ->
             confirmAndApply(
                 clientId,
@@ -157,14 +164,32 @@ public final class SessionAdministration {
 
   private SessionDescription describeSession(
       Session session, int pendingStartIndex, Set<Long> expiredSequences) {
-    Attachment attachment = attachments.findActiveAttachment(session);
     GatewayChannel channel = attachments.findOpenChannel(session);
     return SessionDescription.describeSession(
         session,
         channel == null ? null : channel.getGateway(),
-        attachment == null ? 0 : receivers.getReceiver(attachment).sendSequence,
+        streamPendingSequences(session).toArray(),
+        sequence -> hasSent(session, sequence),
         pendingStartIndex,
         expiredSequences);
+  }
+
+  /** Omits each reserved entry whose record may be uncommitted. */
+  private LongStream streamPendingSequences(Session session) {
+    EntryReservationTable reservations = state.getEntryReservations();
+    Set<Long> unconfirmedSequences =
+        reservations.getReservations().stream()
+            .filter(each -> each.sessionId() == session.getSessionId())
+            .map(EntryReservation::sequence)
+            .filter(sequence -> !hasSent(session, sequence))
+            .collect(Collectors.toSet());
+    return LongStream.of(session.getInbox().listSequences())
+        .filter(sequence -> !unconfirmedSequences.contains(sequence));
+  }
+
+  private boolean hasSent(Session session, long sequence) {
+    Attachment attachment = attachments.findActiveAttachment(session);
+    return attachment != null && receivers.getReceiver(attachment).hasSent(sequence);
   }
 
   private void applyToSession(Session session, Action action) {

@@ -526,7 +526,7 @@ public final class ShardLeader implements ShareTransport.Leader {
         replica,
         log,
         cache,
-        state.getEntryReservations(),
+        state,
         cursors,
         policy,
         this::reportToGroups,
