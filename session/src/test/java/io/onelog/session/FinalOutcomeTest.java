@@ -1,5 +1,6 @@
 package io.onelog.session;
 
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -278,6 +279,39 @@ class FinalOutcomeTest {
     cluster.runForSeconds(10);
 
     assertThat(sumGapCounts()).isOne();
+  }
+
+  @Test
+  void shouldReportOutcomesBehindOneWhoseCommandIsUnreadable() {
+    Device leaving = new Device(cluster, "d1").connect(0).subscribe(TOPIC, 1);
+    leaving.disconnect();
+    sendCommand("a", 1, NO_EXPIRY);
+    ShardId source = cluster.getStreams().resolveShard(SessionCluster.createMessage(TOPIC, 1, ""));
+    String otherId =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "other" + index)
+            .filter(id -> cluster.getSessionShard(id).equals(cluster.getSessionShard("d1")))
+            .findFirst()
+            .orElseThrow();
+    Device other = new Device(cluster, otherId).connect(0).subscribe("devices/x/commands", 1);
+    cluster.getShard(source).setAvailable(false, false);
+    failOverSessionShards();
+    leaving.cleanStart = true;
+    leaving.connect(0);
+
+    cluster.produce(
+        new ShardId(source.streamId(), (source.index() + 1) % SessionCluster.SHARD_COUNT),
+        List.of(SessionCluster.createMessage("devices/x/commands", 1, "b")));
+    cluster.runForSeconds(10);
+
+    assertThat(other.payloads).containsExactly("b");
+    expectFailure(
+        "unreadable-command-delays-outcomes",
+        () -> assertThat(events.formatOutcomes()).contains(otherId + " delivered"));
+    cluster.getShard(source).setAvailable(true, true);
+    cluster.runForSeconds(10);
+    assertThat(events.formatOutcomes())
+        .containsExactlyInAnyOrder("d1 a dropped session_ended", otherId + " delivered");
   }
 
   @Test

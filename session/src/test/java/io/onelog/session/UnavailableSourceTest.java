@@ -57,6 +57,29 @@ class UnavailableSourceTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void shouldDeliverOtherStreamsWhileWaitingMessageIsUnreadable(int qos) {
+    InMemoryShard source = cluster.getShard(new ShardId(SessionCluster.COMMANDS, 0));
+    cluster.activateNewestVersion();
+    device.subscribe(TOPIC, 1).subscribe("alarms/d1", qos).disconnect();
+    produceMessage(0, "first");
+    produceMessage(0, "second");
+    cluster.settle();
+    setAvailable(0, false);
+    cluster.startElection(source);
+    device.connect(0);
+    cluster.publish("alarms/d1", qos, "alarm");
+    cluster.runForSeconds(2);
+    assertThat(device.payloads).containsExactly("alarm");
+
+    setAvailable(0, true);
+    cluster.failOver(source, 0);
+    cluster.runForSeconds(6);
+
+    assertThat(device.payloads).containsExactly("alarm", "first", "second");
+  }
+
+  @ParameterizedTest
   @CsvSource({"1, false", "2, false", "3, false", "0, true"})
   void shouldKeepExactStartAcrossFailoversAndRestarts(int failoverCount, boolean restartsNodes) {
     device.subscribe("devices/other/commands", 1);

@@ -81,6 +81,25 @@ class SessionClockTest {
     assertThat(connectDevice(0).isSessionPresent()).isEqualTo(offlineSeconds < EXPIRY_SECONDS);
   }
 
+  @ParameterizedTest
+  @ValueSource(doubles = {1.1, 1.5, 10})
+  void shouldKeepSessionForWholeIntervalDespiteFastClock(double clockRate) {
+    connectDevice(EXPIRY_SECONDS).disconnect(false);
+    getLeader().getHost().setClockRate(clockRate);
+    scenario.simulator.runFor(Duration.ofSeconds(EXPIRY_SECONDS).minusMillis(300));
+
+    assertThat(connectDevice(0).isSessionPresent()).isTrue();
+  }
+
+  @Test
+  void shouldEndSessionOnTimeWithRightClocks() {
+    runForSeconds(30);
+    connectDevice(EXPIRY_SECONDS).disconnect(false);
+    scenario.simulator.runFor(Duration.ofSeconds(EXPIRY_SECONDS).plusMillis(300));
+
+    assertThat(connectDevice(0).isSessionPresent()).isFalse();
+  }
+
   /**
    * An idle shard logs this clock every 10 s, so each leader would otherwise lose up to as much.
    */

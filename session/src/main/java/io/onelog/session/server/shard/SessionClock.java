@@ -17,6 +17,12 @@ public final class SessionClock {
   /** Bounds the error that one monotonic clock with a wrong rate can cause. */
   private static final long MAX_LEAD_MS = 1500;
 
+  /** Exceeds the drift that ticks and the delays of confirmations cause. */
+  private static final long MAX_NORMAL_DRIFT_MS = 250;
+
+  /** A gain of one part in this many is within the tolerance of a right clock. */
+  private static final long DRIFT_TOLERANCE_DIVISOR = 500;
+
   private static final long MIN_LOGGING_PERIOD_MS = 1000;
 
   /** An idle shard logs the clock after 1% of its shortest running expiry interval. */
@@ -33,6 +39,15 @@ public final class SessionClock {
   /** How far this clock has run ahead of the uptime that a majority of clocks has confirmed. */
   private long leadMs;
 
+  /** The lead just before the latest confirmation. */
+  private long peakLeadMs;
+
+  /** This clock at the latest confirmation, or -1 before the first. */
+  private long confirmationMs = -1;
+
+  /** What this clock has gained on the confirmed uptime, as of the latest confirmation. */
+  private long driftMs;
+
   private long loggingLimitMs = Long.MAX_VALUE;
 
   public SessionClock(
@@ -48,6 +63,11 @@ public final class SessionClock {
 
   public long getMillis() {
     return computeMillis(hostClock.getMonotonicMillis());
+  }
+
+  /** Returns how much of the time so far may be due to a wrong rate, which is usually 0. */
+  public long getUnconfirmedMillis() {
+    return driftMs > MAX_NORMAL_DRIFT_MS ? Math.max(peakLeadMs, leadMs) : 0;
   }
 
   /** No value above {@code limitMs} is logged, so a new leader continues from at most that. */
@@ -67,7 +87,9 @@ public final class SessionClock {
     long confirmedMs = Math.max(0, uptimeMs - tickUptimeMs);
     if (confirmedMs > 0) {
       // The next confirmation is as far away as the previous one.
-      leadMs = Math.max(leadMs + stepMs, 0) - confirmedMs;
+      peakLeadMs = Math.max(leadMs + stepMs, 0);
+      leadMs = peakLeadMs - confirmedMs;
+      measureDrift(tickMs + stepMs, confirmedMs);
     } else if (hostClock.hasSeenAgreement()) {
       leadMs += stepMs;
     }
@@ -90,6 +112,14 @@ public final class SessionClock {
     return hasUnloggedTime()
         && getLoggableMillis() - logged.getClockMillis()
             >= Math.max(periodMs, MIN_LOGGING_PERIOD_MS);
+  }
+
+  private void measureDrift(long clockMs, long confirmedMs) {
+    if (confirmationMs >= 0) {
+      long gainMs = clockMs - confirmationMs - confirmedMs;
+      driftMs = Math.max(0, driftMs + gainMs - Math.ceilDiv(confirmedMs, DRIFT_TOLERANCE_DIVISOR));
+    }
+    confirmationMs = clockMs;
   }
 
   private long computeMillis(long monotonicMs) {

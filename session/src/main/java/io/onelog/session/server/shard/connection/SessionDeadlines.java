@@ -199,7 +199,12 @@ final class SessionDeadlines {
   }
 
   private boolean isFirstDue(NavigableSet<Deadline> deadlines, long ageMs) {
-    return !deadlines.isEmpty() && deadlines.first().atMs() + ageMs <= sessionClock.getMillis();
+    return !deadlines.isEmpty() && isDue(deadlines.first().atMs(), ageMs);
+  }
+
+  /** A leader whose clock is too fast must apply no deadline early. */
+  private boolean isDue(long clockMs, long ageMs) {
+    return clockMs + ageMs <= sessionClock.getMillis() - sessionClock.getUnconfirmedMillis();
   }
 
   private NavigableSet<Deadline> getClockDeadlines(Session session) {
@@ -215,7 +220,7 @@ final class SessionDeadlines {
       case ConnectionState.Lost _ -> delaySeconds == 0;
       case ConnectionState.Offline offline ->
           delaySeconds == 0
-              || (offline.sessionClockMs() + delaySeconds * 1000 + ageMs <= sessionClock.getMillis()
+              || (isDue(offline.sessionClockMs() + delaySeconds * 1000, ageMs)
                   && !uncommittedStarts.containsKey(session));
     };
   }
