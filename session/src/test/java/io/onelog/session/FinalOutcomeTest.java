@@ -1,6 +1,5 @@
 package io.onelog.session;
 
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -281,37 +280,55 @@ class FinalOutcomeTest {
     assertThat(sumGapCounts()).isOne();
   }
 
-  @Test
-  void shouldReportOutcomesBehindOneWhoseCommandIsUnreadable() {
-    Device leaving = new Device(cluster, "d1").connect(0).subscribe(TOPIC, 1);
-    leaving.disconnect();
-    sendCommand("a", 1, NO_EXPIRY);
-    ShardId source = cluster.getStreams().resolveShard(SessionCluster.createMessage(TOPIC, 1, ""));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldDelayOnlyOutcomesOfClientWhoseCommandIsUnreadable(boolean hasFailover) {
+    Device device =
+        new Device(cluster, "d1").connect(0).subscribe(TOPIC, 1).subscribe("devices/x/commands", 1);
     String otherId =
         IntStream.range(0, 100)
             .mapToObj(index -> "other" + index)
             .filter(id -> cluster.getSessionShard(id).equals(cluster.getSessionShard("d1")))
             .findFirst()
             .orElseThrow();
-    Device other = new Device(cluster, otherId).connect(0).subscribe("devices/x/commands", 1);
+    new Device(cluster, otherId).connect(0).subscribe("devices/x/commands", 1);
+    device.acknowledging = false;
+    sendCommand("a", 1, NO_EXPIRY);
+    ShardId source = cluster.getStreams().resolveShard(SessionCluster.createMessage(TOPIC, 1, ""));
+    cluster.runForSeconds(2);
     cluster.getShard(source).setAvailable(false, false);
     failOverSessionShards();
-    leaving.cleanStart = true;
-    leaving.connect(0);
+    device.acknowledging = true;
+    device.handle.acknowledge(device.deliveries.getFirst().packetId());
+    cluster.runForSeconds(2);
+    if (hasFailover) {
+      failOverSessionShards();
+    }
 
     cluster.produce(
         new ShardId(source.streamId(), (source.index() + 1) % SessionCluster.SHARD_COUNT),
         List.of(SessionCluster.createMessage("devices/x/commands", 1, "b")));
     cluster.runForSeconds(10);
+    assertThat(events.formatOutcomes()).containsExactly(otherId + " delivered");
 
-    assertThat(other.payloads).containsExactly("b");
-    expectFailure(
-        "unreadable-command-delays-outcomes",
-        () -> assertThat(events.formatOutcomes()).contains(otherId + " delivered"));
     cluster.getShard(source).setAvailable(true, true);
     cluster.runForSeconds(10);
     assertThat(events.formatOutcomes())
-        .containsExactlyInAnyOrder("d1 a dropped session_ended", otherId + " delivered");
+        .containsExactly(otherId + " delivered", "d1 a delivered", "d1 delivered");
+  }
+
+  @Test
+  void shouldForwardOutcomeThatNeedsLookupAfterEarlierOnesOfItsClient() {
+    Device device = new Device(cluster, "d1").connect(0).subscribe(TOPIC, 1);
+    events.dropNextBatch();
+    sendCommand("a", 1, NO_EXPIRY);
+    String largeName = "b".repeat(300);
+    sendCommand(largeName, 1, NO_EXPIRY);
+    cluster.runForSeconds(3);
+
+    assertThat(device.payloads).hasSize(2);
+    assertThat(events.formatOutcomes())
+        .containsExactly("d1 a delivered", "d1 " + largeName + " delivered");
   }
 
   @Test

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 
 /** Stands in for the leaders of the event streams, and keeps each record's fields as text. */
 public final class InMemoryEvents {
-  private record Writer(int streamId, int sessionShardIndex) {}
+  private record Writer(int streamId, int sessionShardIndex, boolean isLookupQueue) {}
 
   private final Map<Writer, Long> endSequences = new HashMap<>();
   private final List<Map<String, String>> presence = new ArrayList<>();
@@ -74,7 +74,10 @@ public final class InMemoryEvents {
             messenger.send(
                 sender,
                 new EventBatch.Reply(
-                    batch.shard().streamId(), batch.sessionShardIndex(), endSequence));
+                    batch.shard().streamId(),
+                    batch.sessionShardIndex(),
+                    endSequence,
+                    batch.isLookupQueue()));
           }
         });
   }
@@ -91,7 +94,8 @@ public final class InMemoryEvents {
   }
 
   private long appendEvents(EventBatch batch) {
-    Writer writer = new Writer(batch.shard().streamId(), batch.sessionShardIndex());
+    Writer writer =
+        new Writer(batch.shard().streamId(), batch.sessionShardIndex(), batch.isLookupQueue());
     if (endSequences.getOrDefault(writer, 0L) < batch.requiredEndSequence()) {
       return EventBatch.Reply.REFUSED;
     }

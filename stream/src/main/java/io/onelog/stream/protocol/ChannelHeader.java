@@ -2,6 +2,7 @@ package io.onelog.stream.protocol;
 
 import static io.onelog.core.codec.ClusterVersion.V3;
 
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.Since;
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
@@ -33,6 +34,12 @@ public abstract sealed class ChannelHeader permits ShardBatch, ShardBatchResult 
   @Since(V3)
   public static long getEventWriterId(int sessionShardIndex) {
     return 1L << Integer.SIZE | getSessionShardWriterId(sessionShardIndex);
+  }
+
+  /** As {@link #getEventWriterId}, for an {@link EventBatch#isLookupQueue}. */
+  @Since(ClusterVersion.V6)
+  public static long getLookupEventWriterId(int sessionShardIndex) {
+    return 2L << Integer.SIZE | getSessionShardWriterId(sessionShardIndex);
   }
 
   public static WireWriter writeChannel(

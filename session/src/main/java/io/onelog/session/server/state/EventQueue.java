@@ -3,6 +3,7 @@ package io.onelog.session.server.state;
 import static io.onelog.core.Invariants.checkInvariant;
 import static io.onelog.core.codec.ClusterVersion.V3;
 
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.RecordCodec;
 import io.onelog.core.codec.Since;
 import io.onelog.core.codec.WireReader;
@@ -19,7 +20,11 @@ public final class EventQueue {
     DELIVERIES,
 
     /** The commands that matched nothing in this shard, until all others have been asked. */
-    UNMATCHED
+    UNMATCHED,
+
+    /** The outcomes whose commands have yet to be read, and the later ones of their clients. */
+    @Since(ClusterVersion.V6)
+    LOOKUPS
   }
 
   /** An event with its number among all events of the shard. */

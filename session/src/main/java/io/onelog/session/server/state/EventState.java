@@ -157,7 +157,12 @@ public final class EventState {
     }
     return new Image(
         nextSequence,
-        queues.stream().map(EventQueue::takeImage).toList(),
+        queues.stream()
+            // Earlier cluster versions lack that queue.
+            .filter(
+                queue -> queue.getSizeBytes() > 0 || !queue.equals(getQueue(EventQueue.Id.LOOKUPS)))
+            .map(EventQueue::takeImage)
+            .toList(),
         listStreamIds().stream().map(id -> requireNonNull(findStream(id)).takeImage()).toList(),
         held.takeImage(),
         nextUnknownStreamId,
@@ -172,7 +177,7 @@ public final class EventState {
       lastDeletionNumber = image.lastDeletionNumber();
       image.unroutedOffsets().forEach(this::setUnroutedOffsets);
       image.heldEvents().forEach(event -> held.addElement(event.sequence(), event.element()));
-      for (int index = 0; index < queues.size(); index++) {
+      for (int index = 0; index < image.queues().size(); index++) {
         queues.get(index).restoreImage(image.queues().get(index));
       }
       image

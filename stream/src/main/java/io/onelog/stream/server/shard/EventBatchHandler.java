@@ -54,7 +54,10 @@ final class EventBatchHandler {
   void handleBatch(EventBatch batch, LongConsumer replySender) {
     replica.getVersionGate().requireActive(V3, "an event stream");
 
-    long writerId = ChannelHeader.getEventWriterId(batch.sessionShardIndex());
+    long writerId =
+        batch.isLookupQueue()
+            ? ChannelHeader.getLookupEventWriterId(batch.sessionShardIndex())
+            : ChannelHeader.getEventWriterId(batch.sessionShardIndex());
     int row = writers.findRow(writerId);
     long endSequence = row == LongRowTable.NO_ROW ? 0 : writers.getEndSequence(row);
     if (!replica.isWritable() || endSequence < batch.requiredEndSequence()) {

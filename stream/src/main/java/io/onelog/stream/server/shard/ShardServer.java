@@ -260,12 +260,15 @@ public final class ShardServer {
     }
     ShardId shard = batch.shard();
     int sessionShardIndex = batch.sessionShardIndex();
+    boolean isLookupQueue = batch.isLookupQueue();
     LongConsumer replySender =
         endSequence ->
             context
                 .messenger()
                 .send(
-                    sender, new EventBatch.Reply(shard.streamId(), sessionShardIndex, endSequence));
+                    sender,
+                    new EventBatch.Reply(
+                        shard.streamId(), sessionShardIndex, endSequence, isLookupQueue));
     Leadership leadership = findLeadership(shard);
     if (leadership == null) {
       replySender.accept(EventBatch.Reply.REFUSED);

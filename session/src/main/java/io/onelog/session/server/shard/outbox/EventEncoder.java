@@ -71,7 +71,7 @@ public final class EventEncoder {
       boolean isPositionKnown) {
     json.clear();
     json.startObject();
-    if (queue == EventQueue.Id.DELIVERIES && event instanceof OutboxEvent.Gap) {
+    if (queue != EventQueue.Id.PRESENCE && event instanceof OutboxEvent.Gap) {
       json.writeName(OUTCOME).writeString("gap");
     }
     byte[] key = writeFields(json, event, isPositionKnown);

@@ -6,6 +6,7 @@ import io.onelog.core.loop.AlignedTimer;
 import io.onelog.core.loop.BudgetedJob;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.StreamKind;
 import io.onelog.session.protocol.SessionFrameBatcher;
 import io.onelog.session.server.protocol.SourceMessage;
 import io.onelog.session.server.shard.OperationLog;
@@ -72,6 +73,12 @@ final class EventForwarder {
   private final EventQueue.Id queueId;
   private final EventQueue queue;
   private final int streamId;
+
+  /**
+   * An event that needs a lookup waits for this one's earlier events, which its client may have.
+   */
+  private final @Nullable EventForwarder predecessor;
+
   private final BudgetedJob job;
   private final AlignedTimer commitTimer;
 
@@ -105,12 +112,16 @@ final class EventForwarder {
       SessionShardState state,
       OperationLog log,
       EventQueue.Id queueId,
-      int streamId) {
+      @Nullable EventForwarder predecessor) {
     this.context = context;
     this.services = services;
     this.log = log;
     this.queueId = queueId;
-    this.streamId = streamId;
+    this.predecessor = predecessor;
+    streamId =
+        queueId == EventQueue.Id.PRESENCE
+            ? StreamKind.PRESENCE_EVENTS_ID
+            : StreamKind.DELIVERY_EVENTS_ID;
     sessionShardIndex = state.getShardIndex();
     queue = state.getEvents().getQueue(queueId);
     forwardedIndex = queue.getStartIndex();
@@ -200,7 +211,7 @@ final class EventForwarder {
     }
   }
 
-  private void scheduleNextBatch() {
+  void scheduleNextBatch() {
     if (sentIndex < committedIndex) {
       job.scheduleSteps();
     }
@@ -229,9 +240,18 @@ final class EventForwarder {
       return false;
     }
     ShardId target = new ShardId(streamId, sessionShardIndex % stream.getShardCount());
-    List<EventQueue.Element> unsent =
-        queue.readElements(sentIndex, committedIndex, MAX_BATCH_BYTES);
-    List<EventQueue.Element> elements = unsent.subList(0, Math.min(unsent.size(), maxElementCount));
+    long lookupLimit = predecessor == null ? Long.MAX_VALUE : predecessor.findUnconfirmedSequence();
+    List<EventQueue.Element> elements =
+        queue.readElements(sentIndex, committedIndex, MAX_BATCH_BYTES).stream()
+            .limit(maxElementCount)
+            .takeWhile(
+                each ->
+                    each.sequence() < lookupLimit
+                        || !OutcomeQueueSelector.needsLookup(each.event()))
+            .toList();
+    if (elements.isEmpty()) {
+      return false;
+    }
     CommandLookup lookup = new CommandLookup(context, services.commands(), () -> !log.isClosed());
     lookup.keepCorrelationData();
     for (EventQueue.Element element : elements) {
@@ -252,6 +272,13 @@ final class EventForwarder {
           }
         });
     return true;
+  }
+
+  /** Returns the sequence of the oldest event that is not confirmed, or {@link Long#MAX_VALUE}. */
+  private long findUnconfirmedSequence() {
+    return getBacklogCount() == 0
+        ? Long.MAX_VALUE
+        : queue.readElements(forwardedIndex, forwardedIndex + 1, 1).getFirst().sequence();
   }
 
   private boolean hasRoomForBatch() {
@@ -382,7 +409,12 @@ final class EventForwarder {
       Messenger messenger = services.messenger();
       messenger.send(
           messenger.getShardEndpoint(shard.leaderId(), batch.target()),
-          new EventBatch(batch.target(), sessionShardIndex, batch.records(), requiredEndSequence));
+          new EventBatch(
+              batch.target(),
+              sessionShardIndex,
+              batch.records(),
+              requiredEndSequence,
+              queueId == EventQueue.Id.LOOKUPS));
     }
   }
 }

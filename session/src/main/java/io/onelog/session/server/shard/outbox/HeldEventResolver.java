@@ -2,6 +2,7 @@ package io.onelog.session.server.shard.outbox;
 
 import static java.util.Objects.requireNonNull;
 
+import io.onelog.core.ShardId;
 import io.onelog.session.server.protocol.SourceMessage;
 import io.onelog.session.server.shard.OperationLog;
 import io.onelog.session.server.shard.SessionShardContext;
@@ -10,10 +11,15 @@ import io.onelog.session.server.state.EventQueue;
 import io.onelog.session.server.state.HeldEvents;
 import io.onelog.session.server.state.OutboxEvent;
 import io.onelog.session.server.state.SessionOperation;
+import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Queue;
+import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the records of the {@link HeldEvents}. An event joins the queue once its record is known to
@@ -33,7 +39,13 @@ final class HeldEventResolver {
   /** The held events that neither are being read nor wait for a transaction. */
   private final NavigableSet<Long> dueSequences;
 
-  private boolean isReading;
+  /** The held events whose read was given up. They are tried again when no other is due. */
+  private final Queue<Long> stalledSequences = new ArrayDeque<>();
+
+  /** The sources that the running lookup has given up. */
+  private final Set<ShardId> stalledSources = new HashSet<>();
+
+  private @Nullable CommandLookup runningLookup;
   private boolean isWritable;
 
   HeldEventResolver(
@@ -58,15 +70,28 @@ final class HeldEventResolver {
 
   void onTick(boolean isShardWritable) {
     isWritable = isShardWritable;
+    ShardId stalled =
+        runningLookup == null
+            ? null
+            : runningLookup.findStalledSource(context.config().timeouts().requestTimeout());
+    if (runningLookup != null && stalled != null) {
+      stalledSources.add(stalled);
+      runningLookup.skipStalledSource();
+    }
+    if (runningLookup == null && dueSequences.isEmpty()) {
+      while (dueSequences.size() < MAX_EVENT_COUNT && !stalledSequences.isEmpty()) {
+        dueSequences.add(stalledSequences.remove());
+      }
+    }
     startLookup();
   }
 
   private void startLookup() {
-    if (isReading || !isWritable || dueSequences.isEmpty() || log.isClosed()) {
+    if (runningLookup != null || !isWritable || dueSequences.isEmpty() || log.isClosed()) {
       return;
     }
-    isReading = true;
     CommandLookup lookup = new CommandLookup(context, commands, () -> !log.isClosed());
+    runningLookup = lookup;
     Map<Long, OutboxEvent> events = new LinkedHashMap<>();
     while (events.size() < MAX_EVENT_COUNT && !dueSequences.isEmpty()) {
       long sequence = dueSequences.removeFirst();
@@ -77,7 +102,8 @@ final class HeldEventResolver {
     lookup.startReads(
         () -> {
           events.forEach((sequence, event) -> resolveEvent(sequence, event, lookup));
-          isReading = false;
+          runningLookup = null;
+          stalledSources.clear();
           context.loop().executeInNextCycle(this::startLookup);
         });
   }
@@ -85,6 +111,10 @@ final class HeldEventResolver {
   private void resolveEvent(long sequence, OutboxEvent event, CommandLookup lookup) {
     CommandCache.Key key = createKey(event);
     SourceMessage message = lookup.findCommand(key);
+    if (message == null && stalledSources.contains(key.source())) {
+      stalledSequences.add(sequence);
+      return;
+    }
     if (message != null && message.isUndecided()) {
       context
           .logReader()

@@ -42,6 +42,9 @@ public final class Outbox {
   /** The outcomes' part of the memory. The held ones may take half of it. */
   private static final int DELIVERY_EIGHTHS = 4;
 
+  /** The part of the outcomes' memory that may wait for an unreadable command. */
+  private static final int LOOKUP_PERCENT = 67;
+
   /** Above this part of the limit, backlogs and broadcasts wait for the forwarder. */
   private static final int CONGESTION_PERCENT = 25;
 
@@ -59,6 +62,8 @@ public final class Outbox {
   private final long minSequence;
   private final EventForwarder presenceForwarder;
   private final EventForwarder deliveryForwarder;
+  private final EventForwarder lookupForwarder;
+  private final OutcomeQueueSelector selector;
   private final CommandCache commands;
   private final HeldEventResolver heldEventResolver;
   private final DeferredRanges deferredRanges;
@@ -76,11 +81,12 @@ public final class Outbox {
     events = state.getEvents();
     minSequence = (long) (leaderEpoch / ShardInfo.LOSS_EPOCH_STEP) << SEQUENCE_BITS;
     presenceForwarder =
-        new EventForwarder(
-            context, services, state, log, EventQueue.Id.PRESENCE, StreamKind.PRESENCE_EVENTS_ID);
+        new EventForwarder(context, services, state, log, EventQueue.Id.PRESENCE, null);
     deliveryForwarder =
-        new EventForwarder(
-            context, services, state, log, EventQueue.Id.DELIVERIES, StreamKind.DELIVERY_EVENTS_ID);
+        new EventForwarder(context, services, state, log, EventQueue.Id.DELIVERIES, null);
+    lookupForwarder =
+        new EventForwarder(context, services, state, log, EventQueue.Id.LOOKUPS, deliveryForwarder);
+    selector = new OutcomeQueueSelector(events.getQueue(EventQueue.Id.LOOKUPS));
     commands = services.commands();
     heldEventResolver = new HeldEventResolver(context, commands, events.getHeldEvents(), log, this);
     deferredRanges = new DeferredRanges(state, log, this);
@@ -90,6 +96,7 @@ public final class Outbox {
   public void start() {
     presenceForwarder.forwardInheritedEvents();
     deliveryForwarder.forwardInheritedEvents();
+    lookupForwarder.forwardInheritedEvents();
   }
 
   boolean hasPresenceStream() {
@@ -114,6 +121,7 @@ public final class Outbox {
   public long getBacklogCount() {
     return presenceForwarder.getBacklogCount()
         + deliveryForwarder.getBacklogCount()
+        + lookupForwarder.getBacklogCount()
         + events.getHeldEvents().getCount()
         - deferredRanges.getCount();
   }
@@ -123,13 +131,17 @@ public final class Outbox {
    * would turn outcomes into gaps. Nothing waits for an event stream that makes no progress.
    */
   boolean isCongested() {
-    EventQueue queue = events.getQueue(EventQueue.Id.DELIVERIES);
+    return isCongested(EventQueue.Id.DELIVERIES) || isCongested(EventQueue.Id.LOOKUPS);
+  }
+
+  private boolean isCongested(EventQueue.Id queueId) {
+    EventQueue queue = events.getQueue(queueId);
     if (isBelowLimit(queue.getSizeBytes() * 100 / CONGESTION_PERCENT, DELIVERY_EIGHTHS)
         || queue.getOpenGap() != null
-        || !deliveryForwarder.isMakingProgress()) {
+        || !getForwarder(queueId).isMakingProgress()) {
       return false;
     }
-    deliveryForwarder.removeForwardedEvents();
+    getForwarder(queueId).removeForwardedEvents();
     return !isBelowLimit(queue.getSizeBytes() * 100 / CONGESTION_PERCENT, DELIVERY_EIGHTHS);
   }
 
@@ -180,11 +192,19 @@ public final class Outbox {
       getForwarder(queueId).removeForwardedEvents();
       closeGapIfPossible(queueId);
     }
-    if (events.getQueue(queueId).getOpenGap() == null && hasRoom(queueId, 100)) {
-      bufferEvent(queueId, event);
+    EventQueue.Id targetId = queueId == EventQueue.Id.DELIVERIES ? selectQueue(event) : queueId;
+    if (events.getQueue(queueId).getOpenGap() == null && hasRoom(targetId, 100)) {
+      bufferEvent(targetId, event);
     } else {
       countLostEvents(queueId == EventQueue.Id.UNMATCHED ? EventQueue.Id.DELIVERIES : queueId, 1);
     }
+  }
+
+  private EventQueue.Id selectQueue(OutboxEvent outcome) {
+    lookupForwarder.removeForwardedEvents();
+    return context.versionGate().isActive(ClusterVersion.V6)
+        ? selector.selectQueue(outcome)
+        : EventQueue.Id.DELIVERIES;
   }
 
   public void countLostEvents(EventQueue.Id queueId, long count) {
@@ -197,13 +217,20 @@ public final class Outbox {
   }
 
   public void handleReply(EventBatch.Reply reply) {
-    (reply.streamId() == StreamKind.PRESENCE_EVENTS_ID ? presenceForwarder : deliveryForwarder)
-        .handleReply(reply.endSequence());
+    if (reply.streamId() == StreamKind.PRESENCE_EVENTS_ID) {
+      presenceForwarder.handleReply(reply.endSequence());
+    } else if (reply.isLookupQueue()) {
+      lookupForwarder.handleReply(reply.endSequence());
+    } else {
+      deliveryForwarder.handleReply(reply.endSequence());
+      lookupForwarder.scheduleNextBatch();
+    }
   }
 
   public void onTick(boolean isWritable) {
     presenceForwarder.onTick(isWritable);
     deliveryForwarder.onTick(isWritable);
+    lookupForwarder.onTick(isWritable);
     heldEventResolver.onTick(isWritable);
     if (isWritable) {
       deferredRanges.releaseFinishedRanges();
@@ -228,6 +255,9 @@ public final class Outbox {
     if (events.getNextSequence() < minSequence) {
       bufferChange(new EventChange.SkipSequences(minSequence));
     }
+    if (queueId == EventQueue.Id.LOOKUPS) {
+      selector.recordEvent(event, events.getQueue(queueId).getEndIndex());
+    }
     bufferChange(events.createAddition(queueId, event));
     if (queueId != EventQueue.Id.UNMATCHED) {
       getForwarder(queueId).forwardAfterCommit();
@@ -247,7 +277,16 @@ public final class Outbox {
     return switch (queueId) {
       case PRESENCE -> hasRoom(sizeBytes, 3);
       case DELIVERIES ->
-          hasRoom(sizeBytes + events.getHeldEvents().getSizeBytes(), DELIVERY_EIGHTHS);
+          hasRoom(
+              sizeBytes
+                  + events.getHeldEvents().getSizeBytes()
+                  + events.getQueue(EventQueue.Id.LOOKUPS).getSizeBytes(),
+              DELIVERY_EIGHTHS);
+      case LOOKUPS ->
+          hasRoom(
+                  (sizeBytes + events.getHeldEvents().getSizeBytes()) * 100 / LOOKUP_PERCENT,
+                  DELIVERY_EIGHTHS)
+              && hasRoom(EventQueue.Id.DELIVERIES, percent);
       case UNMATCHED -> hasRoom(sizeBytes, 1);
     };
   }
@@ -263,6 +302,10 @@ public final class Outbox {
   }
 
   private EventForwarder getForwarder(EventQueue.Id queueId) {
-    return queueId == EventQueue.Id.PRESENCE ? presenceForwarder : deliveryForwarder;
+    return switch (queueId) {
+      case PRESENCE -> presenceForwarder;
+      case LOOKUPS -> lookupForwarder;
+      case DELIVERIES, UNMATCHED -> deliveryForwarder;
+    };
   }
 }
