@@ -3,14 +3,11 @@ package io.onelog.session;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.onelog.core.ShardId;
 import io.onelog.session.server.shard.leader.SessionAdministration.Action;
 import io.onelog.session.server.shard.leader.SessionShard;
 import io.onelog.session.server.state.SessionDescription;
 import io.onelog.session.server.state.SessionOperation;
 import io.onelog.session.testing.Device;
-import io.onelog.session.testing.InMemoryEvents;
-import io.onelog.session.testing.InMemoryShard;
 import io.onelog.session.testing.SessionCluster;
 import io.onelog.stream.mapping.MessageProperties;
 import io.onelog.stream.mapping.MqttMessage;
@@ -19,47 +16,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A command's inbox entry commits together with its record, which may be truncated. */
-class EntryReservationTest {
-  private static final String TOPIC = "devices/d1/commands";
-  private static final long NO_EXPIRY = MessageProperties.NO_EXPIRY;
-
+class EntryReservationTest extends ReservationTestBase {
   private static final Subscription NO_LOCAL_SUBSCRIPTION =
       new Subscription("devices/+/commands", 2, true, false, 0, 0);
-
-  private SessionCluster cluster;
-  private InMemoryEvents events;
-  private Device device;
-  private InMemoryShard sessions;
-  private InMemoryShard commands;
-  private ShardId source;
-  private ShardId otherSource;
-
-  @BeforeEach
-  void startCluster() {
-    startCluster(1);
-  }
-
-  private void startCluster(long seed) {
-    cluster = new SessionCluster(seed, SessionConfig.DEFAULT);
-    events = cluster.enableEvents();
-    device = new Device(cluster, "d1").connect(0).subscribe(TOPIC, 2);
-    // Only a live poll gets notices, and the first one after a subscription is eager.
-    cluster.runForSeconds(2);
-    sessions = cluster.getSessionShard("d1");
-    source = cluster.getStreams().resolveShard(createCommand("", 1, NO_EXPIRY));
-    otherSource = new ShardId(source.streamId(), (source.index() + 1) % SessionCluster.SHARD_COUNT);
-    commands = cluster.getShard(source);
-  }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
@@ -333,33 +298,6 @@ class EntryReservationTest {
     assertThat(countCanceledReservations()).isEqualTo(isInherited ? 0 : 1);
   }
 
-  @ParameterizedTest
-  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
-  void shouldDeliverFromOtherShardsBehindInheritedReservation(
-      boolean isTruncated, boolean hasSecondFailover) {
-    reserveEntry(createCommand("a", 2, NO_EXPIRY), true);
-    commands.setAvailable(false, false);
-    cluster.produce(otherSource, List.of(createCommand("b", 2, NO_EXPIRY)));
-    assertDelivered("b");
-    if (hasSecondFailover) {
-      cluster.failOver(sessions, 0);
-      cluster.produce(otherSource, List.of(createCommand("c", 2, NO_EXPIRY)));
-      assertDelivered("b", "c");
-    }
-
-    if (isTruncated) {
-      cluster.failOverWithTruncation(commands, 0);
-    }
-    commands.setAvailable(true, true);
-    commands.setCommitsHeld(false);
-    cluster.publish(createCommand("d", 2, NO_EXPIRY));
-
-    assertDelivered(
-        Stream.of("b", hasSecondFailover ? "c" : "", isTruncated ? "" : "a", "d")
-            .filter(name -> !name.isEmpty())
-            .toArray(String[]::new));
-  }
-
   @Test
   void shouldCountGapIfStreamOfInheritedReservationIsDeleted() {
     reserveEntry(createCommand("a", 1, NO_EXPIRY), true);
@@ -490,10 +428,6 @@ class EntryReservationTest {
     assertDelivered("first", "a");
   }
 
-  static LongStream streamSeeds() {
-    return LongStream.range(0, 40);
-  }
-
   @ParameterizedTest
   @MethodSource("streamSeeds")
   void shouldDeliverExactlyCommittedCommandsThroughFailovers(long seed) {
@@ -547,59 +481,6 @@ class EntryReservationTest {
         .filteredOn(outcome -> !outcome.contains("no_subscriber"))
         .containsExactlyInAnyOrderElementsOf(
             expected.stream().map(name -> "d1 " + name + " delivered").toList());
-  }
-
-  /** Two stream shards stall and fail, so that each one's entries overtake those of the other. */
-  @ParameterizedTest
-  @MethodSource("streamSeeds")
-  void shouldKeepOrderOfEachShardWhileOthersOvertakeIt(long seed) {
-    startCluster(seed);
-    Random random = new Random(seed);
-    List<ShardId> sources = List.of(source, otherSource);
-    List<List<String>> expected = List.of(new ArrayList<>(), new ArrayList<>());
-    for (int step = 0; step < 200; step++) {
-      int index = random.nextInt(2);
-      InMemoryShard shard = cluster.getShard(sources.get(index));
-      List<String> names = expected.get(index);
-      switch (random.nextInt(14)) {
-        case 0, 1 -> cluster.failOver(sessions, random.nextInt(sessions.getUncommittedCount() + 1));
-        case 2 -> {
-          int lostCount = random.nextInt(shard.getUncommittedCount() + 1);
-          cluster.failOverWithTruncation(shard, shard.getUncommittedCount() - lostCount);
-          names.subList(names.size() - lostCount, names.size()).clear();
-        }
-        case 3 -> sessions.commitDelay = Duration.ofMillis(1 << random.nextInt(10));
-        case 4, 5 -> shard.setCommitsHeld(random.nextBoolean());
-        case 6 -> shard.setAvailable(random.nextBoolean(), random.nextBoolean());
-        case 7 -> {
-          if (device.session != null && device.closeReason == null && random.nextInt(3) == 0) {
-            device.dropConnection();
-            device.startConnect(random.nextInt(2));
-          }
-        }
-        default -> {
-          names.add(index + "-" + step);
-          cluster.produce(
-              sources.get(index), List.of(createCommand(names.getLast(), 2, NO_EXPIRY)));
-        }
-      }
-      runForMillis(1 << random.nextInt(11));
-    }
-    for (ShardId each : sources) {
-      cluster.getShard(each).setAvailable(true, true);
-      cluster.getShard(each).setCommitsHeld(false);
-    }
-    cluster.runForSeconds(30);
-
-    for (int index = 0; index < sources.size(); index++) {
-      String prefix = index + "-";
-      assertThat(device.payloads)
-          .filteredOn(name -> name.startsWith(prefix))
-          .isEqualTo(expected.get(index));
-    }
-    assertThat(events.formatOutcomes())
-        .containsExactlyInAnyOrderElementsOf(
-            device.payloads.stream().map(name -> "d1 " + name + " delivered").toList());
   }
 
   /** Slow commits, timeouts and clean starts give each command one outcome, and starve none. */
@@ -659,61 +540,5 @@ class EntryReservationTest {
     MessageProperties properties =
         MessageProperties.NONE.withPublisherId(device.session.sessionId());
     cluster.produce(source, List.of(new MqttMessage(topic, 1, false, new byte[1], properties)));
-  }
-
-  /** Appends {@code command} and commits only its reservation. */
-  private void reserveEntry(MqttMessage command) {
-    commands.setCommitsHeld(true);
-    cluster.publish(command);
-    runForMillis(20);
-  }
-
-  private void reserveEntry(MqttMessage command, boolean isInherited) {
-    reserveEntry(command);
-    if (isInherited) {
-      cluster.failOver(sessions, 0);
-      cluster.settle();
-    }
-  }
-
-  private void commitOnlyRecord() {
-    sessions.setCommitsHeld(true);
-    commands.setCommitsHeld(false);
-    runForMillis(50);
-  }
-
-  private void loseLeaderAndGatewayWithoutRouting() {
-    commands.setAvailable(false, false);
-    cluster.restartGateway(0);
-    cluster.failOver(sessions, 0);
-  }
-
-  private long countCanceledReservations() {
-    return cluster.getCount("onelog.session.inbox.reservations", "result", "canceled");
-  }
-
-  private void runForMillis(long millis) {
-    cluster.getSimulator().runFor(Duration.ofMillis(millis));
-  }
-
-  private void assertDelivered(String... names) {
-    cluster.runForSeconds(3);
-    assertThat(device.closeReason).isNull();
-    assertThat(device.deliveries).hasSameSizeAs(names);
-    assertThat(device.payloads).containsExactly(names);
-    assertThat(events.formatOutcomes())
-        .isEqualTo(List.of(names).stream().map(name -> "d1 " + name + " delivered").toList());
-  }
-
-  /** Returns a message with {@code name} as its payload and its correlation data. */
-  private static MqttMessage createCommand(String name, int qos, long expirySeconds) {
-    byte[] bytes = name.getBytes(UTF_8);
-    return new MqttMessage(
-        TOPIC,
-        qos,
-        false,
-        bytes,
-        new MessageProperties(
-            false, expirySeconds, null, null, bytes, List.of(), MessageProperties.NO_PUBLISHER));
   }
 }

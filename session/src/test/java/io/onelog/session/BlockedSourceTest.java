@@ -1,0 +1,97 @@
+package io.onelog.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.onelog.core.ShardId;
+import io.onelog.session.testing.InMemoryShard;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A stalled stream shard delays only its own messages. */
+class BlockedSourceTest extends ReservationTestBase {
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void shouldDeliverFromOtherShardsBehindInheritedReservation(
+      boolean isTruncated, boolean hasSecondFailover) {
+    reserveEntry(createCommand("a", 2, NO_EXPIRY), true);
+    commands.setAvailable(false, false);
+    cluster.produce(otherSource, List.of(createCommand("b", 2, NO_EXPIRY)));
+    assertDelivered("b");
+    if (hasSecondFailover) {
+      cluster.failOver(sessions, 0);
+      cluster.produce(otherSource, List.of(createCommand("c", 2, NO_EXPIRY)));
+      assertDelivered("b", "c");
+    }
+
+    if (isTruncated) {
+      cluster.failOverWithTruncation(commands, 0);
+    }
+    commands.setAvailable(true, true);
+    commands.setCommitsHeld(false);
+    cluster.publish(createCommand("d", 2, NO_EXPIRY));
+
+    assertDelivered(
+        Stream.of("b", hasSecondFailover ? "c" : "", isTruncated ? "" : "a", "d")
+            .filter(name -> !name.isEmpty())
+            .toArray(String[]::new));
+  }
+
+  /** Two stream shards stall and fail, so that each one's entries overtake those of the other. */
+  @ParameterizedTest
+  @MethodSource("streamSeeds")
+  void shouldKeepOrderOfEachShardWhileOthersOvertakeIt(long seed) {
+    startCluster(seed);
+    Random random = new Random(seed);
+    List<ShardId> sources = List.of(source, otherSource);
+    List<List<String>> expected = List.of(new ArrayList<>(), new ArrayList<>());
+    for (int step = 0; step < 200; step++) {
+      int index = random.nextInt(2);
+      InMemoryShard shard = cluster.getShard(sources.get(index));
+      List<String> names = expected.get(index);
+      switch (random.nextInt(14)) {
+        case 0, 1 -> cluster.failOver(sessions, random.nextInt(sessions.getUncommittedCount() + 1));
+        case 2 -> {
+          int lostCount = random.nextInt(shard.getUncommittedCount() + 1);
+          cluster.failOverWithTruncation(shard, shard.getUncommittedCount() - lostCount);
+          names.subList(names.size() - lostCount, names.size()).clear();
+        }
+        case 3 -> sessions.commitDelay = Duration.ofMillis(1 << random.nextInt(10));
+        case 4, 5 -> shard.setCommitsHeld(random.nextBoolean());
+        case 6 -> shard.setAvailable(random.nextBoolean(), random.nextBoolean());
+        case 7 -> {
+          if (device.session != null && device.closeReason == null && random.nextInt(3) == 0) {
+            device.dropConnection();
+            device.startConnect(random.nextInt(2));
+          }
+        }
+        default -> {
+          names.add(index + "-" + step);
+          cluster.produce(
+              sources.get(index), List.of(createCommand(names.getLast(), 2, NO_EXPIRY)));
+        }
+      }
+      runForMillis(1 << random.nextInt(11));
+    }
+    for (ShardId each : sources) {
+      cluster.getShard(each).setAvailable(true, true);
+      cluster.getShard(each).setCommitsHeld(false);
+    }
+    cluster.runForSeconds(30);
+
+    for (int index = 0; index < sources.size(); index++) {
+      String prefix = index + "-";
+      assertThat(device.payloads)
+          .filteredOn(name -> name.startsWith(prefix))
+          .isEqualTo(expected.get(index));
+    }
+    assertThat(events.formatOutcomes())
+        .containsExactlyInAnyOrderElementsOf(
+            device.payloads.stream().map(name -> "d1 " + name + " delivered").toList());
+  }
+}
