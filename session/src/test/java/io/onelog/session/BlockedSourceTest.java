@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -40,6 +41,21 @@ class BlockedSourceTest extends ReservationTestBase {
         Stream.of("b", hasSecondFailover ? "c" : "", isTruncated ? "" : "a", "d")
             .filter(name -> !name.isEmpty())
             .toArray(String[]::new));
+  }
+
+  @Test
+  void shouldNotOvertakeQos2ExchangeThatMayHaveStarted() {
+    device.acknowledging = false;
+    cluster.publish(createCommand("a", 2, NO_EXPIRY));
+    cluster.settle();
+    device.dropConnection();
+    commands.setAvailable(false, false);
+    cluster.startElection(commands);
+    cluster.produce(otherSource, List.of(createCommand("b", 2, NO_EXPIRY)));
+    device.connect(1);
+    cluster.runForSeconds(3);
+
+    assertThat(device.payloads).containsExactly("a");
   }
 
   /** Two stream shards stall and fail, so that each one's entries overtake those of the other. */

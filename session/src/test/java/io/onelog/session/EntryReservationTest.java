@@ -3,6 +3,7 @@ package io.onelog.session;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.onelog.metadata.EventSetting;
 import io.onelog.session.server.shard.leader.SessionAdministration.Action;
 import io.onelog.session.server.shard.leader.SessionShard;
 import io.onelog.session.server.state.SessionDescription;
@@ -254,6 +255,29 @@ class EntryReservationTest extends ReservationTestBase {
     cluster.runForSeconds(2);
 
     assertThat(device.payloads).containsExactly("old", isInherited ? "new" : "old", "new");
+  }
+
+  @Test
+  void shouldNotSendRetainedMessageOfCatchAllStreamAfterReservedOne() {
+    String topic = "configs/d1";
+    cluster.publishRetained(topic, 1, "old");
+    cluster.settle();
+    cluster.createStream(10, "configs", "configs/{key}");
+    cluster.setEvents(10, EventSetting.ON);
+    device.subscribe(topic, 1);
+    cluster.publish(topic, 1, "live");
+    cluster.runForSeconds(3);
+    MqttMessage command =
+        new MqttMessage(topic, 1, true, "new".getBytes(UTF_8), MessageProperties.NONE);
+    commands = cluster.getShard(cluster.getStreams().resolveShard(command));
+    reserveEntry(command, true);
+    device.subscribe(topic, 1);
+    cluster.settle();
+
+    commands.setCommitsHeld(false);
+    cluster.runForSeconds(3);
+
+    assertThat(device.payloads).containsExactly("old", "live", "new");
   }
 
   @Test

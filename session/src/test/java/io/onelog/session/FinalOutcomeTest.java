@@ -332,6 +332,54 @@ class FinalOutcomeTest {
   }
 
   @Test
+  void shouldReportNoSubscriberBehindCommandOfUnavailableShard() {
+    cluster.runForSeconds(2);
+    InMemoryShard laggingShard = cluster.getSessionShard(findIdInOtherShard("d1"));
+    laggingShard.setWritable(false);
+    sendCommand("a", 1, NO_EXPIRY);
+    ShardId source = cluster.getStreams().resolveShard(SessionCluster.createMessage(TOPIC, 1, ""));
+    cluster.getShard(source).setAvailable(false, false);
+    cluster.startElection(cluster.getShard(source));
+    cluster.settle();
+    laggingShard.setWritable(true);
+    cluster.runForSeconds(3);
+    cluster.produce(
+        new ShardId(source.streamId(), (source.index() + 1) % SessionCluster.SHARD_COUNT),
+        List.of(SessionCluster.createMessage(TOPIC, 1, "b")));
+    cluster.runForSeconds(5);
+    assertThat(events.formatOutcomes()).containsExactly("d1 no_subscriber");
+
+    cluster.getShard(source).setAvailable(true, true);
+    cluster.failOver(cluster.getShard(source), 0);
+    cluster.runForSeconds(10);
+    assertThat(events.formatOutcomes()).containsExactly("d1 no_subscriber", "d1 a no_subscriber");
+  }
+
+  @Test
+  void shouldReportWholeInboxOfEndedSessionDespiteCorrelationData() {
+    SessionCluster large = new SessionCluster();
+    InMemoryEvents largeEvents = large.enableEvents();
+    Device device = new Device(large, "d1").connect(0).subscribe(TOPIC, 1);
+    device.disconnect();
+    MessageProperties properties =
+        new MessageProperties(
+            false, NO_EXPIRY, null, null, new byte[256], List.of(), MessageProperties.NO_PUBLISHER);
+    int commandCount = 4_000;
+    for (int index = 0; index < commandCount; index++) {
+      large.publish(new MqttMessage(TOPIC, 1, false, new byte[1], properties));
+      large.getSimulator().runFor(Duration.ofNanos(100_000));
+    }
+    large.runForSeconds(2);
+    device.cleanStart = true;
+    device.connect(0);
+    large.runForSeconds(10);
+
+    assertThat(
+            largeEvents.getDeliveries().stream().filter(event -> event.containsKey("text")).count())
+        .isEqualTo(commandCount);
+  }
+
+  @Test
   void shouldReportOversizedQos0CommandAsDropped() {
     Device device = new Device(cluster, "d1");
     device.maxPayloadBytes = 1;

@@ -193,12 +193,22 @@ public final class BacklogReader<T extends InboxOwner> {
         && !deferAtEndOffset(owner, cursor)
         && !deferUnavailableScan(owner, cursor)
         && !deferBehindCatchAll(owner, cursor)
-        && !deferBehindReservation(owner, source);
+        && !deferBehindReservation(owner, cursor);
   }
 
-  /** A scan would add an older retained message after the reserved entry. */
-  private boolean deferBehindReservation(T owner, ShardId source) {
-    boolean isReserved = cursors.hasReservation(owner.session, source);
+  /**
+   * A scan would add an older retained message after the reserved entry, also from the catch-all
+   * stream if the entry's stream has taken the topic over.
+   */
+  private boolean deferBehindReservation(T owner, BacklogCursor cursor) {
+    int streamId = cursor.source().streamId();
+    StreamInterest interest = context.router().getInterests().findInterest(streamId);
+    boolean isReserved =
+        cursors.hasReservation(owner.session, cursor.source())
+            || (cursor.findFirstScan() != null
+                && interest != null
+                && interest.isCatchAll()
+                && cursors.hasReservationAfterStream(owner.session, streamId));
     if (isReserved) {
       scheduleRefill(owner);
     }

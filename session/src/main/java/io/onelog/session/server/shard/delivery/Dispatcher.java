@@ -442,8 +442,7 @@ public final class Dispatcher {
       return false;
     }
     if (isBlocked) {
-      blocker.withholdEntry(receiver, sequence);
-      return true;
+      return blocker.tryWithholdEntry(receiver, sequence);
     }
     if (!expiries.checkOrLogDefault(entry)) {
       dispatchAfterCommit(receiver);

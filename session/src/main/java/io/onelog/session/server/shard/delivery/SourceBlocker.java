@@ -113,10 +113,17 @@ final class SourceBlocker {
         && !shares.isLeased(receiver.session, sequence);
   }
 
-  /** Requires {@link #isBlocked}. */
-  void withholdEntry(Receiver receiver, long sequence) {
+  /**
+   * Requires {@link #isBlocked}. It returns false for a QoS 2 exchange that may have started: the
+   * device may hold that packet id, so a later message could exceed its Receive Maximum.
+   */
+  boolean tryWithholdEntry(Receiver receiver, long sequence) {
+    if (receiver.session.isStartedExchange(sequence)) {
+      return false;
+    }
     requireNonNull(receiver.blocked).sequences().add(sequence);
     EntryWithholder.reportWithheld(receiver, sequence);
+    return true;
   }
 
   void onTick() {

@@ -5,6 +5,7 @@ import io.onelog.core.loop.BudgetedJob;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.RestorePoint;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.StreamKind;
 import io.onelog.session.server.protocol.MessagePage;
 import io.onelog.session.server.protocol.Poll;
 import io.onelog.session.server.protocol.Selection;
@@ -189,6 +190,15 @@ public final class StreamCursors {
     return state.getEntryReservations().getReservations().stream()
         .anyMatch(
             each -> each.sessionId() == session.getSessionId() && each.source().equals(source));
+  }
+
+  /** Returns whether {@code session} has a reserved entry in a stream that is newer than that. */
+  boolean hasReservationAfterStream(Session session, int streamId) {
+    return state.getEntryReservations().getReservations().stream()
+        .anyMatch(
+            each ->
+                each.sessionId() == session.getSessionId()
+                    && StreamKind.isCreatedAfter(each.source().streamId(), streamId));
   }
 
   public void checkpointAllStreams() {

@@ -292,8 +292,16 @@ public final class Outbox {
   }
 
   private boolean hasRoom(long sizeBytes, int eighths) {
-    return log.getBufferedBytes() < Math.min(MAX_ENTRY_BYTES, context.maxEntryBytes() / 4 * 3)
-        && isBelowLimit(sizeBytes, eighths);
+    return log.getBufferedBytes() < getEntryLimitBytes() && isBelowLimit(sizeBytes, eighths);
+  }
+
+  /** Returns false once an operation has so many events that their details must be read later. */
+  boolean hasRoomForDetails() {
+    return log.getBufferedBytes() < getEntryLimitBytes() / 2;
+  }
+
+  private int getEntryLimitBytes() {
+    return Math.min(MAX_ENTRY_BYTES, context.maxEntryBytes() / 4 * 3);
   }
 
   private boolean isBelowLimit(long sizeBytes, int eighths) {

@@ -369,7 +369,7 @@ public final class OutcomeRecorder {
         requireNonNull(events.findStream(source.streamId())).getName(),
         source,
         offset,
-        command != null && isStored
+        command != null && isStored && outbox.hasRoomForDetails()
             ? CommandCache.describeCommand(context, source, command)
             : null);
   }

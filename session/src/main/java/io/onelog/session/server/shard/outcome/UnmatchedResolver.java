@@ -1,5 +1,7 @@
 package io.onelog.session.server.shard.outcome;
 
+import static java.util.Objects.requireNonNull;
+
 import io.onelog.core.ShardId;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.ShardInfo;
@@ -16,11 +18,11 @@ import io.onelog.session.server.state.EventChange;
 import io.onelog.session.server.state.EventQueue;
 import io.onelog.session.server.state.OutboxEvent;
 import io.onelog.session.server.state.ReportedStream;
-import io.onelog.session.server.state.SessionOperation;
 import io.onelog.session.server.state.SessionShardState;
 import io.onelog.transport.Endpoint;
 import io.onelog.transport.Message;
 import io.onelog.transport.Messenger;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -28,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -40,10 +43,18 @@ public final class UnmatchedResolver {
   private static final int MAX_QUERY_BYTES = 64 << 10;
   private static final int TICKS_PER_QUERY = 3;
 
-  /** The oldest unmatched commands, and the answers so far. */
+  /** After this many ticks, a round goes on without the commands of unavailable stream shards. */
+  private static final int DEFERRAL_TICKS = 10;
+
+  /**
+   * The oldest unmatched commands, and the answers so far.
+   *
+   * @param deferredCommands those that are not asked about, and return to the end of the queue
+   */
   private record Round(
       long queryId,
       List<OutboxEvent.Unmatched> commands,
+      List<OutboxEvent.Unmatched> deferredCommands,
       BitSet unansweredShards,
       BitSet matchedCommands,
       BitSet unknownCommands) {}
@@ -167,6 +178,9 @@ public final class UnmatchedResolver {
       round = startRound();
       waitTickCount = 0;
     }
+    if (round != null && waitTickCount >= DEFERRAL_TICKS) {
+      deferUnavailableSources(round);
+    }
     if (round != null && waitTickCount++ % TICKS_PER_QUERY == 0) {
       sendQueries(round);
     }
@@ -199,12 +213,38 @@ public final class UnmatchedResolver {
             .stream()
             .map(element -> (OutboxEvent.Unmatched) element.event())
             .toList();
+    return createRound(commands, List.of());
+  }
+
+  /** Other shards may be unable to route the last records of an unavailable stream shard. */
+  private void deferUnavailableSources(Round current) {
+    Map<Boolean, List<OutboxEvent.Unmatched>> commandsByAvailability =
+        current.commands().stream()
+            .collect(Collectors.partitioningBy(each -> isAvailable(each.command().source())));
+    List<OutboxEvent.Unmatched> available = requireNonNull(commandsByAvailability.get(true));
+    List<OutboxEvent.Unmatched> deferred = new ArrayList<>(current.deferredCommands());
+    EventQueue queue = state.getEvents().getQueue(EventQueue.Id.UNMATCHED);
+    if (deferred.addAll(requireNonNull(commandsByAvailability.get(false)))
+        && deferred.size() < queue.getEndIndex() - queue.getStartIndex()) {
+      round = createRound(available, deferred);
+      waitTickCount = 0;
+    }
+  }
+
+  private boolean isAvailable(ShardId source) {
+    return context.metadataView().getMetadata().getLeaderId(source) != ShardInfo.NO_NODE
+        && !context.router().isUnavailable(source);
+  }
+
+  private Round createRound(
+      List<OutboxEvent.Unmatched> commands, List<OutboxEvent.Unmatched> deferredCommands) {
     BitSet unansweredShards = new BitSet();
     unansweredShards.set(0, context.router().getSessionShardCount());
     unansweredShards.clear(state.getShardIndex());
     return new Round(
         context.loop().getRandom().nextLong(),
         commands,
+        deferredCommands,
         unansweredShards,
         new BitSet(),
         new BitSet());
@@ -253,7 +293,7 @@ public final class UnmatchedResolver {
   }
 
   private void removeUndecidableCommands(Round current) {
-    outbox.bufferChange(new EventChange.Remove(EventQueue.Id.UNMATCHED, current.commands().size()));
+    removeCommands(current);
     for (OutboxEvent.Unmatched unmatched : current.commands()) {
       if (isUndecidable(unmatched.command().source())) {
         outbox.countLostEvents(EventQueue.Id.DELIVERIES, 1);
@@ -277,8 +317,18 @@ public final class UnmatchedResolver {
         outbox.addEvent(EventQueue.Id.DELIVERIES, finished.commands().get(index));
       }
     }
-    log.appendOperation(
-        new SessionOperation.ChangeEvents(
-            new EventChange.Remove(EventQueue.Id.UNMATCHED, finished.commands().size())));
+    removeCommands(finished);
+    // It only ends the entry if that is large.
+    log.appendOperations(List.of());
+  }
+
+  /** Removes the commands of {@code ended} from the queue, and adds the deferred ones again. */
+  private void removeCommands(Round ended) {
+    int count = ended.commands().size() + ended.deferredCommands().size();
+    outbox.bufferChange(new EventChange.Remove(EventQueue.Id.UNMATCHED, count));
+    if (!ended.deferredCommands().isEmpty()) {
+      ended.deferredCommands().forEach(each -> outbox.addEvent(EventQueue.Id.UNMATCHED, each));
+      pendingReplies.clear();
+    }
   }
 }
