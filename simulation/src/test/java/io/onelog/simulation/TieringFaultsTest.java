@@ -5,6 +5,7 @@ import static io.onelog.simulation.fault.Fault.POWER_LOSS_EVERYWHERE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.ShardInfo;
 import io.onelog.simulation.client.kafka.StandaloneConsumer;
 import io.onelog.simulation.cluster.ClusterShape;
 import io.onelog.simulation.cluster.SimulatedNode;
@@ -110,7 +111,11 @@ class TieringFaultsTest extends TieringFixture {
 
     store.clearFaults();
 
-    runUntil(() -> getLeader().isAvailableForWrites() && getLeader().getLocalStartOffset() > 0);
+    runUntil(
+        () ->
+            cluster.getMetadata().getLeaderId(shardId) != ShardInfo.NO_NODE
+                && getLeader().isAvailableForWrites()
+                && getLeader().getLocalStartOffset() > 0);
     finishWithNewGroup();
   }
 
