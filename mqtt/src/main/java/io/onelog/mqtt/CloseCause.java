@@ -119,6 +119,11 @@ enum CloseCause {
     };
   }
 
+  /** Returns whether an outage can end all of a gateway's connections at once with this cause. */
+  boolean isCausedByOutage() {
+    return this == HOLD_TIMEOUT || this == SESSION_LOST;
+  }
+
   /** Returns how long the close may be delayed to search unread input for a DISCONNECT. */
   Duration getInputDiscardTimeout() {
     return switch (this) {

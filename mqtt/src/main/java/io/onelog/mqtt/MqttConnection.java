@@ -194,6 +194,9 @@ final class MqttConnection extends PacketInput {
 
   @Override
   void onInputProgress() {
+    if (isClosed()) {
+      context.idleSockets.expediteClose(this);
+    }
     requestProgressCheck();
   }
 
@@ -284,6 +287,7 @@ final class MqttConnection extends PacketInput {
   void liftRateLimit() {
     if (isEstablished()) {
       exemptFromRateLimit(getClientId());
+      context.loop.execute(() -> resume(WaitReason.PACING));
     }
   }
 
@@ -380,6 +384,15 @@ final class MqttConnection extends PacketInput {
     return Math.min(
         getWaitStartNanos(nowNanos),
         publisher == null ? nowNanos : publisher.getWaitStartNanos(nowNanos));
+  }
+
+  /** Returns whether the client awaits no answer, and its socket holds no bytes. */
+  private boolean isIdle() {
+    long nowNanos = context.loop.getMonotonicNanos();
+    return isAwaitingPackets()
+        && getHoldStartNanos(nowNanos) == nowNanos
+        && getUnhandledInputBytes() == 0
+        && getUnsentOutputBytes() == 0;
   }
 
   private String getClientId() {
@@ -512,6 +525,7 @@ final class MqttConnection extends PacketInput {
 
   private void close(CloseRequest request, @Nullable DisconnectPacket disconnect) {
     boolean wasEstablished = isEstablished();
+    boolean mayDelayClose = wasEstablished && request.cause().isCausedByOutage() && isIdle();
     if (!tryApplyEvent(Event.SOCKET_RELEASED)) {
       return;
     }
@@ -519,6 +533,8 @@ final class MqttConnection extends PacketInput {
     if (cause.isBadSecret()) {
       long connectNanos = getWaitStartNanos(context.loop.getMonotonicNanos());
       getConnectAttempt().delayRefusal(connectNanos, () -> closeSocket(request, false));
+    } else if (mayDelayClose) {
+      context.idleSockets.addSocket(this, () -> closeSocket(request, true));
     } else {
       closeSocket(request, wasEstablished);
     }

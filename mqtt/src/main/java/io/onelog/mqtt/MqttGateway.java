@@ -125,12 +125,15 @@ public final class MqttGateway {
   public void releaseDevices(ReleaseConfig config, Runnable onReleased) {
     listeners.forEach(Listener::close);
     listeners.clear();
+    context.idleSockets.limitSocketCount(0);
     releaser = new ConnectionReleaser(context, config, onReleased);
   }
 
   private ConnectionHandler accept(Connection socket) {
     boolean isFromStaleBacklog = context.pauseDetector.check();
-    boolean isOverLimit = getConnectionCount() >= context.config.capacity().maxConnections();
+    int freeCount = context.config.capacity().maxConnections() - getConnectionCount();
+    boolean isOverLimit = freeCount <= 0;
+    context.idleSockets.limitSocketCount(freeCount - 1);
     MqttConnection connection = new MqttConnection(context, socket);
     context.connections.add(connection);
     context.metrics.acceptedConnections.increment();

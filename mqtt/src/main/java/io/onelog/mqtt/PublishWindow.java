@@ -24,6 +24,16 @@ final class PublishWindow {
   /** The latency of a connection that uses more slots does not indicate harm to other clients. */
   private static final int MAX_ORDINARY_SLOT_COUNT = 8 * SLOTS_PER_KIB;
 
+  /** A packet of this size always passes the {@link LargePublishQueue}. */
+  private static final int MIN_QUEUED_SLOT_COUNT = 128 * SLOTS_PER_KIB;
+
+  /** The state of the current packet in the {@link LargePublishQueue}. */
+  private enum TurnState {
+    NOT_REQUESTED,
+    WAITING,
+    GRANTED
+  }
+
   private final GatewayContext context;
   private final PacketInput connection;
   private final PublishListener qos0Listener;
@@ -37,6 +47,10 @@ final class PublishWindow {
   private int unpacedSlotCount;
 
   private long pacingStartNanos;
+  private TurnState turnState = TurnState.NOT_REQUESTED;
+
+  /** Whether the last MiB was delayed, and so is charged to the {@link LargePublishQueue} too. */
+  private boolean hasDelayedMebibyte;
 
   /** Passes outcomes to {@code completion}, and leaves moves to {@code owner}. */
   private record SlotListener(PublishListener owner, PublishListener completion)
@@ -111,8 +125,33 @@ final class PublishWindow {
     return currentSlotCount == 0 || usedSlotCount < SLOT_COUNT;
   }
 
-  /** Each connection gets the same interval per MiB, so only the fastest senders wait. */
+  /** Paces the connection, and then the sum of all connections. */
   boolean checkOrAwaitPacing() {
+    return checkOrAwaitInterval() && (connection.isExemptFromPacing() || checkOrAwaitTurn());
+  }
+
+  private boolean checkOrAwaitTurn() {
+    boolean isQueuedSize = currentSlotCount >= MIN_QUEUED_SLOT_COUNT;
+    if (turnState == TurnState.NOT_REQUESTED && (isQueuedSize || hasDelayedMebibyte)) {
+      int sizeKib = (isQueuedSize ? currentSlotCount : SLOT_COUNT) / SLOTS_PER_KIB;
+      hasDelayedMebibyte = false;
+      if (context.largePublishes.checkOrAwaitTurn(connection, sizeKib, this::handleGrantedTurn)) {
+        turnState = TurnState.GRANTED;
+      } else {
+        turnState = TurnState.WAITING;
+        context.metrics.pacedPublishes.increment();
+      }
+    }
+    return turnState != TurnState.WAITING;
+  }
+
+  private void handleGrantedTurn() {
+    turnState = TurnState.GRANTED;
+    connection.resume(WaitReason.PACING);
+  }
+
+  /** Each connection gets the same interval per MiB, so only the fastest senders wait. */
+  private boolean checkOrAwaitInterval() {
     if (unpacedSlotCount < SLOT_COUNT) {
       return true;
     }
@@ -123,6 +162,7 @@ final class PublishWindow {
         Math.max(0, context.congestion.chargeMebibyte(nowNanos, elapsedNanos) - elapsedNanos);
     pacingStartNanos = nowNanos + delayNanos;
     if (delayNanos > 0) {
+      hasDelayedMebibyte = true;
       context.metrics.pacedPublishes.increment();
       context.loop.schedule(
           Duration.ofNanos(delayNanos), () -> connection.resume(WaitReason.PACING));
@@ -131,6 +171,9 @@ final class PublishWindow {
   }
 
   void acquireSlots() {
+    if (turnState == TurnState.GRANTED) {
+      turnState = TurnState.NOT_REQUESTED;
+    }
     usedSlotCount += currentSlotCount;
     if (currentSlotCount >= SLOTS_PER_KIB) {
       unpacedSlotCount += currentSlotCount;

@@ -28,7 +28,7 @@ final class TestClient implements ConnectionHandler {
   final NettyCodec codec;
   final List<MqttMessage> packets = new ArrayList<>();
   private final Runnable settleNetwork;
-  private final List<String> events = new ArrayList<>();
+  final List<String> events = new ArrayList<>();
 
   TestClient(Connection socket, ProtocolVersion version, Runnable settleNetwork) {
     this.socket = socket;

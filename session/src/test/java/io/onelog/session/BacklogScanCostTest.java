@@ -121,17 +121,33 @@ class BacklogScanCostTest {
     assertThat(getScannedCount() - scannedCount).isLessThan(100L * LOG_LENGTH);
   }
 
-  @Test
-  void shouldNotScanWholeLogForEachWildcardSessionThatResumesAlone() {
-    List<Device> devices = createOfflineDevices("chargers/%d/#");
-    produceCommands(
-        cluster.getStreams().resolveShard(createMessage("chargers/0/set", 1, "")),
-        "chargers/%d/set");
+  @ParameterizedTest
+  @CsvSource({
+    "chargers/%d/#, chargers/%d/set",
+    "chargers/%d/#, chargers/%d",
+    "+/%d/set, chargers/%d/set",
+    "/site/+/%d/#, /site//%d/set/limit"
+  })
+  void shouldNotScanWholeLogForEachWildcardSessionThatResumesAlone(
+      String filterFormat, String topicFormat) {
+    assertThat(resumeWildcardDevices(filterFormat, topicFormat)).isLessThan(5L * LOG_LENGTH);
+  }
 
-    long scannedCount = resumeDevicesSequentially(devices.subList(0, 10));
+  @Test
+  void shouldNotScanWholeLogForEachSessionWhoseFilterDiffersBelowFourthLevel() {
+    long scannedCount = resumeWildcardDevices("a/b/c/d/%d/#", "a/b/c/d/%d/set");
 
     expectFailure(
         "wildcard-resume-scans-whole-backlog",
         () -> assertThat(scannedCount).isLessThan(5L * LOG_LENGTH));
+  }
+
+  private long resumeWildcardDevices(String filterFormat, String topicFormat) {
+    cluster.activateNewestVersion();
+    List<Device> devices = createOfflineDevices(filterFormat);
+    produceCommands(
+        cluster.getStreams().resolveShard(createMessage(topicFormat.formatted(0), 1, "")),
+        topicFormat);
+    return resumeDevicesSequentially(devices.subList(0, 10));
   }
 }

@@ -79,6 +79,19 @@ class IsolationKnownIssuesTest {
     assertThat(admittedBytes).isBetween(SHARE_BYTES * 3L / 4, (long) SHARE_BYTES);
   }
 
+  @Test
+  void shouldKeepSessionsWithinShareWhileLeadersCatchUpInOtherShards() {
+    cluster.setShareBytes(HeapShare.SESSIONS, SHARE_BYTES);
+    IntStream.range(0, SessionCluster.SHARD_COUNT)
+        .forEach(index -> cluster.getShard(new ShardId(0, index)).setFollowersLagging(true));
+
+    List<Device> devices = startConnects(IntStream.range(0, 100));
+
+    long admittedBytes =
+        devices.stream().filter(device -> device.session != null).count() * WILL_BYTES;
+    assertThat(admittedBytes).isBetween(SHARE_BYTES * 3L / 4, (long) SHARE_BYTES);
+  }
+
   private List<Device> startConnects(IntStream indexes) {
     List<Device> devices = new ArrayList<>();
     for (int index : indexes.toArray()) {

@@ -25,6 +25,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -48,7 +49,15 @@ public final class ShardTiering {
   /** The consecutive failures of one kind of task that make a problem. */
   private static final int LASTING_FAILURE_COUNT = 3;
 
+  private static final int MIN_LARGE_SNAPSHOT_BYTES = 1 << 20;
+
+  /** A backup holds three copies of its snapshot, so a node has one with a large snapshot. */
+  private static final class LargeBackup {
+    final AtomicBoolean isRunning = new AtomicBoolean();
+  }
+
   private final EventLoop loop;
+  private final LargeBackup largeBackup;
   private final TieringServiceConfig config;
   private final StoreClient client;
   private final RangeFinder finder;
@@ -82,6 +91,7 @@ public final class ShardTiering {
       Supplier<List<UploadableLog>> logs,
       Supplier<RangeEncoder> encoders) {
     this.loop = environment.loop();
+    largeBackup = environment.getShared(LargeBackup.class, LargeBackup::new);
     this.config = config;
     this.client = client;
     this.finder = finder;
@@ -235,8 +245,10 @@ public final class ShardTiering {
       } else if (isBackupDue(shard, nowNanos) && needsUploadBeforeBackup(shard)) {
         shard.hasUploadedForBackup = true;
         startUpload(shard, nowNanos);
-      } else if (isBackupDue(shard, nowNanos) && shard.backupWriter.prepareBackup(stream)) {
-        startBackup(shard, nowNanos);
+      } else if (isBackupDue(shard, nowNanos)
+          && shard.backupWriter.prepareBackup(stream)
+          && tryStartBackup(shard, nowNanos)) {
+        continue;
       } else if (isUploadDue(shard, nowNanos)) {
         shard.measurePendingRecords(nowNanos);
         if (shard.getPendingBytes() > 0) {
@@ -265,8 +277,13 @@ public final class ShardTiering {
     return shard.getPendingBytes() > config.rangeBytes() / BACKUP_RANGE_DIVISOR;
   }
 
-  private void startBackup(LedShard shard, long startNanos) {
+  /** Returns false if the snapshot is large, and another loop is backing up a large one. */
+  private boolean tryStartBackup(LedShard shard, long startNanos) {
     long reservedBytes = shard.log.getSnapshotBytes();
+    boolean isLarge = reservedBytes > Math.max(MIN_LARGE_SNAPSHOT_BYTES, config.rangeBytes());
+    if (isLarge && !largeBackup.isRunning.compareAndSet(false, true)) {
+      return false;
+    }
     beginTask(shard, reservedBytes);
     Consumer<Boolean> onEnded =
         isWritten -> {
@@ -283,6 +300,9 @@ public final class ShardTiering {
                       startNanos + config.getBackupInterval().toNanos(),
                       loop.getMonotonicNanos() + config.uploadInterval().toNanos())
                   : shard.retryBackupAtNanos;
+          if (isLarge) {
+            largeBackup.isRunning.set(false);
+          }
           endTask(shard, reservedBytes);
         };
     shard.backupWriter.writeBackup(
@@ -291,6 +311,7 @@ public final class ShardTiering {
           backupFailures.addFailure(cause);
           onEnded.accept(false);
         });
+    return true;
   }
 
   private boolean isUploadDue(LedShard shard, long nowNanos) {

@@ -59,18 +59,26 @@ public final class StateBudget {
   private static final class Pool {
     final AtomicLong usedBytes;
     final ConcurrentMap<String, Long> bytesByHolder;
+    final AtomicLong currentBytes;
+    final AtomicLong currentShardCount;
     int shardCount;
     long limitBytes;
 
     Pool(PoolUsage usage) {
       usedBytes = usage.usedBytes;
       bytesByHolder = usage.bytesByHolder;
+      currentBytes = usage.currentBytes;
+      currentShardCount = usage.currentShardCount;
     }
   }
 
   private static final class PoolUsage {
     final AtomicLong usedBytes = new AtomicLong();
     final ConcurrentMap<String, Long> bytesByHolder = new ConcurrentHashMap<>();
+
+    // The replicas that have caught up with their leaders.
+    final AtomicLong currentBytes = new AtomicLong();
+    final AtomicLong currentShardCount = new AtomicLong();
   }
 
   /** The used bytes of each pool, summed over the node's loops. */
@@ -120,6 +128,7 @@ public final class StateBudget {
     private long usedBytes;
     private HolderUsage holders = new HolderUsage();
     private boolean isClosed;
+    private boolean isCurrent;
 
     private Account(ShardId shardId) {
       this.shardId = shardId;
@@ -131,8 +140,41 @@ public final class StateBudget {
       checkInvariant(bytes >= 0, "usedBytes=%d is negative", bytes);
       if (!isClosed && bytes != usedBytes) {
         pool.usedBytes.addAndGet(bytes - usedBytes);
+        if (isCurrent) {
+          pool.currentBytes.addAndGet(bytes - usedBytes);
+        }
         usedBytes = bytes;
       }
+    }
+
+    public boolean isCurrent() {
+      return isCurrent;
+    }
+
+    /** Records whether the replica has caught up, for {@link #estimateMissingBytes}. */
+    public void setCurrent(boolean isNowCurrent) {
+      if (!isClosed && isNowCurrent != isCurrent) {
+        isCurrent = isNowCurrent;
+        countCurrentShard(pool, isCurrent ? 1 : -1);
+      }
+    }
+
+    /**
+     * Returns the bytes that the pool's other replicas lack, if each is to become as large as the
+     * current ones are on average.
+     */
+    public long estimateMissingBytes() {
+      updatePools();
+      long currentCount = pool.currentShardCount.get();
+      return currentCount == 0 || currentCount >= pool.shardCount
+          ? 0
+          : Math.max(
+              0, pool.currentBytes.get() * pool.shardCount / currentCount - pool.usedBytes.get());
+    }
+
+    private void countCurrentShard(Pool target, int delta) {
+      target.currentBytes.addAndGet(delta * usedBytes);
+      target.currentShardCount.addAndGet(delta);
     }
 
     /** Replaces the replica's use by holder, whose later changes count too. */
@@ -204,12 +246,15 @@ public final class StateBudget {
         newPool.usedBytes.addAndGet(usedBytes);
         pool.usedBytes.addAndGet(-usedBytes);
         holders.moveToPool(newPool.bytesByHolder);
+        countCurrentShard(newPool, isCurrent ? 1 : 0);
+        countCurrentShard(pool, isCurrent ? -1 : 0);
         pool = newPool;
       }
     }
 
     @Override
     public void close() {
+      setCurrent(false);
       setUsedBytes(0);
       holders.moveToPool(null);
       isClosed = true;

@@ -2,6 +2,7 @@ package io.onelog.replication.node;
 
 import io.onelog.core.ShardId;
 import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.context.ReplicationContext;
 import io.onelog.replication.remote.RemoteStore;
 import java.time.Duration;
@@ -66,26 +67,48 @@ final class PendingRestores {
       hasReportedMissingStore = true;
       return;
     }
-    while (loadingShardIds.size() < MAX_LOAD_COUNT && !waitingShardIds.isEmpty()) {
-      ShardId shardId = waitingShardIds.removeFirst();
-      loadingShardIds.add(shardId);
-      ShardInfo shard = context.getMetadata().getShard(shardId);
-      if (shard != null && needsBackup(shard)) {
-        store
-            .backups()
-            .loadBackup(
-                shardId,
-                context.getStore().openLog(shardId.toLogId(shard.logGeneration())),
-                () -> needsBackup(context.getMetadata().getShard(shardId)),
-                isLoaded ->
-                    context
-                        .getLoop()
-                        .schedule(
-                            isLoaded ? Duration.ZERO : RETRY_DELAY,
-                            () -> endLoad(shardId, isLoaded)));
-      } else {
-        context.getLoop().execute(() -> endLoad(shardId, false));
+    for (ShardId shardId = pollLoadableShard(); shardId != null; shardId = pollLoadableShard()) {
+      startLoad(store, shardId);
+    }
+  }
+
+  /** A load holds several copies of its snapshot, so a loop loads one session shard at a time. */
+  private @Nullable ShardId pollLoadableShard() {
+    if (loadingShardIds.size() >= MAX_LOAD_COUNT) {
+      return null;
+    }
+    boolean isLoadingSessions = loadingShardIds.stream().anyMatch(PendingRestores::holdsSessions);
+    for (ShardId shardId : waitingShardIds) {
+      if (!isLoadingSessions || !holdsSessions(shardId)) {
+        waitingShardIds.remove(shardId);
+        return shardId;
       }
+    }
+    return null;
+  }
+
+  private static boolean holdsSessions(ShardId shardId) {
+    return shardId.streamId() == StreamInfo.SESSION_STREAM_ID;
+  }
+
+  private void startLoad(RemoteStore store, ShardId shardId) {
+    loadingShardIds.add(shardId);
+    ShardInfo shard = context.getMetadata().getShard(shardId);
+    if (shard != null && needsBackup(shard)) {
+      store
+          .backups()
+          .loadBackup(
+              shardId,
+              context.getStore().openLog(shardId.toLogId(shard.logGeneration())),
+              () -> needsBackup(context.getMetadata().getShard(shardId)),
+              isLoaded ->
+                  context
+                      .getLoop()
+                      .schedule(
+                          isLoaded ? Duration.ZERO : RETRY_DELAY,
+                          () -> endLoad(shardId, isLoaded)));
+    } else {
+      context.getLoop().execute(() -> endLoad(shardId, false));
     }
   }
 

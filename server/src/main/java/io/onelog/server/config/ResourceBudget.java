@@ -18,6 +18,11 @@ public record ResourceBudget(NodeResources resources, boolean hasStorageRole, lo
   private static final int MIB = 1 << 20;
 
   private static final long MIN_STORAGE_HEAP_BYTES = 128 * MIB;
+  private static final long MIN_RANGE_KEY_COUNT = 8192;
+
+  /** Each of four shard loops holds the 4-byte hashes of up to 16 files of the key index. */
+  private static final long LIVE_BYTES_PER_RANGE_KEY = 4 * 16 * 4;
+
   private static final long MIN_OTHER_HEAP_BYTES = 64 * MIB;
   private static final long HEAP_BYTES_PER_THREAD = 256 * MIB;
   private static final long HEAP_BYTES_PER_MQTT_CONNECTION = 2048;
@@ -171,6 +176,9 @@ public record ResourceBudget(NodeResources resources, boolean hasStorageRole, lo
 
       maxDefaults.put(
           "tuning.kafka.groups.max_unsaved_bytes", getShareBytes(HeapShare.GROUP_MEMBERS));
+      maxDefaults.put(
+          "tuning.tiering.keys.range_key_count",
+          Math.max(MIN_RANGE_KEY_COUNT, cacheBytes / LIVE_BYTES_PER_RANGE_KEY));
       // Only a node with an object store has these. They apply to each shard loop.
       maxDefaults.put("tuning.tiering.range_bytes", cacheBytes / 2);
       maxDefaults.put("tuning.tiering.reads.cache_bytes", cacheBytes / 2);

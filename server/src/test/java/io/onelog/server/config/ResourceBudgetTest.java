@@ -40,6 +40,13 @@ class ResourceBudgetTest {
   }
 
   @Test
+  void shouldFitLiveRangesOfKeyIndexIntoSmallHeap() {
+    long keyCount = parseConfig(SMALL, "").modules().tiering().keys().rangeKeyCount();
+
+    assertThat(4 * 16 * keyCount * Integer.BYTES).isLessThan(SMALL.heapBytes() / 25);
+  }
+
+  @Test
   void shouldFitTheQueuesOfTwoStalledPeersIntoASmallHeap() {
     ModuleConfigs modules = parseConfig(SMALL, "").modules();
 

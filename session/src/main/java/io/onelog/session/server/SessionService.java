@@ -62,6 +62,7 @@ public final class SessionService {
   private final SourceService source;
 
   private final Map<Integer, ShardLeader> leaders = new TreeMap<>();
+  private final Map<Integer, SessionShard> shards = new TreeMap<>();
 
   // Gauges are read from other threads.
   private final AtomicLong sessionCount = new AtomicLong();
@@ -156,7 +157,9 @@ public final class SessionService {
 
   /** Creates the state machine of {@code replica}, which belongs to the session stream. */
   public ShardStateMachine createStateMachine(Replica replica) {
-    return new SessionShard(context, services, replica, leaders);
+    SessionShard shard = new SessionShard(context, services, replica, leaders);
+    shards.put(replica.getShardId().index(), shard);
+    return shard;
   }
 
   /** Must follow the creation of the router, whose listener has to see each image first. */
@@ -255,6 +258,9 @@ public final class SessionService {
   }
 
   private void onTick() {
+    shards.values().removeIf(SessionShard::isClosed);
+    int nodeId = messenger.getLocalEndpoint().nodeId();
+    shards.values().forEach(shard -> shard.updateCatchUpState(nodeId));
     long sessions = 0;
     long credentials = 0;
     long references = 0;

@@ -30,6 +30,7 @@ final class InMemoryReplica implements Replica {
   private final InMemoryRetainedShard retainedShard;
   private int appliedIndex;
   private boolean leader;
+  private boolean isLagging;
 
   private final AlignedTimer bulkTimer;
 
@@ -45,7 +46,17 @@ final class InMemoryReplica implements Replica {
     applyCommittedEntries();
   }
 
+  void setLagging(boolean isNowLagging) {
+    isLagging = isNowLagging;
+    stateMachine.restoreSnapshot(null);
+    appliedIndex = 0;
+    applyCommittedEntries();
+  }
+
   void applyCommittedEntries() {
+    if (isLagging) {
+      return;
+    }
     for (; appliedIndex < shard.commitIndex && stateMachine != null; appliedIndex++) {
       stateMachine.apply(shard.entries.get(appliedIndex));
     }
@@ -119,7 +130,7 @@ final class InMemoryReplica implements Replica {
 
   @Override
   public boolean isStateCurrent() {
-    return true;
+    return !isLagging;
   }
 
   @Override

@@ -114,6 +114,13 @@ public final class InMemoryShard {
     scheduleCommit();
   }
 
+  /** Empties the followers' state, which then stays behind, or lets them catch up. */
+  public void setFollowersLagging(boolean isLagging) {
+    replicas.values().stream()
+        .filter(replica -> !replica.isLeader())
+        .forEach(replica -> replica.setLagging(isLagging));
+  }
+
   /** Sets whether reads are served from memory, or asynchronously. */
   public void setCached(boolean cached) {
     this.cached = cached;

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param retained if not null, the read returns retained messages below {@code endOffset} in topic
  *     order, and not records of the log
  * @param deletedStreamIds see {@link #ofRecordsBeforeDeletion}
+ * @param levelMask if not 0, {@code filter} has the hashes of these {@link TopicLevels}, and not
+ *     those of keys
  */
 public record Selection(
     long fromOffset,
@@ -20,7 +22,8 @@ public record Selection(
     KeyFilter filter,
     int maxMessages,
     @Nullable Retained retained,
-    List<Integer> deletedStreamIds) {
+    List<Integer> deletedStreamIds,
+    @Since(ClusterVersion.V6) int levelMask) {
   private static final long[] ANY_OFFSET = {};
 
   /**
@@ -46,7 +49,7 @@ public record Selection(
   /** Selects the next {@code maxMessages} retained messages below {@code endOffset}. */
   public static Selection ofRetained(Retained retained, long endOffset, int maxMessages) {
     return new Selection(
-        0, endOffset, ANY_OFFSET, KeyFilter.ALL_KEYS, maxMessages, retained, List.of());
+        0, endOffset, ANY_OFFSET, KeyFilter.ALL_KEYS, maxMessages, retained, List.of(), 0);
   }
 
   /**
@@ -62,20 +65,28 @@ public record Selection(
         KeyFilter.ALL_KEYS,
         offsets.length,
         new Retained("", "", List.of(), 0),
-        List.of());
+        List.of(),
+        0);
   }
 
   /** Selects the records at the ascending {@code offsets}. */
   public static Selection ofOffsets(long[] offsets) {
     long endOffset = offsets[offsets.length - 1] + 1;
     return new Selection(
-        offsets[0], endOffset, offsets, KeyFilter.ALL_KEYS, offsets.length, null, List.of());
+        offsets[0], endOffset, offsets, KeyFilter.ALL_KEYS, offsets.length, null, List.of(), 0);
   }
 
   /** Selects the first {@code maxMessages} records of a range that pass {@code filter}. */
   public static Selection ofRange(
       long fromOffset, long endOffset, KeyFilter filter, int maxMessages) {
-    return new Selection(fromOffset, endOffset, ANY_OFFSET, filter, maxMessages, null, List.of());
+    return ofRange(fromOffset, endOffset, filter, 0, maxMessages);
+  }
+
+  /** The same for a {@code filter} of the topic levels in {@code levelMask}, unless that is 0. */
+  public static Selection ofRange(
+      long fromOffset, long endOffset, KeyFilter filter, int levelMask, int maxMessages) {
+    return new Selection(
+        fromOffset, endOffset, ANY_OFFSET, filter, maxMessages, null, List.of(), levelMask);
   }
 
   /**
@@ -83,7 +94,7 @@ public record Selection(
    * topic of the built-in {@code streamIds}.
    */
   public static Selection ofRecordsBeforeDeletion(List<Integer> streamIds) {
-    return new Selection(0, Long.MAX_VALUE, ANY_OFFSET, KeyFilter.ALL_KEYS, 0, null, streamIds);
+    return new Selection(0, Long.MAX_VALUE, ANY_OFFSET, KeyFilter.ALL_KEYS, 0, null, streamIds, 0);
   }
 
   /** Returns whether the read returns messages of the log. */

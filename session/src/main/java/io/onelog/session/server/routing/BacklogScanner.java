@@ -34,9 +34,14 @@ final class BacklogScanner {
    * store.
    */
   private record ScanKey(
-      ShardId source, boolean readsAllKeys, int lengthClass, boolean isRemote, int scanIndex) {
+      ShardId source,
+      boolean readsAllKeys,
+      int levelMask,
+      int lengthClass,
+      boolean isRemote,
+      int scanIndex) {
     ScanKey withScanIndex(int index) {
-      return new ScanKey(source, readsAllKeys, lengthClass, isRemote, index);
+      return new ScanKey(source, readsAllKeys, levelMask, lengthClass, isRemote, index);
     }
   }
 
@@ -66,6 +71,7 @@ final class BacklogScanner {
         new ScanKey(
             source,
             search.filters.keyHashes() == null,
+            search.filters.levelMask(),
             lengthClass,
             reader.isRemote(source, search.fromOffset),
             0);

@@ -1,6 +1,7 @@
 package io.onelog.session.server.routing;
 
 import io.onelog.session.server.protocol.MessagePage;
+import io.onelog.session.server.protocol.TopicLevels;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -12,9 +13,11 @@ public final class BacklogSearch {
   /**
    * The filters of a session that overlap a stream.
    *
-   * @param keyHashes the hash of each filter's key, or null if some filter matches several keys
+   * @param keyHashes the hash of each filter's key or, if some filter matches several keys, of its
+   *     levels in {@code levelMask}. It is null if the filters have no common literal level.
+   * @param levelMask 0 unless the hashes are those of {@link TopicLevels}
    */
-  public record Filters(List<String> topicFilters, int @Nullable [] keyHashes) {}
+  public record Filters(List<String> topicFilters, int @Nullable [] keyHashes, int levelMask) {}
 
   final Filters filters;
   final long fromOffset;

@@ -3,6 +3,8 @@ package io.onelog.session.server.routing;
 import io.micrometer.core.instrument.Counter;
 import io.onelog.core.Environment;
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.ClusterVersion;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.loop.BudgetedJob;
 import io.onelog.core.loop.CoalescingTimer;
 import io.onelog.core.loop.EventLoop;
@@ -53,6 +55,7 @@ public final class LogReader {
   private static final int READ_OVERHEAD_BYTES = 48;
 
   private final EventLoop loop;
+  private final VersionGate versionGate;
   private final SessionConfig config;
   private final Messenger messenger;
   private final MetadataView metadataView;
@@ -95,6 +98,7 @@ public final class LogReader {
       CommandSubmitter controller,
       SubscriptionIndex index) {
     this.loop = environment.loop();
+    versionGate = environment.getVersionGate();
     this.config = config;
     this.messenger = messenger;
     int loopCount = Math.max(1, messenger.getShardLoopCount());
@@ -236,6 +240,11 @@ public final class LogReader {
             0,
             false,
             splitter == null));
+  }
+
+  /** Returns whether every node understands {@link Selection#levelMask}. */
+  boolean canSelectLevels() {
+    return versionGate.isActive(ClusterVersion.V6);
   }
 
   /** Repeats the reads that have failed or timed out. */

@@ -27,14 +27,15 @@ public final class ReadCache {
   private static final long ENTRY_OVERHEAD_BYTES = 256;
 
   /** A search from {@code offset} with a key filter or, without {@code filterWords}, one record. */
-  private record Key(ShardId source, long offset, @Nullable LongBuffer filterWords) {
+  private record Key(ShardId source, long offset, @Nullable LongBuffer filterWords, int levelMask) {
     static Key ofRecord(ShardId source, long offset) {
-      return new Key(source, offset, null);
+      return new Key(source, offset, null, 0);
     }
 
     static Key ofSearch(ShardId source, Selection selection) {
       KeyFilter filter = selection.filter();
-      return new Key(source, selection.fromOffset(), LongBuffer.wrap(filter.words()));
+      return new Key(
+          source, selection.fromOffset(), LongBuffer.wrap(filter.words()), selection.levelMask());
     }
   }
 

@@ -221,7 +221,7 @@ final class SharedScan {
     long readNumber = finishedReadCount;
     reader.readScanPage(
         source,
-        Selection.ofRange(nextOffset, endOffset, createKeyFilter(), (int) messageLimit),
+        createSelection(endOffset),
         () -> readNumber == finishedReadCount,
         this::finishRead,
         this::endPassIfBlocking,
@@ -241,15 +241,17 @@ final class SharedScan {
     onRunnable.run();
   }
 
-  private KeyFilter createKeyFilter() {
-    if (joined.iterator().next().filters.keyHashes() == null) {
-      return KeyFilter.ALL_KEYS;
+  private Selection createSelection(long endOffset) {
+    BacklogSearch.Filters filters = joined.iterator().next().filters;
+    if (filters.keyHashes() == null || (filters.levelMask() != 0 && !reader.canSelectLevels())) {
+      return Selection.ofRange(nextOffset, endOffset, KeyFilter.ALL_KEYS, (int) messageLimit);
     }
     KeyFilter keyFilter =
         KeyFilter.createEmpty(
             KEY_FILTER_SIZE_FACTOR * joinedByFilter.size(), MAX_KEY_FILTER_BIT_COUNT);
     joinedByFilter.values().forEach(filter -> keyFilter.addKey(filter.keyHash()));
-    return keyFilter;
+    return Selection.ofRange(
+        nextOffset, endOffset, keyFilter, filters.levelMask(), (int) messageLimit);
   }
 
   /**

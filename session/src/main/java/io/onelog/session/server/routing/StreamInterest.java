@@ -4,6 +4,7 @@ import io.onelog.metadata.ShardRouting;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.session.server.protocol.KeyHashes;
 import io.onelog.session.server.protocol.KeyRegistration;
+import io.onelog.session.server.protocol.TopicLevels;
 import io.onelog.session.server.state.ActiveSubscription;
 import io.onelog.stream.mapping.KeyEncoding;
 import io.onelog.stream.mapping.Partitioner;
@@ -108,18 +109,28 @@ public final class StreamInterest {
   public BacklogSearch.Filters selectFilters(List<ActiveSubscription> subscriptions) {
     List<String> filters = new ArrayList<>();
     IntArrayList keyHashes = new IntArrayList();
+    int commonMask = -1;
     for (ActiveSubscription subscription : subscriptions) {
       String[] levels = StreamMatcher.splitLevels(subscription.getFilter());
       if (matcher.overlapsFilter(levels)) {
         filters.add(subscription.getFilter());
+        commonMask &= TopicLevels.computeLiteralMask(levels);
         String keyText = matcher.findKeyText(subscription.getFilter(), levels);
         if (keyText != null) {
           keyHashes.addInt(KeyHashes.hashKeyText(matcher.getTemplate(), keyText));
         }
       }
     }
+    if (keyHashes.size() == filters.size()) {
+      return new BacklogSearch.Filters(List.copyOf(filters), keyHashes.toIntArray(), 0);
+    }
+    int levelMask = commonMask;
     return new BacklogSearch.Filters(
-        List.copyOf(filters), keyHashes.size() == filters.size() ? keyHashes.toIntArray() : null);
+        List.copyOf(filters),
+        levelMask == 0
+            ? null
+            : filters.stream().mapToInt(each -> TopicLevels.hashLevels(each, levelMask)).toArray(),
+        levelMask);
   }
 
   /** Returns the indexes of the shards that the keys of an overlapping {@code filter} hash to. */

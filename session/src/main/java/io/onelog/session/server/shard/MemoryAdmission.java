@@ -66,6 +66,9 @@ public final class MemoryAdmission {
   /** Lets a full shard commit essential growth in batches. */
   private static final int MIN_UNCOMMITTED_PERCENT = 2;
 
+  /** For the searches of offline sessions' expired commands, and again for their results. */
+  private static final int EXPIRY_ALLOWANCE_PERCENT = 5;
+
   private static final int MIN_OUTBOX_PERCENT = 5;
   private static final int MAX_OUTBOX_PERCENT = 40;
   private static final int MIN_PAUSING_CURSOR_COUNT = 4096;
@@ -266,6 +269,11 @@ public final class MemoryAdmission {
         partBytes * MAX_OUTBOX_PERCENT / 100);
   }
 
+  /** Returns an allowance that is not charged. */
+  public long getExpiryAllowanceBytes() {
+    return account.getEqualPartBytes() * EXPIRY_ALLOWANCE_PERCENT / 100;
+  }
+
   /** Frees the allowance of the sessions that have read their ranges. */
   public void releaseReadRanges() {
     ranges.removeFinishedSessions();
@@ -323,11 +331,15 @@ public final class MemoryAdmission {
   private boolean hasRoomForHolder(@Nullable String holder, long growthBytes, int percent) {
     // Anonymous clients may end any session, so no lower limit would protect others from them.
     boolean hasLowerLimit = holder != null && !holder.equals(MemoryHolders.ANONYMOUS);
+    // Client ids are hashed to shards, so those in which this node lags are about as large.
+    long poolGrowthBytes =
+        growthBytes + (percent == ESSENTIAL_PERCENT ? 0 : account.estimateMissingBytes());
     if (account.hasRoom(
-        growthBytes, hasLowerLimit ? Math.min(percent, HOLDER_LIMITS.largestPercent()) : percent)) {
+        poolGrowthBytes,
+        hasLowerLimit ? Math.min(percent, HOLDER_LIMITS.largestPercent()) : percent)) {
       return true;
     }
     long ownBytes = growthBytes + (holder == null ? 0 : account.getHolderBytes(holder));
-    return account.hasRoomForHolder(growthBytes, percent, ownBytes, HOLDER_LIMITS);
+    return account.hasRoomForHolder(poolGrowthBytes, percent, ownBytes, HOLDER_LIMITS);
   }
 }

@@ -21,7 +21,7 @@ final class KeyHashCache {
   private static final int UNKNOWN_HASH = -1;
 
   /** After an accepted loss, a later {@code leaderEpoch} has other records at the same offsets. */
-  private record BlockId(ShardId shardId, int leaderEpoch, long blockIndex) {}
+  private record BlockId(ShardId shardId, int leaderEpoch, int levelMask, long blockIndex) {}
 
   /** In order of last use. */
   private final SequencedMap<BlockId, int[]> blocks = new LinkedHashMap<>(16, 0.75f, true);
@@ -32,19 +32,24 @@ final class KeyHashCache {
     maxBlockCount = Math.max(1, capacityBytes / BLOCK_BYTES);
   }
 
-  /** Returns the hashes of a shard that this node leads in {@code leaderEpoch}. */
-  ShardView openShard(ShardId shardId, int leaderEpoch) {
-    return new ShardView(shardId, leaderEpoch);
+  /**
+   * Returns the hashes of a shard that this node leads in {@code leaderEpoch}. They are those of
+   * the topic levels in {@code levelMask}, unless that is 0.
+   */
+  ShardView openShard(ShardId shardId, int leaderEpoch, int levelMask) {
+    return new ShardView(shardId, leaderEpoch, levelMask);
   }
 
   /** The access of one scan. */
   final class ShardView {
     private final ShardId shardId;
     private final int leaderEpoch;
+    private final int levelMask;
     private long writtenBlockIndex = -1;
     private int[] writtenBlock = {};
 
-    private ShardView(ShardId shardId, int leaderEpoch) {
+    private ShardView(ShardId shardId, int leaderEpoch, int levelMask) {
+      this.levelMask = levelMask;
       this.shardId = shardId;
       this.leaderEpoch = leaderEpoch;
     }
@@ -82,7 +87,7 @@ final class KeyHashCache {
     }
 
     private BlockId getBlockId(long offset) {
-      return new BlockId(shardId, leaderEpoch, offset / BLOCK_RECORD_COUNT);
+      return new BlockId(shardId, leaderEpoch, levelMask, offset / BLOCK_RECORD_COUNT);
     }
   }
 

@@ -27,6 +27,7 @@ import io.onelog.session.server.protocol.KeyHashes;
 import io.onelog.session.server.protocol.MessagePage;
 import io.onelog.session.server.protocol.Selection;
 import io.onelog.session.server.protocol.SourceMessage;
+import io.onelog.session.server.protocol.TopicLevels;
 import io.onelog.storage.Entry;
 import io.onelog.storage.IoClass;
 import io.onelog.stream.mapping.MqttMessage;
@@ -162,17 +163,20 @@ final class LogScanner {
       selector = (_, _) -> true;
     } else if (replica.isLeader()) {
       KeyHashCache.ShardView hashes =
-          keyHashes.openShard(replica.getShardId(), replica.getLeaderEpoch());
+          keyHashes.openShard(
+              replica.getShardId(), replica.getLeaderEpoch(), selection.levelMask());
       selector =
-          (record, _) -> {
-            int keyHash = KeyHashes.hashKey(record.getKey());
+          (record, template) -> {
+            int keyHash = hashRecord(record, template, selection.levelMask());
             hashes.putHash(record.getOffset(), keyHash);
             return filter.acceptsKey(keyHash);
           };
       candidates =
           (fromOffset, endOffset) -> hashes.findCandidateOffset(filter, fromOffset, endOffset);
     } else {
-      selector = (record, _) -> filter.acceptsKey(KeyHashes.hashKey(record.getKey()));
+      selector =
+          (record, template) ->
+              filter.acceptsKey(hashRecord(record, template, selection.levelMask()));
     }
     StreamInfo stream = metadataView.getMetadata().getStream(replica.getShardId().streamId());
     startScan(replica, stream, selection, selector, candidates, budget, callback);
@@ -221,6 +225,15 @@ final class LogScanner {
   private long findDeliveryStartOffset(Replica replica) {
     StreamInfo stream = findPolledStream(replica);
     return stream == null ? 0 : stream.getDeliveryStartOffset(replica.getShardId().index());
+  }
+
+  private int hashRecord(RecordReader record, TopicTemplate template, int levelMask) {
+    if (levelMask == 0) {
+      return KeyHashes.hashKey(record.getKey());
+    }
+    workBudget.charge(1);
+    String topic = RecordDecoder.decodeTopic(template, record);
+    return topic == null ? 0 : TopicLevels.hashLevels(topic, levelMask);
   }
 
   private static long findListedOffset(long[] offsets, long fromOffset, long endOffset) {

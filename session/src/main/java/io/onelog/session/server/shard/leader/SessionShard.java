@@ -2,6 +2,7 @@ package io.onelog.session.server.shard.leader;
 
 import io.onelog.core.codec.WireWriter;
 import io.onelog.core.loop.BudgetedJob;
+import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.replication.Replica;
 import io.onelog.replication.ShardStateMachine;
@@ -40,6 +41,7 @@ public final class SessionShard implements ShardStateMachine {
   private final StateBudget.Account inboxAccount;
   private SessionShardState state;
   private @Nullable ShardLeader leader;
+  private boolean isClosed;
 
   /** Set while the state ends with the data of an earlier release. */
   private @Nullable SessionMigration migration;
@@ -83,6 +85,21 @@ public final class SessionShard implements ShardStateMachine {
     }
   }
 
+  public boolean isClosed() {
+    return isClosed;
+  }
+
+  /** Tells the budget whether this replica, which is on {@code nodeId}, has caught up. */
+  public void updateCatchUpState(int nodeId) {
+    ShardInfo shard = context.metadataView().getMetadata().getShard(replica.getShardId());
+    // A follower that has caught up is often a few entries behind.
+    sessionAccount.setCurrent(
+        leader != null
+            || (shard != null
+                && shard.isIntactIsrMember(nodeId)
+                && (sessionAccount.isCurrent() || replica.isStateCurrent())));
+  }
+
   @Override
   public void apply(Entry entry) {
     if (SessionMigration.isEarlierEntry(entry.sliceState())) {
@@ -114,6 +131,7 @@ public final class SessionShard implements ShardStateMachine {
 
   @Override
   public SlicedTask beginRestore(@Nullable ByteBuffer snapshot) {
+    sessionAccount.setCurrent(false);
     state.close();
     state = new SessionShardState(shardIndex, context.subscriptionIndex());
     migration = null;
@@ -140,6 +158,7 @@ public final class SessionShard implements ShardStateMachine {
 
   @Override
   public void onLeadershipAcquired() {
+    sessionAccount.setCurrent(true);
     MemoryAdmission memory = new MemoryAdmission(context, state, sessionAccount);
     leader = new ShardLeader(context, services, replica, state, memory, inboxAccount);
     leaders.put(shardIndex, leader);
@@ -172,6 +191,7 @@ public final class SessionShard implements ShardStateMachine {
 
   @Override
   public void close() {
+    isClosed = true;
     state.close();
     new BudgetedJob(
             context.loop(), () -> !context.subscriptionIndex().removeClosedSessions(shardIndex, 1))

@@ -194,7 +194,7 @@ public final class ShardLeader implements ShareTransport.Leader {
             log,
             outbox,
             outcomes,
-            new DeliveryParts(cursors, dispatcher, sweeper));
+            new DeliveryParts(cursors, dispatcher, sweeper, memory));
     holds = new HoldReporter(context, state, cursors::isPinned, sweeper::startSweeps);
     silenceTimer = new SilenceTimer(context.config().timeouts());
     streams = new StreamAnnouncer(context, replica.getShardId(), leaderEpoch, channels.values());

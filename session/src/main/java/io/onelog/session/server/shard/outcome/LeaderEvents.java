@@ -9,6 +9,7 @@ import io.onelog.session.server.shard.outbox.EventServices;
 import io.onelog.session.server.shard.outbox.Outbox;
 import io.onelog.session.server.shard.outbox.OutcomeRecorder;
 import io.onelog.session.server.shard.outbox.PresenceRecorder;
+import io.onelog.session.server.shard.retention.CursorSearches;
 import io.onelog.session.server.state.SessionShardState;
 
 /** Assembles and runs the parts of one leader that produce events. */
@@ -20,6 +21,7 @@ public final class LeaderEvents {
   private final OutcomeCoverage coverage;
   private final UnmatchedResolver resolver;
   private final OfflineExpirer expirer;
+  private final CursorSearches searches;
   private final UnroutedRecordCounter unroutedRecords;
 
   public LeaderEvents(
@@ -35,6 +37,7 @@ public final class LeaderEvents {
     this.replica = replica;
     this.log = log;
     this.outbox = outbox;
+    searches = parts.sweeper().getSearches();
     StreamCursors cursors = parts.cursors();
     coverage =
         new OutcomeCoverage(context, state, log, outbox, cursors, replica.getLeaderEpoch() == 1);
@@ -51,6 +54,11 @@ public final class LeaderEvents {
           discards.observeOperation(operation);
           unroutedRecords.observeOperation(operation);
         });
+  }
+
+  /** Returns the number of running searches for the expired commands of offline sessions. */
+  public int getSearchCount() {
+    return searches.getCount();
   }
 
   public Outbox getOutbox() {

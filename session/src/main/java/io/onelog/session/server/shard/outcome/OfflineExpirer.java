@@ -32,6 +32,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,8 +48,13 @@ final class OfflineExpirer {
    */
   private static final int LOOKUP_RECORD_COUNT = 1024;
 
-  /** A cursor that has been moved to the first message that is still needed. */
-  private record SweptCursor(long sessionId, ShardId source, long offset) {}
+  /** A search with its callback and its filters. */
+  private static final int SEARCH_BYTES = 1024;
+
+  private static final int MIN_SEARCH_COUNT = 128;
+
+  /** The cursors of a session share this many hashes, which bounds their memory. */
+  private static final int CURSOR_GROUP_COUNT = 4;
 
   private final SessionShardContext context;
   private final Replica replica;
@@ -66,8 +72,11 @@ final class OfflineExpirer {
   private final Set<CommandCache.Key> unknownRecords = new LinkedHashSet<>();
   private final Set<ShardId> stalledSources = new HashSet<>();
   private final Set<Integer> unreferencedStreamIds = new TreeSet<>();
-  private Set<SweptCursor> sweptCursors = new HashSet<>();
-  private Set<SweptCursor> previousSweptCursors = Set.of();
+
+  /** The hashes of the groups of cursors that have been moved to their first needed messages. */
+  private LongHashSet sweptGroupHashes = new LongHashSet();
+
+  private LongHashSet previousSweptGroupHashes = new LongHashSet();
   private @Nullable CommandLookup lookup;
   private boolean isPassRunning;
   private long nextPassNanos;
@@ -149,6 +158,9 @@ final class OfflineExpirer {
       return false;
     }
     if (!remainingSessions.isEmpty() && unknownRecords.size() < LOOKUP_RECORD_COUNT) {
+      if (mustAwaitSearches(remainingSessions.getFirst())) {
+        return false;
+      }
       visitSession(remainingSessions.removeFirst());
     } else if (!unknownRecords.isEmpty()) {
       startLookup();
@@ -165,8 +177,8 @@ final class OfflineExpirer {
                 new SessionOperation.ChangeEvents(new EventChange.StopOutcomes(streamId))));
     unreferencedStreamIds.clear();
     stalledSources.clear();
-    previousSweptCursors = sweptCursors;
-    sweptCursors = new HashSet<>();
+    previousSweptGroupHashes = sweptGroupHashes;
+    sweptGroupHashes = new LongHashSet();
     expiries.finishPass();
     isPassRunning = false;
   }
@@ -177,6 +189,11 @@ final class OfflineExpirer {
     lookup = started;
     started.startReads(
         () -> {
+          expiries.removeTransientRecords(
+              parts.memory().getExpiryAllowanceBytes(),
+              state.getReferenceCount()
+                  + state.getQueues().getRecordCount()
+                  + 2L * state.getSessions().size());
           for (CommandCache.Key key : unknownRecords) {
             if (!stalledSources.contains(key.source())) {
               expiries.putRecord(key.source(), key.offset(), started.findCommand(key));
@@ -248,12 +265,17 @@ final class OfflineExpirer {
         .filter(delivery -> outcomes.needsInspection(delivery.source(), delivery.offset()))
         .forEach(
             delivery -> references.add(new CommandCache.Key(delivery.source(), delivery.offset())));
-    references.removeIf(
-        key ->
-            expiries.containsRecord(key.source(), key.offset())
-                || stalledSources.contains(key.source()));
-    unknownRecords.addAll(references);
-    return !references.isEmpty();
+    references.removeIf(key -> stalledSources.contains(key.source()));
+    boolean hasUnknownRecord = false;
+    for (CommandCache.Key key : references) {
+      // Each call keeps a known record for the next pass.
+      hasUnknownRecord |= !expiries.containsRecord(key.source(), key.offset());
+    }
+    if (hasUnknownRecord) {
+      references.removeIf(key -> expiries.containsLastingRecord(key.source(), key.offset()));
+      unknownRecords.addAll(references);
+    }
+    return hasUnknownRecord;
   }
 
   private void dropEntries(Session session) {
@@ -276,18 +298,57 @@ final class OfflineExpirer {
     }
   }
 
+  /** The pass waits for the searches of a source only while they make progress. */
+  private boolean mustAwaitSearches(Session session) {
+    long stalledNanos =
+        context.loop().getMonotonicNanos() - context.config().timeouts().requestTimeout().toNanos();
+    return session.getBacklog().stream()
+        .map(BacklogCursor::source)
+        .anyMatch(
+            source ->
+                !hasRoomForSearch(source)
+                    && !parts.sweeper().getSearches().isStalled(source, stalledNanos));
+  }
+
+  private boolean hasRoomForSearch(ShardId source) {
+    long maxCount = parts.memory().getExpiryAllowanceBytes() / SEARCH_BYTES;
+    return parts.sweeper().getSearches().hasRoom(source, Math.max(MIN_SEARCH_COUNT, maxCount));
+  }
+
+  /** A cursor without room is not in its group's hash, so a later pass sweeps it. */
   private void sweepCursors(Session session) {
-    for (BacklogCursor cursor : List.copyOf(session.getBacklog())) {
-      if (hasUnreadRecords(cursor)) {
-        SweptCursor swept =
-            new SweptCursor(session.getSessionId(), cursor.source(), cursor.offset());
-        sweptCursors.add(swept);
-        if (!previousSweptCursors.contains(swept)
-            || expiries.findResult(cursor.source(), cursor.offset()) != null) {
-          parts.sweeper().sweepBacklog(session, cursor);
-        }
+    List<BacklogCursor> cursors =
+        session.getBacklog().stream()
+            .filter(cursor -> hasUnreadRecords(cursor) && hasRoomForSearch(cursor.source()))
+            .toList();
+    long[] groupHashes = new long[CURSOR_GROUP_COUNT];
+    for (BacklogCursor cursor : cursors) {
+      groupHashes[getGroupIndex(cursor)] += hashCursor(session, cursor);
+    }
+    for (BacklogCursor cursor : cursors) {
+      long groupHash = groupHashes[getGroupIndex(cursor)];
+      sweptGroupHashes.add(groupHash);
+      if (!previousSweptGroupHashes.contains(groupHash)
+          || expiries.findResult(cursor.source(), cursor.offset()) != null) {
+        parts.sweeper().sweepBacklog(session, cursor);
       }
     }
+  }
+
+  private static int getGroupIndex(BacklogCursor cursor) {
+    return cursor.source().index() % CURSOR_GROUP_COUNT;
+  }
+
+  private static long hashCursor(Session session, BacklogCursor cursor) {
+    long sourceId = (long) cursor.source().streamId() << Integer.SIZE | cursor.source().index();
+    return mixBits(mixBits(mixBits(session.getSessionId()) + sourceId) + cursor.offset());
+  }
+
+  /** The finalizer of SplitMix64. */
+  private static long mixBits(long value) {
+    long mixed = (value ^ (value >>> 30)) * 0xBF58_476D_1CE4_E5B9L;
+    mixed = (mixed ^ (mixed >>> 27)) * 0x94D0_49BB_1331_11EBL;
+    return mixed ^ (mixed >>> 31);
   }
 
   /**

@@ -30,7 +30,6 @@ import io.onelog.stream.mapping.TopicFilter;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -87,8 +86,7 @@ public final class ExpirySweeper {
   /** They take turns, one read each. */
   private final SequencedMap<ShardId, Sweep> sweeps = new LinkedHashMap<>();
 
-  /** The cursors whose search is running. */
-  private final Set<CursorId> searchedCursors = new HashSet<>();
+  private final CursorSearches searches = new CursorSearches();
 
   /** The cursors whose outcomes wait for room in the outbox. */
   private final SequencedSet<CursorId> deferredSweeps = new LinkedHashSet<>();
@@ -114,6 +112,10 @@ public final class ExpirySweeper {
     this.log = log;
     this.cursors = cursors;
     job = new BudgetedJob(context.loop(), this::examineNextHold);
+  }
+
+  public CursorSearches getSearches() {
+    return searches;
   }
 
   /** Examines the holds that the finished {@code scan} has found. */
@@ -266,7 +268,9 @@ public final class ExpirySweeper {
       Sweep sweep, Session session, BacklogCursor cursor, StreamInterest stream) {
     CursorId cursorId = new CursorId(session.getSessionId(), sweep.source);
     long endOffset = Math.min(sweep.endOffset, findCursorLimit(session, sweep.source));
-    if (cursor.offset() >= endOffset || !searchedCursors.add(cursorId)) {
+    if (cursor.offset() >= endOffset
+        || !searches.addSearch(
+            session.getSessionId(), sweep.source, context.loop().getMonotonicNanos())) {
       return;
     }
     List<ActiveSubscription> subscriptions = session.getSubscriptions();
@@ -275,7 +279,8 @@ public final class ExpirySweeper {
           if (outcomes.isCongested(sweep.source)) {
             deferredSweeps.add(cursorId);
           }
-          searchedCursors.remove(cursorId);
+          searches.removeSearch(
+              session.getSessionId(), sweep.source, context.loop().getMonotonicNanos());
           if (!deferredSweeps.contains(cursorId)
               && hasNoConnection(session)
               && context.router().getInterests().findInterest(sweep.source.streamId()) != null
