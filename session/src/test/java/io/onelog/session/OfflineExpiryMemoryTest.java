@@ -22,9 +22,13 @@ class OfflineExpiryMemoryTest {
   private static final int DEVICE_COUNT = 2000;
   private static final int COMMANDS_PER_SHARD = 3;
 
-  private final SessionCluster cluster = new SessionCluster(1, new SessionConfig(
- new SessionConfig.Limits(2, 200_000, 4, 128, 65_536, 1 << 20, 8 << 20, 32 << 20, 256),
- SessionConfig.Timeouts.DEFAULT, SessionConfig.Routing.DEFAULT));
+  private final SessionCluster cluster =
+      new SessionCluster(
+          1,
+          new SessionConfig(
+              new SessionConfig.Limits(2, 200_000, 4, 128, 65_536, 1 << 20, 8 << 20, 32 << 20, 256),
+              SessionConfig.Timeouts.DEFAULT,
+              SessionConfig.Routing.DEFAULT));
   private final InMemoryEvents events = cluster.enableEvents();
 
   @Test

@@ -9,7 +9,9 @@ import io.onelog.stream.client.PublishOutcome;
 import io.onelog.stream.mapping.MessageProperties;
 import io.onelog.stream.mapping.MqttMessage;
 import io.onelog.stream.mapping.Publication;
+import io.onelog.stream.server.retained.RetainedRemover;
 import io.onelog.stream.server.retained.RetainedSource;
+import io.onelog.stream.server.retained.RetainedTable;
 import io.onelog.stream.server.shard.ShardConfig;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -56,6 +58,34 @@ class RetainedExpiryTest {
   }
 
   @Test
+  void shouldRemoveMessagesOfDeviceInSeveralTasksAndKeepLaterOne() {
+    for (int index = 0; index < MESSAGE_COUNT; index++) {
+      submitRetained("d0", "/" + index, MessageProperties.NO_EXPIRY);
+    }
+    waitForCount(2 * MESSAGE_COUNT + 2);
+    Object shard = cluster.waitForLeaderReplica(cluster.shard).getStateMachine();
+    RetainedTable table = ((RetainedSource) shard).getRetainedTable();
+    AtomicInteger previousCount = new AtomicInteger(table.getCount());
+
+    cluster
+        .getProcess(cluster.waitForLeader())
+        .execute(
+            () ->
+                ((RetainedRemover) shard)
+                    .removeRetainedMessages(7, "devices/d0/readings", _ -> {}));
+    cluster.waitUntil(
+        () -> {
+          assertThat(previousCount.getAndSet(table.getCount()) - table.getCount())
+              .as("messages removed by one task")
+              .isLessThanOrEqualTo(MAX_REMOVALS_PER_TASK);
+          return table.getCount() == MESSAGE_COUNT + 1;
+        });
+
+    submitRetained("d0", "/1", MessageProperties.NO_EXPIRY);
+    waitForCount(MESSAGE_COUNT + 2);
+  }
+
+  @Test
   void shouldRemoveExpiredMessagesAfterRestartWithoutFurtherPublish() {
     cluster.restartAllAfterPowerLoss();
 
@@ -76,12 +106,16 @@ class RetainedExpiryTest {
   }
 
   private void submitRetained(String key, long expirySeconds) {
+    submitRetained(key, "", expirySeconds);
+  }
+
+  private void submitRetained(String key, String subtopic, long expirySeconds) {
     PublishClient client = cluster.getClient(StreamCluster.FIRST_GATEWAY);
     Publication publication =
         new Publication()
             .setMessage(
                 new MqttMessage(
-                    "devices/" + key + "/readings",
+                    "devices/" + key + "/readings" + subtopic,
                     1,
                     true,
                     new byte[1],

@@ -64,7 +64,8 @@ final class RetainedReader {
 
   /** Returns whether the table has a message, or may have had one at some offset of the log. */
   static boolean mayHaveMessages(Replica replica) {
-    return getTable(replica).getCount() > 0
+    return getSource(replica).isRemovingMessages()
+        || getTable(replica).getCount() > 0
         || getSource(replica).getReplacementEndOffset() > replica.getLogStartOffset();
   }
 
@@ -78,7 +79,9 @@ final class RetainedReader {
     return selection.retained() != null
         || (selection.offsets().length > 0
             && (offset < replica.getLogStartOffset()
-                || (replica.isLeader() && getTable(replica).findMessage(offset) != null)));
+                || (replica.isLeader()
+                    && (getSource(replica).isRemovingMessages()
+                        || getTable(replica).findMessage(offset) != null))));
   }
 
   /** Gives {@code callback} the page, or null if another replica must be asked. */
@@ -90,6 +93,7 @@ final class RetainedReader {
     StreamInfo stream = metadataView.getMetadata().getStream(replica.getShardId().streamId());
     if (stream == null
         || !replica.isLeader()
+        || getSource(replica).isRemovingMessages()
         || replica.getCommitOffset() < selection.endOffset()) {
       callback.accept(null);
       return;

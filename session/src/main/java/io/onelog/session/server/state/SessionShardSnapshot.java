@@ -11,6 +11,7 @@ import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.replication.SlicedTask;
 import java.nio.ByteBuffer;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class SessionShardSnapshot {
   private static final FormatHeader FORMAT = new FormatHeader(7, 7);
   private static final RecordCodec<Header> HEADER_CODEC = RecordCodec.of(Header.class);
+
+  /** What restoring a reservation counts toward a slice. */
+  private static final int WILL_RESERVATION_BYTES = 64;
 
   /** Everything except sessions and queues. */
   public record Header(
@@ -94,7 +98,14 @@ public final class SessionShardSnapshot {
       Function<WireReader, Session.Image> sessionDecoder,
       SessionShardState state) {
     state.restoreHeader(header);
+    Iterator<WillReservation> reservations = header.willReservations().iterator();
     return sliceBytes -> {
+      for (long usedBytes = 0; reservations.hasNext(); usedBytes += WILL_RESERVATION_BYTES) {
+        if (usedBytes >= sliceBytes) {
+          return false;
+        }
+        state.getWillReservations().putReservation(reservations.next());
+      }
       int endRemaining = Math.max(0, reader.getBuffer().remaining() - sliceBytes);
       while (reader.getBuffer().remaining() > endRemaining) {
         if (state.getSessions().size() < header.sessionCount()) {

@@ -290,7 +290,6 @@ public final class SessionShardState {
     takeoverBounds = header.takeoverBounds();
     endedConnections.advanceClock(header.clockMs());
     header.drains().forEach(endedConnections::addDrain);
-    header.willReservations().forEach(willReservations::putReservation);
     header.entryReservations().forEach(entryReservations::addReservation);
     header.cursors().forEach(this::apply);
     queues.restoreNextSequence(header.nextQueueSequence());

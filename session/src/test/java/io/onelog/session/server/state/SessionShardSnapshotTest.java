@@ -1,5 +1,6 @@
 package io.onelog.session.server.state;
 
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
@@ -91,6 +92,41 @@ class SessionShardSnapshotTest {
         .runSlice(Integer.MAX_VALUE);
 
     assertThat(encodeState(restored)).isEqualTo(encodeState(state));
+  }
+
+  @Test
+  void shouldRestoreWillReservationsInSlices() {
+    addWillReservations();
+    SessionShardState restored = new SessionShardState(0, new SubscriptionIndex());
+
+    SlicedTask restore =
+        SessionShardSnapshot.beginRestore(
+            ByteBuffer.wrap(encodeState(state)), restored, new VersionGate());
+
+    assertThat(restore.runSlice(SLICE_BYTES)).isFalse();
+    assertThat(restored.getWillReservations().listReservations()).hasSizeLessThan(10);
+    assertThat(restore.runSlice(Integer.MAX_VALUE)).isTrue();
+    assertThat(encodeState(restored)).isEqualTo(encodeState(state));
+  }
+
+  @Test
+  void shouldEncodeWillReservationsInSlices() {
+    addWillReservations();
+    WireWriter output = new WireWriter();
+
+    SessionShardSnapshot.beginEncoding(state, output).runSlice(SLICE_BYTES);
+
+    expectFailure(
+        "snapshot-header-undivided",
+        () -> assertThat(output.getSize()).isLessThan(10 * SLICE_BYTES));
+  }
+
+  private void addWillReservations() {
+    for (int index = 0; index < 1000; index++) {
+      state
+          .getWillReservations()
+          .putReservation(new WillReservation(index, "d" + index, SOURCE, true));
+    }
   }
 
   private static byte[] encodeState(SessionShardState encoded) {

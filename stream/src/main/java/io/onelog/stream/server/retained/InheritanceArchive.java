@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -49,13 +50,7 @@ public final class InheritanceArchive {
 
   void applyChange(ArchiveChange change) {
     switch (change) {
-      case TransferArchival archival ->
-          addMessages(
-              new ArchivePart(
-                  findOriginalId(archival.streamId()),
-                  archival.streamId(),
-                  archival.elapsedMillis(),
-                  table.listTransferredMessages(archival.streamId())));
+      case TransferArchival archival -> beginArchival(archival).complete();
       case ArchivePart part -> addMessages(part);
       case ArchiveRestoration restoration -> {
         removeArchive(restoration.originalId()).stream()
@@ -72,6 +67,19 @@ public final class InheritanceArchive {
               .toList()
               .forEach(this::removeArchive);
     }
+  }
+
+  SlicedRemoval beginArchival(TransferArchival archival) {
+    int originalId = findOriginalId(archival.streamId());
+    Consumer<List<Update>> archiver =
+        messages ->
+            addMessages(
+                new ArchivePart(
+                    originalId, archival.streamId(), archival.elapsedMillis(), messages));
+    return new SlicedRemoval(
+        table.findTransferredMessages(archival.streamId()).map(List::of),
+        archiver,
+        () -> archiver.accept(List.of()));
   }
 
   /** A later message of {@code topic} supersedes the archived one, even if it is empty. */

@@ -182,7 +182,7 @@ public final class RetainedTable {
     return expiredUsage;
   }
 
-  private void resetExpiredUsage() {
+  void resetExpiredUsage() {
     if (lastExpired != null) {
       lastExpired = null;
       expiredCount = 0;
@@ -249,10 +249,7 @@ public final class RetainedTable {
 
   private boolean removesMessage(RetainedChange change, Stored stored, long clientKey) {
     return switch (change) {
-      case Removal removal ->
-          stored.offset() < removal.endOffset()
-              && (clientKey == removal.clientKey()
-                  || (removal.keyTopic() != null && hasKeyOf(stored.topic(), removal.keyTopic())));
+      case Removal removal -> new RemovalMatcher(template, removal).matches(stored, clientKey);
       case TransferRemoval removal ->
           listTransfers().stream()
               .anyMatch(
@@ -291,12 +288,6 @@ public final class RetainedTable {
                         && otherTemplate.matches(update.stored().topic()));
   }
 
-  private boolean hasKeyOf(String topic, String keyTopic) {
-    return template.hasLevelWildcard()
-        ? template.haveSameKey(topic, keyTopic)
-        : (topic + '/').startsWith(keyTopic + '/');
-  }
-
   private Stream<Stored> findMessages(TopicTemplate otherTemplate) {
     String prefix = otherTemplate.getLiteralPrefix();
     return Stream.iterate(
@@ -310,12 +301,41 @@ public final class RetainedTable {
   /** Applies the changes below {@code commitOffset}, and returns how many of them did not fit. */
   public int commitChanges(long commitOffset) {
     int refusedCount = 0;
-    for (RetainedChange change = uncommitted.pollCommitted(commitOffset);
+    for (RetainedChange change = uncommitted.findCommitted(commitOffset);
         change != null;
-        change = uncommitted.pollCommitted(commitOffset)) {
+        change = uncommitted.findCommitted(commitOffset)) {
+      uncommitted.removeFirst();
       refusedCount += applyChange(change) ? 0 : 1;
     }
     return refusedCount;
+  }
+
+  /**
+   * As {@link #commitChanges}, but stops within a removal after {@code maxRemovedCount} messages.
+   *
+   * @return the offset below which all records are applied, or -1 if all changes are
+   */
+  public long commitSlice(long commitOffset, int maxRemovedCount) {
+    return uncommitted.commitSlice(commitOffset, maxRemovedCount, this);
+  }
+
+  @Nullable SlicedRemoval beginRemoval(RetainedChange change) {
+    return switch (change) {
+      case Removal removal ->
+          new SlicedRemoval(
+              listTopics(removal).stream().filter(messagesByTopic::containsKey),
+              topic -> deleteTopic(topic, removal),
+              () ->
+                  archive.removeMessages(
+                      each -> removesMessage(removal, each.stored(), each.clientKey())));
+      case TransferRemoval removal ->
+          new SlicedRemoval(
+              findTransferredMessages(removal.streamId()),
+              each -> removeMessage(each.stored().topic()),
+              () -> transfersByStreamId.remove(removal.streamId()));
+      case RetainedChange.TransferArchival archival -> archive.beginArchival(archival);
+      default -> null;
+    };
   }
 
   /** Returns the message of the record at {@code offset}, if the table has its content. */
@@ -412,14 +432,12 @@ public final class RetainedTable {
 
   /** Applies a committed {@code change}, and returns false if its message did not fit. */
   public boolean applyChange(RetainedChange change) {
+    uncommitted.restartRemoval();
     resetExpiredUsage();
     return switch (change) {
       case Update update -> applyUpdate(update);
-      case Removal removal -> {
-        archive.removeMessages(each -> removesMessage(removal, each.stored(), each.clientKey()));
-        listTopics(removal).stream()
-            .filter(messagesByTopic::containsKey)
-            .forEach(topic -> deleteTopic(topic, removal));
+      case Removal _, TransferRemoval _ -> {
+        Objects.requireNonNull(beginRemoval(change)).complete();
         yield true;
       }
       case Expiry expiry -> {
@@ -432,12 +450,6 @@ public final class RetainedTable {
       }
       case Transfer transfer -> {
         transfersByStreamId.putIfAbsent(transfer.streamId(), transfer);
-        yield true;
-      }
-      case TransferRemoval removal -> {
-        listTransferredMessages(removal.streamId())
-            .forEach(each -> removeMessage(each.stored().topic()));
-        transfersByStreamId.remove(removal.streamId());
         yield true;
       }
       case RetainedChange.ArchiveChange archiveChange -> {
@@ -486,27 +498,18 @@ public final class RetainedTable {
     }
   }
 
-  List<Update> listTransferredMessages(int streamId) {
+  Stream<Update> findTransferredMessages(int streamId) {
     Transfer transfer = transfersByStreamId.get(streamId);
     return transfer == null
-        ? List.of()
+        ? Stream.empty()
         : findMessages(transfer.template())
             .filter(stored -> stored.offset() < transfer.endOffset())
-            .map(each -> new Update(each, Policy.UNLIMITED, clientKeysByOffset.get(each.offset())))
-            .toList();
+            .map(each -> new Update(each, Policy.UNLIMITED, clientKeysByOffset.get(each.offset())));
   }
 
   private List<String> listTopics(Removal removal) {
-    List<String> topics = new ArrayList<>();
-    String keyTopic = removal.keyTopic();
-    if (keyTopic != null && template.hasLevelWildcard()) {
-      messagesByTopic.keySet().stream()
-          .filter(topic -> hasKeyOf(topic, keyTopic))
-          .forEach(topics::add);
-    } else if (keyTopic != null) {
-      topics.add(keyTopic);
-      topics.addAll(messagesByTopic.subMap(keyTopic + '/', keyTopic + (char) ('/' + 1)).keySet());
-    }
+    List<String> topics =
+        new RemovalMatcher(template, removal).listKeyTopics(messagesByTopic.navigableKeySet());
     if (usage.getClientBytes(removal.clientKey()) > 0 || releasedBytes > 0) {
       clientKeysByOffset.forEachLong(
           (offset, clientKey) -> {
@@ -554,6 +557,7 @@ public final class RetainedTable {
 
   /** Leaves no tombstones. */
   public void removeAllMessages() {
+    uncommitted.restartRemoval();
     resetExpiredUsage();
     List.copyOf(messagesByTopic.keySet()).forEach(this::removeMessage);
   }

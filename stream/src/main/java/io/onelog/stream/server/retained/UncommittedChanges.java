@@ -17,6 +17,9 @@ final class UncommittedChanges {
   private final Queue<RetainedChange> removals = new ArrayDeque<>(0);
   private final Map<String, Update> latestByTopic = new HashMap<>();
 
+  /** The progress of the first change. */
+  private @Nullable SlicedRemoval runningRemoval;
+
   Collection<RetainedChange> getChanges() {
     return Collections.unmodifiableCollection(changes);
   }
@@ -31,11 +34,42 @@ final class UncommittedChanges {
     }
   }
 
-  /** Removes and returns the first change, if it is below {@code commitOffset}. */
-  @Nullable RetainedChange pollCommitted(long commitOffset) {
-    if (changes.isEmpty() || changes.element().getOffset() >= commitOffset) {
-      return null;
+  /** Returns the first change, if it is below {@code commitOffset}. */
+  @Nullable RetainedChange findCommitted(long commitOffset) {
+    return changes.isEmpty() || changes.element().getOffset() >= commitOffset
+        ? null
+        : changes.element();
+  }
+
+  /** See {@link RetainedTable#commitSlice}. */
+  long commitSlice(long commitOffset, int maxRemovedCount, RetainedTable table) {
+    int remainingCount = maxRemovedCount;
+    for (RetainedChange change = findCommitted(commitOffset);
+        change != null;
+        change = findCommitted(commitOffset)) {
+      SlicedRemoval removal = runningRemoval == null ? table.beginRemoval(change) : runningRemoval;
+      table.resetExpiredUsage();
+      while (removal != null && removal.runStep()) {
+        if (--remainingCount <= 0) {
+          runningRemoval = removal;
+          return change.getOffset() + 1;
+        }
+      }
+      removeFirst();
+      if (removal == null) {
+        table.applyChange(change);
+      }
     }
+    return -1;
+  }
+
+  /** Must precede any change of the table that is not in this queue. */
+  void restartRemoval() {
+    runningRemoval = null;
+  }
+
+  void removeFirst() {
+    runningRemoval = null;
     RetainedChange change = changes.remove();
     if (change instanceof Removal || change instanceof TransferRemoval) {
       removals.remove();
@@ -43,7 +77,6 @@ final class UncommittedChanges {
     if (change instanceof Update update) {
       latestByTopic.remove(update.stored().topic(), update);
     }
-    return change;
   }
 
   /** Returns the {@link Removal}s and {@link TransferRemoval}s. */

@@ -39,6 +39,9 @@ final class StreamShard
         RetainedRemover,
         DeletionOffsetSource,
         SubscriptionBarrier {
+  /** Each takes one or two work units. */
+  private static final int REMOVALS_PER_TASK = 512;
+
   /** Twice what leaders admit in a burst. */
   private static final int MAX_FENCE_BUDGET_PERCENT = 400;
 
@@ -58,6 +61,8 @@ final class StreamShard
 
   private StreamShardState state;
   private @Nullable Leadership leadership;
+  private boolean isRemovalScheduled;
+  private boolean isClosed;
 
   /** The parts that exist only while this replica is a ready leader. */
   record Leadership(
@@ -125,8 +130,13 @@ final class StreamShard
 
   @Override
   public RetainedTable getRetainedTable() {
-    commitRetainedChanges();
+    commitRetainedChanges(Integer.MAX_VALUE);
     return state.getRetainedTable();
+  }
+
+  @Override
+  public boolean isRemovingMessages() {
+    return isRemovalScheduled;
   }
 
   @Override
@@ -247,7 +257,7 @@ final class StreamShard
     }
     EntryAppender appender = new EntryAppender(context, replica, state, this::getConfig);
     RestoredStateCleaner.discardStaleState(context, replica, state, appender);
-    commitRetainedChanges();
+    commitRetainedChanges(Integer.MAX_VALUE);
     RetainedQuota quota =
         new RetainedQuota(
             state.getRetainedPart(),
@@ -321,7 +331,7 @@ final class StreamShard
   @Override
   public void onCommit(long commitIndex) {
     state.getTransactions().commitMarkers(replica.getCommitOffset());
-    commitRetainedChanges();
+    commitRetainedChanges(isRemovalScheduled ? 1 : REMOVALS_PER_TASK);
     if (leadership != null) {
       long answerableIndex = leadership.appender().findAnswerableIndex(commitIndex);
       leadership.shardBatches().onCommit(answerableIndex);
@@ -329,11 +339,7 @@ final class StreamShard
       leadership.orphanDetector().scheduleCheckIfNeeded();
       leadership.growth().onCommit();
     }
-    if (leadership != null && state.getRetainedPart().isUsed()) {
-      leadership.tombstoneCollector().startCollectionIfDue();
-      leadership.retainedExpirer().scheduleCheckIfNeeded();
-      leadership.supersededMessages().scheduleQueryIfNeeded();
-    }
+    startRetainedTasks();
     updateRetainedTransfers();
   }
 
@@ -380,6 +386,7 @@ final class StreamShard
 
   @Override
   public void close() {
+    isClosed = true;
     if (leadership != null) {
       leadershipListener.accept(null);
       leadership.supersededMessages().close();
@@ -423,13 +430,38 @@ final class StreamShard
     return config;
   }
 
-  private void commitRetainedChanges() {
+  private void commitRetainedChanges(int maxRemovedCount) {
     if (state.getRetainedPart().isUsed()) {
-      state.getRetainedTable().commitChanges(replica.getCommitOffset());
+      long commitOffset = replica.getCommitOffset();
+      long stopOffset = state.getRetainedTable().commitSlice(commitOffset, maxRemovedCount);
       if (leadership != null) {
-        leadership.retainedQuota().releaseCommitted(replica.getCommitOffset());
+        leadership.retainedQuota().releaseCommitted(stopOffset < 0 ? commitOffset : stopOffset);
+      }
+      if (stopOffset >= 0 && !isRemovalScheduled) {
+        isRemovalScheduled = true;
+        context.loop().executeInNextCycle(this::continueRemoval);
       }
     }
     updateAccounts();
+  }
+
+  private void continueRemoval() {
+    if (isClosed) {
+      return;
+    }
+    isRemovalScheduled = false;
+    context.loop().getWorkBudget().exhaust();
+    commitRetainedChanges(REMOVALS_PER_TASK);
+    if (!isRemovalScheduled) {
+      startRetainedTasks();
+    }
+  }
+
+  private void startRetainedTasks() {
+    if (leadership != null && state.getRetainedPart().isUsed()) {
+      leadership.tombstoneCollector().startCollectionIfDue();
+      leadership.retainedExpirer().scheduleCheckIfNeeded();
+      leadership.supersededMessages().scheduleQueryIfNeeded();
+    }
   }
 }

@@ -1,6 +1,5 @@
 package io.onelog.stream.server.retained;
 
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,7 +8,6 @@ import io.onelog.core.codec.DecodeException;
 import io.onelog.core.codec.RecordCodec;
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
-import io.onelog.core.loop.WorkBudget;
 import io.onelog.core.time.AppendTime;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.MutableMetadataView;
@@ -293,22 +291,37 @@ class RetainedTableTest {
     assertThat(table.hasMessage("tariffs/1")).isTrue();
   }
 
-  @Test
-  void shouldRemoveBoundedNumberOfMessagesPerCommitWhenTheirStreamIsDeleted() {
-    int messageCount = 30 * WorkBudget.DEFAULT_LIMIT;
-    for (int index = 0; index < messageCount; index++) {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldRemoveInSlicesWhoseSnapshotsAllHaveTheSameResult(boolean isDeviceRemoval) {
+    clientKey = 7;
+    for (int index = 0; index < 100; index++) {
       append("alarms/" + index, "value");
     }
     table.addChange(new RetainedChange.Transfer(endOffset, 4, TopicTemplate.parse("alarms/{key}")));
-    table.commitChanges(endOffset);
-    assertThat(table.getCount()).isEqualTo(messageCount);
+    if (isDeviceRemoval) {
+      table.addChange(new RetainedChange.Removal(endOffset, clientKey, "alarms"));
+    } else {
+      table.addChange(new RetainedChange.TransferArchival(endOffset, 4, 0));
+      table.addChange(new RetainedChange.TransferRemoval(endOffset, 4));
+    }
+    append("alarms/99", "newer");
 
-    table.addChange(new RetainedChange.TransferRemoval(endOffset, 4));
-    table.commitChanges(endOffset);
+    List<RetainedTable> copies = new ArrayList<>(List.of(table));
+    for (int count = 100; table.commitSlice(endOffset, 7) >= 0; count = table.getCount()) {
+      assertThat(table.getCount()).isGreaterThanOrEqualTo(count - 7);
+      RetainedTable copy = new RetainedTable(TopicTemplate.CATCH_ALL);
+      table.listChanges().forEach(copy::applyChange);
+      copies.add(copy);
+    }
 
-    int removedCount = messageCount - table.getCount();
-    expectFailure(
-        "retained-removal-undivided",
-        () -> assertThat(removedCount).isLessThanOrEqualTo(WorkBudget.DEFAULT_LIMIT));
+    assertThat(table.getArchive().getSizeBytes() > 0).isEqualTo(!isDeviceRemoval);
+    assertThat(copies)
+        .hasSizeGreaterThan(100 / 7)
+        .allSatisfy(
+            copy -> {
+              assertThat(copy.listTopicsAfter("", 100)).containsExactly("alarms/99");
+              assertThat(copy.listChanges()).isEqualTo(table.listChanges());
+            });
   }
 }
