@@ -2,6 +2,7 @@ package io.onelog.stream;
 
 import static io.onelog.stream.KafkaBatches.createIdempotentBatch;
 import static io.onelog.stream.StreamCluster.STORAGE_NODE_COUNT;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.metadata.Command;
@@ -223,6 +224,17 @@ class IdempotentProduceTest {
     Result result = produceWithRetries(createIdempotentBatch(PRODUCER_ID, 0, 1, 1, "new"));
 
     assertThat(result.error()).isEqualTo(ProduceError.NONE);
+  }
+
+  @Test
+  void shouldGiveRetryOfDeletedBatchItsOriginalOffset() {
+    ByteBuffer batch = createIdempotentBatch(PRODUCER_ID, 0, 0, 2, "a");
+    produceBeforeNewerProducers(batch, 1100);
+    deleteRecords();
+
+    Result result = produce(batch);
+
+    expectFailure("deleted-original-lacks-offset", () -> assertThat(result.baseOffset()).isZero());
   }
 
   @Test
