@@ -9,4 +9,4 @@ A shard that still takes writes keeps the interval, or one full follower would m
 
 **Cost.** While a disk is full, a shard that writes less often than once a minute uploads up to twice as many objects.
 
-**Test.** `TieringFaultsTest.shouldEvictOpenSegmentsOfFullFollowers` failed before the fix. The shorter wait has no test of its own.
+**Test.** `TieringFaultsTest.shouldEvictOpenSegmentsOfFullFollowers` failed before the fix. The shorter wait has no test of its own. In the tester's script, the longest pause fell from over 240 s to 12 s (one run).

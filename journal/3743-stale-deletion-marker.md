@@ -10,4 +10,4 @@
 
 **Remains.** A stream that is deleted again before that pass inherits the marker.
 
-**Test.** `RestoreAfterChangeTest.shouldRemoveDeletionMarkerOfExistingStream` failed before the fix.
+**Test.** `RestoreAfterChangeTest.shouldRemoveDeletionMarkerOfExistingStream` failed before the fix. The tester's script now restores the stream.
