@@ -13,7 +13,6 @@ A model checked each row against the code. Unless a test or a measurement is nam
 | KafkaJS's EndTxn after its coordinator has moved | [3006](3006-kafkajs-commit-refused.md) |
 | `FirstSequenceGate` takes a forwarder's resend for a retry | [3064](3064-forwarded-resend-is-no-retry.md) |
 | One unavailable shard fills `HeldBytes` | `HeldBytesTest.shouldLeaveSpaceBesideUnavailableShards` |
-| `unsettled-group-leads` | [2060](2060-coordinator-saves-before-answering.md) omits the nameless topic id that made a pattern consumer throw (`shouldNotGiveJavaClientEmptyNameForDeletedTopicId`), and saves a silent member's deadline. What remains of the stalls, and of a static member's wait for its lost leave, is `failover-extends-member-timeout`. |
 | `unsettled-group-leads` | [2060](2060-save-before-answering.md) omits the nameless topic id that made a pattern consumer throw (`shouldNotGiveJavaClientEmptyNameForDeletedTopicId`), and saves a silent member's deadline. What remains of the stalls, and of a static member's wait for its lost leave, is `failover-extends-member-timeout`. |
 
 ## No bug, or none that a broker can prevent
