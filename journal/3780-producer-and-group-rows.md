@@ -32,7 +32,7 @@ A model checked each row against the code. Unless a test or a measurement is nam
 ## A producer's clock that is ahead
 
 Counting retention from the append alone is a change of two lines, and was built. It was dropped, because it deletes a record before its timestamp is `retention.ms` old, which
-[1720](1720-size-limit-expires-compacted-records.md) fixed as a loss. A clock that is ahead equals a deliberate future timestamp, which `CreateTime` asks to honor. P8 had promised more, and now states this.
+[1720](1720-size-limit-expires-compacted-records.md) fixed as a loss. A clock that is ahead equals a deliberate future timestamp, which `CreateTime` asks to honor. P8 promises more, so it stays an open bug, with an expected failure in `EntryTest`.
 
 ## `deleted-original-lacks-offset`
 

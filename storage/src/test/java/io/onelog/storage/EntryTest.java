@@ -1,5 +1,6 @@
 package io.onelog.storage;
 
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -59,21 +60,17 @@ class EntryTest {
   @CsvSource({"100, 700", "1300, 700", "1350, 750", "-1, -1"})
   void shouldCountRetentionFromTheLaterOfAppendAndTimestamp(
       long maxTimestamp, long expectedMillis) {
-    Entry entry =
-        new Entry()
-            .encode(
-                ByteBuffer.allocate(Entry.HEADER_BYTES),
-                EntryType.DATA,
-                1,
-                1,
-                0,
-                1,
-                maxTimestamp,
-                new AppendTime(1300, 700, false),
-                Entry.NO_BYTES,
-                Entry.NO_BYTES);
+    assertThat(encodeEntry(maxTimestamp).getMaxElapsedMillis()).isEqualTo(expectedMillis);
+  }
 
-    assertThat(entry.getMaxElapsedMillis()).isEqualTo(expectedMillis);
+  @Test
+  void shouldCountRetentionRegardlessOfProducerClock() {
+    long expectedMillis = encodeEntry(1300).getMaxElapsedMillis();
+    long actualMillis = encodeEntry(1350).getMaxElapsedMillis();
+
+    expectFailure(
+        "future-timestamp-delays-retention",
+        () -> assertThat(actualMillis).isEqualTo(expectedMillis));
   }
 
   @Test
@@ -92,5 +89,21 @@ class EntryTest {
   @Property(seed = "1", tries = 200)
   void shouldRejectArbitraryBytes(@ForAll byte[] bytes) {
     assertThat(Entry.isValid(ByteBuffer.wrap(bytes), 0)).isFalse();
+  }
+
+  /** Returns an entry that was appended at timestamp 1300 and elapsed time 700. */
+  private static Entry encodeEntry(long maxTimestamp) {
+    return new Entry()
+        .encode(
+            ByteBuffer.allocate(Entry.HEADER_BYTES),
+            EntryType.DATA,
+            1,
+            1,
+            0,
+            1,
+            maxTimestamp,
+            new AppendTime(1300, 700, false),
+            Entry.NO_BYTES,
+            Entry.NO_BYTES);
   }
 }
