@@ -320,6 +320,7 @@ class FinalOutcomeTest {
   @Test
   void shouldForwardOutcomeThatNeedsLookupAfterEarlierOnesOfItsClient() {
     Device device = new Device(cluster, "d1").connect(0).subscribe(TOPIC, 1);
+    cluster.settle();
     events.dropNextBatch();
     sendCommand("a", 1, NO_EXPIRY);
     String largeName = "b".repeat(300);
