@@ -112,8 +112,24 @@ final class ElapsedTimeTracker {
     previous = estimate;
     if (estimate.state() == ClockState.AGREED && (isRegistered || hasEverAgreed())) {
       recordAgreement(samples.own(), estimate.offsetMillis());
+    } else if (continuedOffsetMillis == NO_OFFSET) {
+      continueCountOfPeers(samples, estimate.offsetMillis() - timeline.stepOffsetMillis());
     }
     return timeline;
+  }
+
+  /**
+   * A host that boots while no majority agrees takes over the count of two others, of which at most
+   * one is wrong. Otherwise a reboot of one source after another would leave no monotonic clock.
+   */
+  private void continueCountOfPeers(ClockSamples samples, long elapsedOffsetMillis) {
+    long confirmingCount =
+        listContinuedOffsets(samples.peers().stream())
+            .filter(range -> isWithinSkew(range, elapsedOffsetMillis))
+            .count();
+    if (confirmingCount > 1) {
+      continuedOffsetMillis = elapsedOffsetMillis;
+    }
   }
 
   private void followJump(

@@ -176,6 +176,25 @@ class ElapsedTimeTrackerTest extends ClockTestBase {
     assertAgeSeconds(startMillis, 25);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {-60, 60})
+  void shouldRecognizeStepAfterRollingRebootWithoutAgreement(int stepMinutes) {
+    long startMillis = getClock(0).getElapsedMillis();
+    stopNode(GATEWAY_ID);
+    SOURCE_IDS.forEach(id -> getHost(id).adjustClock(Duration.ofMinutes(id + 1)));
+    simulator.runFor(Duration.ofSeconds(10));
+    for (int nodeId : SOURCE_IDS) {
+      getHost(nodeId).losePower();
+      startNode(nodeId);
+      simulator.runFor(Duration.ofSeconds(10));
+    }
+
+    SOURCE_IDS.forEach(id -> getHost(id).correctClock());
+    stepAllClocks(Duration.ofMinutes(stepMinutes));
+
+    assertAgeSeconds(startMillis, 60);
+  }
+
   private void startSourcesWithoutFiles() throws IOException {
     image = ClusterMetadata.EMPTY;
     for (int nodeId : SOURCE_IDS) {
