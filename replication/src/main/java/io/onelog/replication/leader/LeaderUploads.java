@@ -243,7 +243,11 @@ public final class LeaderUploads implements UploadableLog {
 
   @Override
   public void confirmLeadership(Consumer<Boolean> callback) {
-    leaderState.confirmLeadership(callback::accept);
+    if (isLeader()) {
+      leaderState.confirmLeadership(callback::accept);
+    } else {
+      context.getLoop().execute(() -> callback.accept(false));
+    }
   }
 
   @Override
