@@ -7,6 +7,7 @@ import io.onelog.core.ShardId;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
@@ -253,6 +254,22 @@ class StreamRestoreTest extends RestoreFixture {
     failed.start();
     scenario.simulation.recover();
     assertThat(kafka.readAllValues(PARTITION, 0)).isEqualTo(expected);
+  }
+
+  @Test
+  void shouldElectAgainIfFirstLeaderFailsBeforeAnyFollowerHasCaughtUp() {
+    createTopic(Map.of());
+    long offset = appendValue(kafka, PARTITION, "old");
+    backUpAndDeleteTopic();
+    assertThat(restoreStream(-1).status()).isEqualTo(CommandResult.Status.OK);
+    cluster.getNodes(NodeRole.STORAGE).getLast().getHost().losePower();
+    ShardId restoredId = cluster.getShardId(PARTITION);
+    runUntil(() -> cluster.getMetadata().getLeaderId(restoredId) != ShardInfo.NO_NODE);
+
+    scenario.getLeader(restoredId).getHost().losePower();
+
+    scenario.simulation.recover();
+    assertThat(kafka.readAllValues(PARTITION, 0)).isEqualTo(Map.of(offset, "old"));
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.LogEnd;
 import io.onelog.metadata.Quorums;
 import io.onelog.metadata.ShardInfo;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -48,6 +49,13 @@ final class Election {
     return votes.size() >= shard.isr().size() - shard.damaged().size()
         && votes.values().stream()
             .allMatch(vote -> compareLogs(vote, votes.firstEntry().getValue()) == 0);
+  }
+
+  /** Returns the voters whose log equals that of the voter {@code nodeId}. */
+  List<Integer> listEqualVoters(int nodeId) {
+    return votes.keySet().stream()
+        .filter(id -> compareLogs(getVote(id), getVote(nodeId)) == 0)
+        .toList();
   }
 
   /** Requires that {@code nodeId} is an intact ISR member. */

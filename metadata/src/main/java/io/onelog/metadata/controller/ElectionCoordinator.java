@@ -3,6 +3,7 @@ package io.onelog.metadata.controller;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.LogEnd;
@@ -81,7 +82,11 @@ final class ElectionCoordinator {
                     shardId,
                     election.getLeaderEpoch(),
                     leaderId,
-                    shard.awaitsBackup() && election.areLogsEqual(shard)));
+                    shard.awaitsBackup() && election.areLogsEqual(shard),
+                    shard.awaitsBackup()
+                            && metadata.getMembership().upgrade().isActive(ClusterVersion.V6)
+                        ? election.listEqualVoters(leaderId)
+                        : List.of()));
           }
         });
   }

@@ -53,16 +53,19 @@ public sealed interface ControllerRecord {
    *
    * @param haveEqualBackups whether the shard is being restored, and all its voters have loaded the
    *     same log
+   * @param equalBackupIds the voters that have loaded the winner's log, if the shard is being
+   *     restored
    */
   @TypeId(4)
   record ElectLeader(
       ShardId shardId,
       int leaderEpoch,
       int leaderId,
-      @Since(ClusterVersion.V3) boolean haveEqualBackups)
+      @Since(ClusterVersion.V3) boolean haveEqualBackups,
+      @Since(ClusterVersion.V6) List<Integer> equalBackupIds)
       implements ControllerRecord {
     public ElectLeader(ShardId shardId, int leaderEpoch, int leaderId) {
-      this(shardId, leaderEpoch, leaderId, false);
+      this(shardId, leaderEpoch, leaderId, false, List.of());
     }
   }
 

@@ -1,6 +1,5 @@
 package io.onelog.metadata.state;
 
-import static io.onelog.core.Invariants.checkInvariant;
 import static io.onelog.metadata.ShardInfo.NO_NODE;
 import static java.util.Objects.requireNonNull;
 
@@ -29,19 +28,22 @@ final class ShardRules {
         && !shard.hasLeader()
         && shard.leaderEpoch() == record.leaderEpoch()
         && winner != null
-        && winner.alive()) {
-      checkInvariant(
-          shard.isIntactIsrMember(winner.id()),
-          "%s elects an ineligible replica of %s",
-          record,
-          shard);
+        && winner.alive()
+        && shard.isIntactIsrMember(winner.id())) {
       ShardInfo elected = shard.withLeader(winner.id());
       // After a loss, the other logs count only once they have caught up with the winner's.
       state.putShard(
           record.shardId(),
           shard.isRecoveringFromLoss() && !record.haveEqualBackups()
               ? elected.withIsr(
-                  shard.isr(), shard.isr().stream().filter(id -> id != winner.id()).toList())
+                  shard.isr(),
+                  shard.isr().stream()
+                      .filter(
+                          id ->
+                              id != winner.id()
+                                  && !(record.equalBackupIds().contains(id)
+                                      && shard.isIntactIsrMember(id)))
+                      .toList())
               : elected);
     }
   }
