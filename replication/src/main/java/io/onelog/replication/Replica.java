@@ -40,6 +40,11 @@ public interface Replica extends RecordSource {
    */
   boolean isStateCurrent();
 
+  /** Returns the last entry that the state machine has, which shows the progress of a replay. */
+  default long getAppliedIndex() {
+    return getLastIndex();
+  }
+
   /**
    * Returns whether this replica is a ready leader: see {@link
    * ShardStateMachine#onLeadershipAcquired}. A deposed leader may not know it yet.

@@ -32,6 +32,23 @@ class InSyncSetTest {
   }
 
   @Test
+  void shouldKeepWritingAndShrinkWhileOnlyLinkToOneFollowerIsCut() {
+    cluster.partitionNode(firstFollowerId, List.of(leaderId));
+
+    for (int second = 0; second < 30; second++) {
+      cluster.writeBatches(1);
+      cluster.runFor(Duration.ofSeconds(1));
+    }
+
+    // Either the follower has left the ISR, or the replica that reaches both others leads.
+    assertThat(cluster.getShard())
+        .matches(shard -> shard.isr().size() == 2 || shard.leaderId() == secondFollowerId);
+    cluster.getSimulator().getNetwork().heal();
+    cluster.verifyConvergence();
+    assertThat(cluster.getShard().isr()).hasSize(3);
+  }
+
+  @Test
   void shouldKeepDeadMemberRatherThanShrinkBelowTwo() {
     removeFirstFollower();
 

@@ -49,7 +49,9 @@ record FocusedScenarioKind(
           new FocusedScenarioKind(ClusterShape::drawShape, TransactionScenario::new),
           new FocusedScenarioKind(
               _ -> ClusterShape.createFixedShape().withObjectStore(), StreamRestoreScenario::new),
-          new FocusedScenarioKind(ClusterShape::drawShape, TopicTakeoverScenario::new));
+          new FocusedScenarioKind(ClusterShape::drawShape, TopicTakeoverScenario::new),
+          new FocusedScenarioKind(StreamChangeScenario::drawShape, StreamChangeScenario::new),
+          new FocusedScenarioKind(SiteMoveScenario::drawShape, SiteMoveScenario::new));
 
   private static FocusedScenarioKind createSeparated(
       int storageCount, Function<Simulation, FocusedScenario> factory) {

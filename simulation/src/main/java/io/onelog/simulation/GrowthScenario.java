@@ -22,14 +22,7 @@ final class GrowthScenario extends SensorScenario {
   void runSteps() {
     int initialCount = random.nextInt(1, 3);
     executeCommand(createStreamCommand(initialCount));
-    KeyOrderConsumer consumer =
-        simulation
-            .getWorkload()
-            .addClient(
-                "key-order",
-                context ->
-                    new KeyOrderConsumer(
-                        context, STREAM_NAME, initialCount, SensorClients::mayRepeat));
+    KeyOrderConsumer consumer = clients.addConsumer(STREAM_NAME, initialCount, true);
     boolean racesFirstPublish = initialCount > 1 && random.nextBoolean();
     clients.addPublishers(random.nextInt(2, 5), !racesFirstPublish);
     if (!racesFirstPublish) {
@@ -54,7 +47,6 @@ final class GrowthScenario extends SensorScenario {
       }
     }
     finishLoad();
-    waitForReaders(consumer);
   }
 
   /** Either the request is refused, or every record is in the shard of the new count. */
@@ -68,7 +60,7 @@ final class GrowthScenario extends SensorScenario {
     waitUntil(() -> getStream().findOpenGrowthRequest() == null, () -> "the request is undecided");
     simulator.runFor(Duration.ofSeconds(1));
     clients.setPublishing(false);
-    waitForReaders(consumer);
+    simulation.waitWhileProgressing("growth", clients::findObligation);
     int shardCount = getStream().getShardCount();
     simulation.getCoverage().increment("growth.race_ends_with_" + shardCount + "_shards");
     consumer
@@ -114,11 +106,5 @@ final class GrowthScenario extends SensorScenario {
     waitUntil(
         () -> hasSettled(shardCount),
         () -> getStream().growthRequest() + " has led to " + getStream().getRouting());
-  }
-
-  private void waitForReaders(KeyOrderConsumer consumer) {
-    simulation.waitWhileProgressing("growth", clients::findObligation);
-    simulation.waitWhileProgressing(
-        "growth", () -> consumer.findMissingSequence(clients.getAcknowledgedSequences()));
   }
 }

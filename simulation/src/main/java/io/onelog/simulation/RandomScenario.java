@@ -1,5 +1,6 @@
 package io.onelog.simulation;
 
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.state.StopCheck;
@@ -25,9 +26,10 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /** The course of one seed: a few phases of faults under load, each followed by a full recovery. */
 final class RandomScenario {
@@ -50,7 +52,8 @@ final class RandomScenario {
   private final Workload workload;
   private final FaultInjector faults;
   private final History history;
-  private final RandomGenerator random;
+  private final SplittableRandom random;
+  private @Nullable SensorWorkload sensors;
 
   RandomScenario(Simulation simulation) {
     this.simulation = simulation;
@@ -65,10 +68,14 @@ final class RandomScenario {
   void run() {
     cluster.issueCertificates();
     boolean needsUpgrade = Draws.drawChance(random, 20);
+    ClusterVersion initialVersion = Draws.drawElement(random, UpgradePhase.PREVIOUS_VERSIONS);
     if (needsUpgrade) {
-      cluster.getNodes().forEach(node -> node.installBuild(UpgradePhase.PREVIOUS_VERSION));
+      cluster.getNodes().forEach(node -> node.installBuild(initialVersion));
     }
     workload.addRandomClients();
+    if (Draws.drawChance(random, 50)) {
+      sensors = new SensorWorkload(simulation, random.split());
+    }
     faults.getStoreFaults().shortenLocalRetention();
     if (Draws.drawChance(random, 30)) {
       CredentialOperator.addClients(workload, cluster);
@@ -78,11 +85,11 @@ final class RandomScenario {
     if (Draws.drawChance(random, 15)) {
       runOverlappingFaults();
     }
-    simulation.recover();
+    recover();
     workload.setLoadEnabled(true);
     if (needsUpgrade) {
-      new UpgradePhase(simulation, random).run();
-      simulation.recover();
+      new UpgradePhase(simulation, random, initialVersion).run();
+      recover();
     }
     history.recordEvent(new Event.EventsEnabled());
     if (Draws.drawChance(random, 40)) {
@@ -97,7 +104,7 @@ final class RandomScenario {
         case 13, 14 -> new RollbackPhase(simulation, random).run();
         default -> runOverlappingFaults();
       }
-      simulation.recover();
+      recover();
     }
     int leaderId =
         cluster
@@ -107,24 +114,38 @@ final class RandomScenario {
         new SilentSitePhase(simulation, Math.floorMod(leaderId, SilentSitePhase.SITE_COUNT));
     if (silentSite.isApplicable()) {
       silentSite.run();
-      simulation.recover();
+      recover();
+    }
+    if (silentSite.isApplicable() && random.nextBoolean()) {
+      new SiteMovePhase(simulation, random).run();
+      recover();
     }
     if (Draws.drawChance(random, 15)) {
       new IdentityPhase(simulation, random).run();
-      simulation.recover();
+      recover();
     }
     if (Draws.drawChance(random, 15)) {
       new SlowNodePhase(simulation, random).run();
-      simulation.recover();
+      recover();
     }
     if (Draws.drawChance(random, 15)) {
       new RepairPhase(simulation, random).run();
-      simulation.recover();
+      recover();
     }
     if (cluster.getObjectStore() != null && Draws.drawChance(random, 40)) {
-      new RestorePhase(simulation, random).run(this::runOverlappingFaults);
+      new RestorePhase(simulation, random, sensors).run(this::runOverlappingFaults);
+    }
+    if (sensors != null) {
+      sensors.finish();
     }
     simulation.finish();
+  }
+
+  private void recover() {
+    simulation.recover();
+    if (sensors != null) {
+      sensors.completeChanges();
+    }
   }
 
   void runOverlappingFaults() {

@@ -8,11 +8,13 @@ import io.onelog.metadata.CommittedOffset;
 import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.OffsetGap;
+import io.onelog.metadata.StreamInfo;
 import io.onelog.replication.Replica;
 import io.onelog.server.Node;
 import io.onelog.simulation.cluster.Draws;
 import io.onelog.simulation.cluster.SimulatedCluster;
 import io.onelog.simulation.history.SimulatedMessage;
+import io.onelog.simulation.history.TransactionEvent;
 import io.onelog.simulation.history.Violation;
 import io.onelog.testkit.SimulatedHost;
 import io.onelog.tiering.layout.BackupKeys;
@@ -20,6 +22,7 @@ import io.onelog.tiering.restore.RestorePlanner;
 import java.time.Duration;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -32,13 +35,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class RestorePhase {
   private static final Duration MAX_COPY_DELAY = Duration.ofSeconds(15);
+  private static final Duration MAX_CHANGE_AGE = Duration.ofSeconds(4);
 
   private final Simulation simulation;
   private final SimulatedCluster source;
   private final RandomGenerator random;
+  private final @Nullable SensorWorkload sensors;
   private @Nullable RestoredCluster copy;
+  private Consumer<RestoredCluster> sensorCheck = _ -> {};
 
-  RestorePhase(Simulation simulation, RandomGenerator random) {
+  RestorePhase(Simulation simulation, RandomGenerator random, @Nullable SensorWorkload sensors) {
+    this.sensors = sensors;
     this.simulation = simulation;
     this.source = simulation.getCluster();
     this.random = random;
@@ -55,14 +62,17 @@ final class RestorePhase {
                                 && requireNonNull(source.getObjectStore()).isIntact(key))
                 ? null
                 : "the controller has no backup");
-    source
-        .getSimulator()
-        .schedule(
-            Draws.drawDuration(random, Duration.ofMillis(1), MAX_COPY_DELAY),
-            () -> copy = new RestoredCluster(source));
+    Duration copyDelay = Draws.drawDuration(random, Duration.ofMillis(1), MAX_COPY_DELAY);
+    if (sensors != null) {
+      // The change falls between the backups of different shards.
+      Duration changeAge = Draws.drawDuration(random, Duration.ofMillis(200), MAX_CHANGE_AGE);
+      source.getSimulator().schedule(copyDelay, sensors::startChange);
+      copyDelay = copyDelay.plus(changeAge);
+    }
+    source.getSimulator().schedule(copyDelay, this::copyStore);
     runFaults.run();
     simulation.recover();
-    source.getSimulator().runUntil(() -> copy != null, MAX_COPY_DELAY);
+    source.getSimulator().runUntil(() -> copy != null, MAX_COPY_DELAY.plus(MAX_CHANGE_AGE));
     RestoredCluster restored = requireNonNull(copy);
     if (Draws.drawChance(random, 25)) {
       restored.selection = RestorePlanner.Selection.LATEST;
@@ -75,9 +85,39 @@ final class RestorePhase {
       checkRecords(restored, partition, hasBackup ? report.plan().point().timeMillis() : 0);
       checkPositions(restored, partition);
     }
+    checkTransactions(restored);
+    sensorCheck.accept(restored);
     simulation.getCoverage().increment("phase.restore");
     if (report.plan().point().isCut()) {
       simulation.getCoverage().increment("restore.cuts");
+    }
+  }
+
+  private void copyStore() {
+    copy = new RestoredCluster(source);
+    simulation.getOverlaps().recordUse(FeatureOverlaps.Feature.RESTORE);
+    if (sensors != null) {
+      sensorCheck = sensors.captureRestoreCheck();
+    }
+  }
+
+  /** No restore reveals an aborted record, and that of a cut has whole transactions. */
+  private void checkTransactions(RestoredCluster restored) {
+    StreamInfo stream = restored.cluster.getMetadata().getStreamByName(TransactionEvent.TOPIC);
+    if (stream == null) {
+      return;
+    }
+    StreamAudit audit = new StreamAudit("restore", restored.kafka, stream);
+    audit.requireNoAbortedRead(simulation.getTransactions());
+    if (restored.isCut()
+        && !stream.config().cleanup().isCompacted()
+        && !simulation.getFaults().getStoreFaults().hasDisabledTiering(stream.name())) {
+      simulation
+          .getCoverage()
+          .add(
+              "restore.transactional_records_checked",
+              audit.requireWholeTransactions(
+                  simulation.getTransactions(), restored.getCompleteNanos(stream)));
     }
   }
 

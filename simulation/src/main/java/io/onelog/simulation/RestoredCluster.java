@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.onelog.core.HostPort;
 import io.onelog.core.codec.ClusterVersion;
 import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.StreamInfo;
+import io.onelog.simulation.client.Workload;
 import io.onelog.simulation.client.kafka.ScriptedKafkaClient;
 import io.onelog.simulation.client.mqtt.ScriptedDevice;
 import io.onelog.simulation.cluster.ClusterShape;
@@ -12,6 +14,7 @@ import io.onelog.simulation.cluster.Draws;
 import io.onelog.simulation.cluster.SimulatedCluster;
 import io.onelog.simulation.cluster.SimulatedNode;
 import io.onelog.simulation.history.Coverage;
+import io.onelog.simulation.history.Event;
 import io.onelog.simulation.history.History;
 import io.onelog.simulation.history.Violation;
 import io.onelog.testkit.SimulatedHost;
@@ -26,6 +29,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +43,11 @@ final class RestoredCluster {
   final SimulatedObjectStore store;
   RestorePlanner.Selection selection = RestorePlanner.Selection.CUT;
 
+  private final SimulatedCluster source;
+  private final Coverage coverage = new Coverage();
+  private final History history;
+  private RestorePlanner.@Nullable Report lastReport;
+
   /**
    * The nodes of {@code shape} are stopped and empty. The store has what that of {@code source} has
    * now.
@@ -47,8 +56,8 @@ final class RestoredCluster {
     simulator = new Simulator(seed);
     simulator.runFor(
         Duration.ofNanos(source.getSimulator().getNowNanos() - simulator.getNowNanos()));
-    Coverage coverage = new Coverage();
-    History history = new History(simulator);
+    this.source = source;
+    history = new History(simulator);
     cluster = new SimulatedCluster(simulator, shape, history, coverage);
     cluster.stopRecordingCommits();
     kafka = new ScriptedKafkaClient(cluster, history, coverage);
@@ -60,19 +69,20 @@ final class RestoredCluster {
     this(source, source.getShape(), source.getSimulator().getEventCount());
   }
 
-  /** Runs {@code onelog restore} on {@code node}, against {@code source}. */
+  /** Runs {@code onelog restore} on {@code node}, against {@code backups}. */
   RestorePlanner.Report prepareVoter(
-      SimulatedNode node, BlockingStore source, boolean isRehearsal) {
+      SimulatedNode node, BlockingStore backups, boolean isRehearsal) {
     SimulatedProcess process = node.getHost().startProcess();
     try {
       RestorePlanner.Report report =
-          new RestorePlanner(source)
+          new RestorePlanner(backups)
               .planRestore(
                   isRehearsal, selection, SimulatedHost.toTrueTimeMillis(simulator.getNowNanos()));
       process
           .getFileSystem()
           .replaceFile(
               RestorePlanFile.PATH, ByteBuffer.wrap(report.plan().encode(ClusterVersion.NEWEST)));
+      lastReport = report;
       return report;
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
@@ -131,6 +141,38 @@ final class RestoredCluster {
                     .allMatch(shard -> shard.leaderId() == shard.getPreferredLeaderId())
                 && findProblem() == null,
         TIMEOUT);
+  }
+
+  boolean isCut() {
+    return requireNonNull(lastReport).plan().point().isCut();
+  }
+
+  /** Returns the time before which every acknowledged record of {@code stream} is restored. */
+  long getCompleteNanos(StreamInfo stream) {
+    RestorePlanner.Report report = requireNonNull(lastReport);
+    boolean hasBackups =
+        report.shardsWithoutBackup().stream()
+            .noneMatch(name -> name.startsWith(stream.name() + "/"));
+    return hasBackups ? toSimulatedNanos(source, report.plan().point().timeMillis()) : 0;
+  }
+
+  /** Returns 0 if a wrong clock of {@code cluster} may have given {@code timeMillis}. */
+  static long toSimulatedNanos(SimulatedCluster cluster, long timeMillis) {
+    return cluster.hasHadWrongClock()
+        ? 0
+        : TimeUnit.MILLISECONDS.toNanos(
+            Math.max(0, timeMillis - SimulatedHost.toTrueTimeMillis(0)));
+  }
+
+  /** Returns a workload without clients, in which an invalid response is a violation. */
+  Workload createWorkload() {
+    history.addListener(
+        event -> {
+          if (event instanceof Event.InvalidResponse) {
+            throw new Violation("restore", event.toString());
+          }
+        });
+    return new Workload(simulator, cluster, history, coverage);
   }
 
   ScriptedDevice openDevice(int port) {

@@ -3,6 +3,7 @@ package io.onelog.simulation;
 import static java.util.Objects.requireNonNull;
 
 import io.onelog.metadata.Command;
+import io.onelog.metadata.EventSetting;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
@@ -11,13 +12,15 @@ import io.onelog.simulation.client.mqtt.SensorClients;
 import io.onelog.simulation.cluster.Draws;
 import io.onelog.simulation.cluster.SimulatedNode;
 import io.onelog.simulation.fault.Fault;
+import io.onelog.simulation.history.SensorEvent;
+import io.onelog.simulation.history.SensorHistory;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /** A scenario that moves the keys of {@link SensorClients} to other shards while they publish. */
 abstract class SensorScenario extends FocusedScenario {
-  static final String STREAM_NAME = "sensors";
+  static final String STREAM_NAME = SensorEvent.TOPIC;
   static final Duration BURST_INTERVAL = Duration.ofMillis(3);
   static final Duration BACKGROUND_INTERVAL = Duration.ofMillis(60);
   private static final List<Fault> HANDOFF_FAULTS =
@@ -39,13 +42,18 @@ abstract class SensorScenario extends FocusedScenario {
 
   SensorScenario(String name, Simulation simulation) {
     super(name, simulation);
-    clients = new SensorClients(simulation.getWorkload());
+    clients = new SensorClients(simulation.getWorkload(), new SensorHistory());
   }
 
   static Command createStreamCommand(int shardCount) {
+    return createStreamCommand(shardCount, EventSetting.DEFAULT);
+  }
+
+  static Command createStreamCommand(int shardCount, EventSetting events) {
     StreamConfig config =
         StreamConfig.createDefault(STREAM_NAME)
-            .withTemplate(TopicTemplate.parse(SensorClients.TEMPLATE));
+            .withTemplate(TopicTemplate.parse(SensorClients.TEMPLATE))
+            .withEvents(events);
     return new Command.CreateStream(STREAM_NAME, shardCount, config, false);
   }
 

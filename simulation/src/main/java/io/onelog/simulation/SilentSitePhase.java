@@ -86,25 +86,28 @@ final class SilentSitePhase {
     produceFor(producer, LOAD_TIME);
     long loadEndNanos = simulator.getNowNanos();
     Map<TopicPartition, Long> endOffsets = listEndOffsets();
-    Map<TopicPartition, Long> nextOffsets = new LinkedHashMap<>(endOffsets);
-    // With tiny responses a backlog can take longer, so the timeout applies to the next record.
-    if ("2KiB".equals(cluster.getShape().tuning().get("kafka.fetch.max_response_bytes"))) {
-      consumer
-          .getPositions()
-          .forEach((partition, position) -> nextOffsets.merge(partition, position + 1, Math::min));
-    }
-    Supplier<@Nullable String> problem =
-        () -> {
-          String pendingWrite = producer.findPendingWork(loadEndNanos);
-          return pendingWrite == null
-              ? findLag(consumer, nextOffsets)
-              : "the producer " + pendingWrite;
-        };
-    if (!simulator.tryRunUntil(() -> problem.get() == null, RECOVERY_TIMEOUT.minus(LOAD_TIME))) {
-      throw new Violation(
-          "site", problem.get() + ", 10 s after rack" + silentIndex + " went silent");
-    }
-    simulation.waitWhileProgressing("site", () -> findLag(consumer, endOffsets));
+    boolean hasTinyResponses =
+        "2KiB".equals(cluster.getShape().tuning().get("kafka.fetch.max_response_bytes"));
+    do {
+      Map<TopicPartition, Long> nextOffsets = new LinkedHashMap<>(endOffsets);
+      // With tiny responses a backlog can take longer, so the timeout applies to each next record.
+      if (hasTinyResponses) {
+        consumer
+            .getPositions()
+            .forEach(
+                (partition, position) -> nextOffsets.merge(partition, position + 1, Math::min));
+      }
+      Supplier<@Nullable String> problem =
+          () -> {
+            String pendingWrite = producer.findPendingWork(loadEndNanos);
+            return pendingWrite == null
+                ? findLag(consumer, nextOffsets)
+                : "the producer " + pendingWrite;
+          };
+      if (!simulator.tryRunUntil(() -> problem.get() == null, RECOVERY_TIMEOUT.minus(LOAD_TIME))) {
+        throw new Violation("site", problem.get() + ", while rack" + silentIndex + " is silent");
+      }
+    } while (findLag(consumer, endOffsets) != null);
     consumerContext.process().crash();
 
     simulation.waitUntilResolved("site", () -> producer.findPendingWork(Long.MAX_VALUE));

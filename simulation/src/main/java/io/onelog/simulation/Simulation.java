@@ -1,6 +1,5 @@
 package io.onelog.simulation;
 
-import io.onelog.core.ShardId;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.server.Node;
 import io.onelog.simulation.check.Checker;
@@ -15,9 +14,11 @@ import io.onelog.simulation.fault.Operator;
 import io.onelog.simulation.history.Coverage;
 import io.onelog.simulation.history.Event;
 import io.onelog.simulation.history.History;
+import io.onelog.simulation.history.TransactionHistory;
 import io.onelog.simulation.history.Violation;
 import io.onelog.testkit.Simulator;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -47,6 +48,8 @@ public final class Simulation {
   private final Workload workload;
   private final FaultInjector faults;
   private final List<Checker> checkers;
+  private final TransactionHistory transactions = new TransactionHistory();
+  private final FeatureOverlaps overlaps;
 
   /** Starts the nodes. There is no client yet. */
   public Simulation(Simulator simulator, ClusterShape shape, Coverage coverage) {
@@ -59,6 +62,8 @@ public final class Simulation {
     faults = new FaultInjector(simulator, cluster, workload, coverage);
     checkers = Checker.createAll(history, cluster, queries, coverage);
     checkers.forEach(checker -> history.addListener(checker::onEvent));
+    history.addListener(event -> transactions.recordEvent(event, history.getNowNanos()));
+    overlaps = new FeatureOverlaps(cluster, coverage);
     faults.repairAllFaults();
   }
 
@@ -72,6 +77,15 @@ public final class Simulation {
 
   NodeQueries getQueries() {
     return queries;
+  }
+
+  /** Returns the transactions of {@link TransactionEvent#TOPIC}. */
+  TransactionHistory getTransactions() {
+    return transactions;
+  }
+
+  FeatureOverlaps getOverlaps() {
+    return overlaps;
   }
 
   public History getHistory() {
@@ -130,7 +144,7 @@ public final class Simulation {
     // With the tiniest chunks and windows, a replica cannot catch up with a heavy load.
     workload.reduceLoadAfter(FULL_LOAD_DURATION);
     int healthyPollCount = 0;
-    Map<ShardId, Long> laggingEnds = Map.of();
+    Map<Object, Long> positions = Map.of();
     long maxDeadlineNanos = simulator.getNowNanos() + DRAIN_TIMEOUT.toNanos();
     while (healthyPollCount < STABLE_DURATION.dividedBy(POLL_INTERVAL)) {
       simulator.runFor(POLL_INTERVAL);
@@ -139,16 +153,19 @@ public final class Simulation {
       if (healthyPollCount == 1) {
         faults.onHealthy();
       }
-      Map<ShardId, Long> previousEnds = laggingEnds;
-      laggingEnds = cluster.findLaggingLogEnds(MAX_HEALTHY_LAG_ENTRIES);
-      // The time that a long catch-up takes, while it makes progress, is not a stall.
-      if (laggingEnds.entrySet().stream()
+      Map<Object, Long> previousPositions = positions;
+      positions = new HashMap<>(cluster.findLaggingLogEnds(MAX_HEALTHY_LAG_ENTRIES));
+      positions.putAll(cluster.findReplayPositions());
+      // The time that a long catch-up or replay takes, while it makes progress, is not a stall.
+      if (positions.entrySet().stream()
           .anyMatch(
-              end -> end.getValue() > previousEnds.getOrDefault(end.getKey(), Long.MAX_VALUE))) {
+              position ->
+                  position.getValue()
+                      > previousPositions.getOrDefault(position.getKey(), Long.MAX_VALUE))) {
         deadlineNanos = Math.min(deadlineNanos + POLL_INTERVAL.toNanos(), maxDeadlineNanos);
       }
       if (problem != null) {
-        checkDeadline("convergence", problem, deadlineNanos);
+        checkDeadline(simulator, "convergence", problem, deadlineNanos);
       }
     }
   }
@@ -182,7 +199,7 @@ public final class Simulation {
   public void waitUntilResolved(String checker, Supplier<@Nullable String> problem) {
     long deadlineNanos = simulator.getNowNanos() + RECOVERY_TIMEOUT.toNanos();
     for (String current = problem.get(); current != null; current = problem.get()) {
-      checkDeadline(checker, current, deadlineNanos);
+      checkDeadline(simulator, checker, current, deadlineNanos);
       simulator.runFor(POLL_INTERVAL);
     }
   }
@@ -197,7 +214,8 @@ public final class Simulation {
     return simulator.getNowNanos() - MAX_HEALTHY_LATENCY.toNanos();
   }
 
-  private void checkDeadline(String checker, String problem, long deadlineNanos) {
+  private static void checkDeadline(
+      Simulator simulator, String checker, String problem, long deadlineNanos) {
     if (simulator.getNowNanos() > deadlineNanos) {
       throw new Violation(checker, "no progress: " + problem);
     }
@@ -205,11 +223,16 @@ public final class Simulation {
 
   /** A backlog may take any time to drain, so the timeout restarts whenever the problem changes. */
   void waitWhileProgressing(String checker, Supplier<@Nullable String> problem) {
+    waitWhileProgressing(simulator, checker, problem);
+  }
+
+  static void waitWhileProgressing(
+      Simulator simulator, String checker, Supplier<@Nullable String> problem) {
     long deadlineNanos = simulator.getNowNanos() + DRAIN_TIMEOUT.toNanos();
     long stallDeadlineNanos = simulator.getNowNanos() + RECOVERY_TIMEOUT.toNanos();
     // A checker may raise its target at each call, so the first null ends the wait.
     for (String current = problem.get(); current != null; ) {
-      checkDeadline(checker, current, Math.min(deadlineNanos, stallDeadlineNanos));
+      checkDeadline(simulator, checker, current, Math.min(deadlineNanos, stallDeadlineNanos));
       simulator.runFor(POLL_INTERVAL);
       String previous = current;
       current = problem.get();

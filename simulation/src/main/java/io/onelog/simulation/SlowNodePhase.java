@@ -69,34 +69,29 @@ final class SlowNodePhase {
     simulator
         .getNetwork()
         .setHostDelay(node.getHost().getName(), hasSlowLink ? LINK_DELAY : Duration.ZERO);
-    boolean hasLed = runForDemotionTime(node, runInterval);
-    for (int remaining = random.nextInt(1, 40); remaining > 0; remaining--) {
-      // A node that leads nothing is not demoted, so its time starts when a new stream selects it.
-      if (!hasLed && isLeading(node)) {
-        hasLed = runForDemotionTime(node, runInterval);
-      }
-      requireNoLeadership(node);
-      runInterval.run();
-    }
+    runUntilDemotionHasHeld(node, runInterval);
     simulator.getNetwork().setHostDelay(node.getHost().getName(), Duration.ZERO);
     waitUntilLeadersReturn();
   }
 
   /**
-   * Returns whether {@code node} has led anything meanwhile. Its first leadership restarts the
-   * time.
+   * A node that leads nothing is not demoted. Until its first demotion, its time therefore starts
+   * again whenever a new stream selects it.
    */
-  private boolean runForDemotionTime(SimulatedNode node, Runnable runInterval) {
-    boolean hasLed = isLeading(node);
+  private void runUntilDemotionHasHeld(SimulatedNode node, Runnable runInterval) {
     long startNanos = simulator.getNowNanos();
-    while (simulator.getNowNanos() - startNanos < MAX_DEMOTION_TIME.toNanos()) {
+    boolean wasDemoted = false;
+    for (int remaining = random.nextInt(1, 40); remaining > 0; ) {
+      boolean wasLeading = isLeading(node);
+      wasDemoted |= cluster.getMetadata().getMembership().demotions().containsKey(node.getId());
       runInterval.run();
-      if (!hasLed && isLeading(node)) {
-        hasLed = true;
+      if (!wasDemoted && !wasLeading && isLeading(node)) {
         startNanos = simulator.getNowNanos();
+      } else if (simulator.getNowNanos() - startNanos >= MAX_DEMOTION_TIME.toNanos()) {
+        requireNoLeadership(node);
+        remaining--;
       }
     }
-    return hasLed;
   }
 
   private boolean isLeading(SimulatedNode node) {

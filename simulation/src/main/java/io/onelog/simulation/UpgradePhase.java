@@ -12,21 +12,28 @@ import io.onelog.simulation.fault.FaultInjector;
 import java.time.Duration;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /**
  * Upgrades and rolls back random nodes of a cluster that has formed on the previous version, amid
  * faults and premature finalizations. It ends with the newest version active.
  */
 final class UpgradePhase {
-  /** The version of the last release, so that the upgrade crosses every later one. */
-  static final ClusterVersion PREVIOUS_VERSION = ClusterVersion.V3;
+  /** The version of the last release, and every later one but the newest. */
+  static final List<ClusterVersion> PREVIOUS_VERSIONS =
+      Stream.of(ClusterVersion.values())
+          .filter(
+              version -> version.isAtLeast(ClusterVersion.V3) && version != ClusterVersion.NEWEST)
+          .toList();
 
   private final Simulation simulation;
   private final SimulatedCluster cluster;
   private final FaultInjector faults;
   private final RandomGenerator random;
+  private final ClusterVersion previousVersion;
 
-  UpgradePhase(Simulation simulation, RandomGenerator random) {
+  UpgradePhase(Simulation simulation, RandomGenerator random, ClusterVersion previousVersion) {
+    this.previousVersion = previousVersion;
     this.simulation = simulation;
     this.cluster = simulation.getCluster();
     this.faults = simulation.getFaults();
@@ -34,7 +41,7 @@ final class UpgradePhase {
   }
 
   void run() {
-    simulation.getCoverage().increment("phase.upgrade");
+    simulation.getCoverage().increment("phase.upgrade_from_" + previousVersion.getNumber());
     restartOnBuild(drawNode(), ClusterVersion.NEWEST);
     simulation.recover();
     requestFinalization();
@@ -69,7 +76,7 @@ final class UpgradePhase {
       switch (random.nextInt(6)) {
         case 0 -> faults.injectRandomFault();
         case 1, 2 -> faults.repairRandomFault();
-        case 3 -> restartOnBuild(drawNode(), PREVIOUS_VERSION);
+        case 3 -> restartOnBuild(drawNode(), previousVersion);
         default -> restartOnBuild(drawNode(), ClusterVersion.NEWEST);
       }
       if (mayFinalize) {

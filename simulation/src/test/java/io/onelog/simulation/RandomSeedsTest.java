@@ -4,6 +4,7 @@ import static java.util.Locale.ROOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.simulation.fault.Fault;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
@@ -34,6 +35,11 @@ class RandomSeedsTest {
                 "mqtt.session_refused",
                 "mqtt.retained_refused"))
         .allMatch(name -> runner.getCount(name) > 0);
+    for (FeatureOverlaps.Feature feature : FeatureOverlaps.Feature.values()) {
+      assertThat(EnumSet.complementOf(EnumSet.of(feature)))
+          .as("the features that have overlapped %s", feature)
+          .allMatch(other -> runner.getCount(FeatureOverlaps.formatOverlap(feature, other)) > 0);
+    }
   }
 
   @Test

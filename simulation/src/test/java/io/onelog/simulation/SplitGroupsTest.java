@@ -1,6 +1,7 @@
 package io.onelog.simulation;
 
 import static io.onelog.simulation.SplitScenario.CHILD;
+import static io.onelog.simulation.SplitScenario.MOVED_TOPIC;
 import static io.onelog.simulation.SplitScenario.PARENT;
 import static io.onelog.simulation.SplitScenario.STREAM_NAME;
 import static io.onelog.testkit.ExpectedFailure.expectFailure;
@@ -212,6 +213,18 @@ class SplitGroupsTest extends SplitGroupsFixture {
     kafka.commitOffset(CHILD, kafka.readStartOffset(CHILD));
 
     assertChildIsHeldUntilParentIsCommitted();
+  }
+
+  @Test
+  void shouldHoldGroupThatReplaysChildWhoseFirstRecordIsDeleted() {
+    splitStream();
+    scenario.publishMessage(MOVED_TOPIC, "newest", false);
+    kafka.deleteRecords(CHILD, BASE_OFFSET + 1);
+
+    kafka.commitOffsets(Map.of(PARENT, 0L, CHILD, kafka.readStartOffset(CHILD)));
+
+    boolean canFetch = canFetchChild(kafka.readCommittedOffset(CHILD));
+    expectFailure("truncated-child-precedes-parent", () -> assertThat(canFetch).isFalse());
   }
 
   @Test

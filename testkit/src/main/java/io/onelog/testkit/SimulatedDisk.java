@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
@@ -46,7 +47,7 @@ public final class SimulatedDisk {
 
   private final RandomGenerator random;
   private final NavigableMap<String, SimulatedFile> files = new TreeMap<>();
-  private final Map<String, SimulatedFile> syncedFiles = new TreeMap<>();
+  private final SortedMap<String, SimulatedFile> syncedFiles = new TreeMap<>();
   private final Map<String, List<NameChange>> unsyncedChanges = new TreeMap<>();
   private final Set<String> directories = new TreeSet<>();
   private long capacityBytes = 1L << 40;
@@ -116,7 +117,9 @@ public final class SimulatedDisk {
    * pattern}.
    */
   public boolean containsSyncedBytes(byte[] pattern) {
-    return syncedFiles.values().stream().anyMatch(file -> file.containsSyncedBytes(pattern));
+    // The write-ahead log is last by name, and most likely to have recent bytes.
+    return syncedFiles.reversed().values().stream()
+        .anyMatch(file -> file.containsSyncedBytes(pattern));
   }
 
   /** Returns the paths of all files, sorted. */

@@ -1,5 +1,7 @@
 package io.onelog.testkit;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Map;
@@ -94,13 +96,8 @@ final class SimulatedFile {
 
   boolean containsSyncedBytes(byte[] pattern) {
     byte[] synced = syncedSectors.isEmpty() ? bytes : copySyncedBytes();
-    for (int start = 0; start + pattern.length <= syncedSize; start++) {
-      if (synced[start] == pattern[0]
-          && Arrays.equals(synced, start, start + pattern.length, pattern, 0, pattern.length)) {
-        return true;
-      }
-    }
-    return false;
+    // The search in a string is vectorized.
+    return new String(synced, 0, syncedSize, ISO_8859_1).contains(new String(pattern, ISO_8859_1));
   }
 
   private void saveSectors(int start, int end) {

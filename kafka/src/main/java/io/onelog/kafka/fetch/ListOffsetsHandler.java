@@ -21,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
@@ -58,7 +59,7 @@ public final class ListOffsetsHandler {
    * one before they fetch, and so would skip records that are in the log.
    *
    * @param lowestOffset the earliest offset while no record is deleted
-   * @param positions ascending, and empty unless a restore has skipped offsets
+   * @param positions ascending: a child's base, and the groups' if a restore has skipped offsets
    */
   private record GroupOffsets(long baseOffset, long lowestOffset, List<Long> positions) {
     /** A position in the gap of a restore has missed no record, even if retention has passed it. */
@@ -134,10 +135,13 @@ public final class ListOffsetsHandler {
     return new GroupOffsets(
         baseOffset,
         isChild ? cluster.findEarliestOffset(stream, shardId.index()) : baseOffset,
-        readers.stream()
-            .map(group -> group.offsets().get(shardId))
-            .filter(committed -> committed != null && committed.offset() >= 0)
-            .map(committed -> Math.max(baseOffset, committed.offset()))
+        Stream.concat(
+                // Only a group that is reset to a child's base waits for the parent.
+                isChild ? Stream.of(baseOffset) : Stream.empty(),
+                readers.stream()
+                    .map(group -> group.offsets().get(shardId))
+                    .filter(committed -> committed != null && committed.offset() >= 0)
+                    .map(committed -> Math.max(baseOffset, committed.offset())))
             .sorted()
             .toList());
   }

@@ -303,7 +303,7 @@ final class PartitionRead implements StreamedRecords {
     long baseOffset = reader.shards().getCluster().getMetadata().getBaseOffset(shardId);
     if (startOffset < getRecords().getStartOffset()) {
       // A position in the gap of a restore has missed no record, even if retention has passed it.
-      baseOffset = Math.max(baseOffset, replica.skipRestoreGap(startOffset));
+      baseOffset = replica.skipRestoreGap(Math.max(startOffset, baseOffset));
     }
     if (startOffset >= 0 && startOffset < baseOffset) {
       startOffset = baseOffset;

@@ -86,6 +86,10 @@ public final class StateMachineDriver {
     return stateMachine;
   }
 
+  public long getAppliedIndex() {
+    return appliedIndex;
+  }
+
   /** Returns whether the state reflects exactly the whole log. */
   public boolean isCurrent() {
     return phase == Phase.FOLLOWING_LOG

@@ -138,6 +138,11 @@ final class ShardReplica implements Replica {
   }
 
   @Override
+  public long getAppliedIndex() {
+    return log.getDriver().getAppliedIndex();
+  }
+
+  @Override
   public boolean isStateCurrent() {
     return log.getDriver().isCurrent()
         && (role.getLeadership() != null
@@ -386,16 +391,13 @@ final class ShardReplica implements Replica {
 
   @Override
   public long skipRestoreGap(long offset) {
-    long nextOffset = offset;
-    for (OffsetGap gap : gaps) {
-      long endOffset = Math.min(gap.endOffset(), getCommitOffset());
-      if (nextOffset < endOffset
-          && nextOffset
-              >= EpochHistories.findEpochEnd(log.getStoredLog(), gap.lastLostEpoch()).endOffset()) {
-        nextOffset = endOffset;
-      }
-    }
-    return nextOffset;
+    return gaps.isEmpty()
+        ? offset
+        : OffsetGap.skipGaps(
+            gaps,
+            offset,
+            getCommitOffset(),
+            epoch -> EpochHistories.findEpochEnd(log.getStoredLog(), epoch).endOffset());
   }
 
   @Override

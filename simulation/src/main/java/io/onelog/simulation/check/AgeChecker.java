@@ -54,7 +54,8 @@ final class AgeChecker extends Checker {
   private final Set<SimulatedHost> steppedHosts = new HashSet<>();
 
   /**
-   * Several hosts rebooted before their nodes agreed again, while several wall clocks were wrong.
+   * Most voters have rebooted while most voters' wall clocks were wrong, and a rebooted host has
+   * yet to agree on the time again.
    */
   private boolean hadRebootWithWrongClock;
 
@@ -108,17 +109,26 @@ final class AgeChecker extends Checker {
     recordRebootWithWrongClock();
     runningNodes.forEach(this::checkElapsedTime);
     runningNodes.forEach(this::checkRetention);
+    hadRebootWithWrongClock &= countHosts(this::hasRebooted) > 0;
   }
 
   private void recordRebootWithWrongClock() {
     hadRebootWithWrongClock |=
-        countHosts(host -> host.isClockWrong() || steppedHosts.contains(host)) > 1
-            && countHosts(
-                    host ->
-                        !agreedBootIds
-                            .getOrDefault(host, host.getBootId())
-                            .equals(host.getBootId()))
-                > 1;
+        isVoterMajority(host -> host.isClockWrong() || steppedHosts.contains(host))
+            && isVoterMajority(this::hasRebooted);
+  }
+
+  private boolean hasRebooted(SimulatedHost host) {
+    return !agreedBootIds.getOrDefault(host, host.getBootId()).equals(host.getBootId());
+  }
+
+  /** A node may start with any earlier set of voters, so two of those that can vote suffice. */
+  private boolean isVoterMajority(Predicate<SimulatedHost> condition) {
+    return cluster.getNodes(NodeRole.CONTROLLER).stream()
+            .map(SimulatedNode::getHost)
+            .filter(condition)
+            .count()
+        > 1;
   }
 
   private void recordAgreement(SimulatedNode node) {
@@ -138,8 +148,7 @@ final class AgeChecker extends Checker {
       NavigableSet<Long> nearby =
           clockErrorsMillis.subSet(
               errorMillis - maxSkewMillis, true, errorMillis + maxSkewMillis, true);
-      toleranceMillis +=
-          countHosts(SimulatedHost::isClockWrong) > 1 ? nearby.last() - nearby.first() : 0;
+      toleranceMillis += cluster.hasSeveralWrongClocks() ? nearby.last() - nearby.first() : 0;
     }
   }
 

@@ -66,6 +66,9 @@ final class BackupChecker extends Checker {
   private final NavigableMap<Long, Long> metadataVersions = new TreeMap<>();
   private final Set<String> checkedKeys = new HashSet<>();
 
+  /** The keys that each head needs. They are listed once, and looked up at every poll. */
+  private final Map<String, List<String>> neededKeysByHead = new HashMap<>();
+
   private final Map<ShardDirectory, NavigableMap<Long, Commit>> commitsByIndex = new HashMap<>();
 
   /** The keys that the backups after {@link #requiredTimeMillis} have superseded. */
@@ -320,10 +323,19 @@ final class BackupChecker extends Checker {
   }
 
   private void checkObjects(ShardDirectory directory, String key, BackupObject.ShardHead head) {
+    neededKeysByHead
+        .computeIfAbsent(key, _ -> listNeededKeys(directory, key, head))
+        .forEach(neededKey -> requireObject(key, neededKey));
+  }
+
+  private List<String> listNeededKeys(
+      ShardDirectory directory, String key, BackupObject.ShardHead head) {
+    List<String> keys = new ArrayList<>();
     String prefix = BackupKeys.getParentPrefix(key);
     for (int index = 0; index < head.log().partCount(); index++) {
-      requireObject(key, prefix + BackupKeys.formatEntriesName(index));
+      keys.add(prefix + BackupKeys.formatEntriesName(index));
     }
+    keys.add(prefix + BackupKeys.SNAPSHOT_NAME);
     byte[] state = requireObject(key, prefix + BackupKeys.SNAPSHOT_NAME);
     ShardSnapshot snapshot;
     try {
@@ -333,23 +345,29 @@ final class BackupChecker extends Checker {
     } catch (IOException failure) {
       throw new Violation(getName(), failure.toString());
     }
-    checkRanges(
-        key,
-        directory,
-        snapshot.getRemoteIndex().ranges(),
-        Math.max(snapshot.getLogStartOffset(), snapshot.getRemoteIndex().startOffset()));
+    keys.addAll(
+        listRangeKeys(
+            key,
+            directory,
+            snapshot.getRemoteIndex().ranges(),
+            Math.max(snapshot.getLogStartOffset(), snapshot.getRemoteIndex().startOffset())));
+    return keys;
   }
 
-  private void checkRanges(
+  private List<String> listRangeKeys(
       String headKey, ShardDirectory directory, List<RemoteRange> ranges, long startOffset) {
+    List<String> keys = new ArrayList<>();
     for (RemoteRange range : ranges) {
       if (range.entries().endOffset() > startOffset) {
-        byte[] object = requireObject(headKey, directory.getKey(range));
+        String key = directory.getKey(range);
+        keys.add(key);
         if (range.isManifest()) {
-          checkRanges(headKey, directory, RangeManifest.decode(object).ranges(), startOffset);
+          RangeManifest manifest = RangeManifest.decode(requireObject(headKey, key));
+          keys.addAll(listRangeKeys(headKey, directory, manifest.ranges(), startOffset));
         }
       }
     }
+    return keys;
   }
 
   private void checkTime(
@@ -385,12 +403,7 @@ final class BackupChecker extends Checker {
     ClusterMetadata metadata = cluster.getMetadata();
     List<ShardDirectory> directories = new ArrayList<>();
     metadata.getStreams().stream()
-        // The clients of other streams keep creating and deleting them.
-        .filter(
-            stream ->
-                stream.holdsSessions()
-                    || ClusterShape.TOPICS.contains(stream.name())
-                    || stream.name().equals(ClusterShape.HISTORY))
+        .filter(stream -> stream.holdsSessions() || ClusterShape.hasFiniteLoad(stream.name()))
         .forEach(
             stream ->
                 stream.forEachShard(

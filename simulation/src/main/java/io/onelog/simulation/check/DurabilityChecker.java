@@ -1,5 +1,6 @@
 package io.onelog.simulation.check;
 
+import io.onelog.core.ShardId;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.StreamInfo;
@@ -10,6 +11,8 @@ import io.onelog.simulation.history.Coverage;
 import io.onelog.simulation.history.Event;
 import io.onelog.simulation.history.History;
 import io.onelog.simulation.history.SimulatedMessage;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,9 +24,6 @@ import org.apache.kafka.common.TopicPartition;
  * stays in the log.
  */
 final class DurabilityChecker extends Checker {
-  /** Searching the disks is slow, so it is done for one message in this many. */
-  private static final int SAMPLE_INTERVAL = 16;
-
   private static final int SITE_COUNT = 3;
 
   private final Map<TopicPartition, Long> twoSiteNanos = new HashMap<>();
@@ -36,6 +36,12 @@ final class DurabilityChecker extends Checker {
    * The offsets below which records are read by a group or uploaded, and may have left the disks.
    */
   private final Map<TopicPartition, Long> deletableOffsets = new HashMap<>();
+
+  /** The end of each message's log when it was first sent. */
+  private final Map<SimulatedMessage, Long> minOffsets = new HashMap<>();
+
+  /** An acknowledgment may still be in transit when the disks are unmounted. */
+  private boolean areVolumesMissing;
 
   DurabilityChecker(History history, SimulatedCluster cluster, Coverage coverage) {
     super("P1");
@@ -58,15 +64,18 @@ final class DurabilityChecker extends Checker {
 
   @Override
   public void onEvent(Event event) {
+    areVolumesMissing =
+        event instanceof Event.VolumesMissing
+            || (areVolumesMissing && !(event instanceof Event.FaultsRepaired));
     if (event instanceof Event.CommitSent commit && cluster.getShape().hasRetention()) {
       commit
           .offsets()
           .forEach((partition, offset) -> deletableOffsets.merge(partition, offset, Math::max));
+    } else if (event instanceof Event.Sent(SimulatedMessage message)) {
+      minOffsets.putIfAbsent(message, history.getEndOffset(message.getOrigin().partition()));
     } else if (event instanceof Event.Acknowledged(SimulatedMessage message)) {
       observePlacement(message.getOrigin().partition());
-      if (message.getId() % SAMPLE_INTERVAL == 0) {
-        checkSyncedCopies(message);
-      }
+      checkSyncedCopies(message);
     }
   }
 
@@ -84,20 +93,11 @@ final class DurabilityChecker extends Checker {
 
   /** Searches what would survive a power loss for the payload. A damaged disk counts as a copy. */
   private void checkSyncedCopies(SimulatedMessage message) {
-    long deletableOffset = deletableOffsets.getOrDefault(message.getOrigin().partition(), 0L);
-    if (deletableOffset > 0
-        && (message.getOffsets().isEmpty() || message.getOffsets().getFirst() < deletableOffset)) {
+    if (areVolumesMissing || mayHaveLeftDisks(message)) {
+      coverage.increment("check.synced_copies_skipped");
       return;
     }
-    byte[] marker = message.createMarker();
-    List<Integer> holderIds =
-        cluster.getNodes(NodeRole.STORAGE).stream()
-            .filter(
-                node ->
-                    node.getLastDataLossNanos() >= message.getSentNanos()
-                        || node.getHost().getDisk().containsSyncedBytes(marker))
-            .map(SimulatedNode::getId)
-            .toList();
+    List<Integer> holderIds = listHolderIds(message);
     coverage.increment("check.synced_copies");
     require(
         holderIds.size() >= ShardInfo.MIN_ISR_SIZE,
@@ -114,6 +114,43 @@ final class DurabilityChecker extends Checker {
           " is synced in one site, on nodes ",
           holderIds);
     }
+  }
+
+  /** If its record has not been seen, that needs a deletable offset whose record is unknown. */
+  private boolean mayHaveLeftDisks(SimulatedMessage message) {
+    TopicPartition partition = message.getOrigin().partition();
+    long deletableOffset = deletableOffsets.getOrDefault(partition, 0L);
+    if (!message.getOffsets().isEmpty()) {
+      return message.getOffsets().getFirst() < deletableOffset;
+    }
+    long minOffset = minOffsets.getOrDefault(message, 0L);
+    return minOffset < deletableOffset
+        && history.getLog(partition).subMap(minOffset, deletableOffset).size()
+            < deletableOffset - minOffset;
+  }
+
+  /** Searches the shard's replicas first, and stops at two sites. */
+  private List<Integer> listHolderIds(SimulatedMessage message) {
+    byte[] marker = message.createMarker();
+    StreamInfo stream =
+        cluster.getMetadata().getStreamByName(message.getOrigin().partition().topic());
+    List<SimulatedNode> nodes = new ArrayList<>(cluster.getNodes(NodeRole.STORAGE));
+    if (stream != null) {
+      ShardId shardId = new ShardId(stream.id(), message.getOrigin().partition().partition());
+      nodes.sort(Comparator.comparing(node -> node.getReplica(shardId) == null));
+    }
+    List<Integer> holderIds = new ArrayList<>();
+    for (SimulatedNode node : nodes) {
+      if (node.getLastDataLossNanos() >= message.getSentNanos()
+          || node.getHost().getDisk().containsSyncedBytes(marker)) {
+        holderIds.add(node.getId());
+      }
+      if (holderIds.size() >= ShardInfo.MIN_ISR_SIZE
+          && (countSites(holderIds) > 1 || !isPlacedInThreeSites(message))) {
+        break;
+      }
+    }
+    return holderIds;
   }
 
   private boolean isPlacedInThreeSites(SimulatedMessage message) {

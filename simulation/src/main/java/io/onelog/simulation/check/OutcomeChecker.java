@@ -117,14 +117,15 @@ final class OutcomeChecker extends Checker {
 
   /** Without agreement on the time, an offline device keeps its expired commands. */
   private boolean isExpiryRemovalStopped() {
-    return cluster.getNodes().stream()
-        .filter(SimulatedNode::isRunning)
-        .map(node -> node.getProcess().getClock())
-        .anyMatch(
-            clock ->
-                clock.getDeliveryReference().nowMillis()
-                        - clock.getMessageRemovalReference().nowMillis()
-                    > MAX_REMOVAL_LAG_MILLIS);
+    return cluster.hasSeveralWrongClocks()
+        && cluster.getNodes().stream()
+            .filter(SimulatedNode::isRunning)
+            .map(node -> node.getProcess().getClock())
+            .anyMatch(
+                clock ->
+                    clock.getDeliveryReference().nowMillis()
+                            - clock.getMessageRemovalReference().nowMillis()
+                        > MAX_REMOVAL_LAG_MILLIS);
   }
 
   private void checkOutcome(SimulatedMessage command, String clientId, String outcome) {

@@ -1,5 +1,7 @@
 package io.onelog.simulation.check;
 
+import static java.util.Objects.requireNonNull;
+
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.ClusterSettings;
 import io.onelog.metadata.NodeInfo;
@@ -65,7 +67,11 @@ final class PlacementChecker extends Checker {
                   .toList();
           require(holders.size() == REPLICATION_FACTOR, shardId, " is placed as ", shard);
           require(
-              !metadata.getMembership().isBalancing() || countRacks(holders) == expectedRackCount,
+              !metadata.getMembership().isBalancing()
+                  || requireNonNull(metadata.getStoredStream(shardId.streamId()))
+                      .config()
+                      .isPinned()
+                  || countRacks(holders) == expectedRackCount,
               shardId,
               " does not use ",
               expectedRackCount,

@@ -237,9 +237,7 @@ final class TieringChecker extends Checker {
                 && metadata.getStoredStreams().stream()
                     .anyMatch(stream -> key.contains(stream.uuid().toString())));
     for (StreamInfo stream : metadata.getStreams()) {
-      // The clients of other streams never stop.
-      if (!ClusterShape.TOPICS.contains(stream.name())
-          && !stream.name().equals(ClusterShape.HISTORY)) {
+      if (!ClusterShape.hasFiniteLoad(stream.name())) {
         extraKeys.removeIf(key -> key.contains(stream.uuid().toString()));
         continue;
       }
@@ -252,7 +250,9 @@ final class TieringChecker extends Checker {
         }
         long uploadOffset =
             Math.max(leader.getRemoteIndex().getEndOffset(), leader.getLogStartOffset());
-        if (stream.config().getTiering().isEnabled() && uploadOffset < leader.getCommitOffset()) {
+        if (stream.config().getTiering().isEnabled()
+            && !stream.config().cleanup().isCompacted()
+            && uploadOffset < leader.getCommitOffset()) {
           return "shard " + shardId + " is uploaded only up to offset=" + uploadOffset;
         }
         extraKeys.removeAll(
@@ -329,13 +329,14 @@ final class TieringChecker extends Checker {
 
   /** Without a majority of clocks no age grows, so the objects of deleted streams remain. */
   private boolean isRetentionPaused() {
-    return cluster.getNodes(NodeRole.STORAGE).stream()
-        .filter(SimulatedNode::isRunning)
-        .map(node -> node.getProcess().getClock())
-        .anyMatch(
-            clock ->
-                clock.getElapsedMillis() - clock.getRetentionReference().nowMillis()
-                    > SimulatedLimits.DELETED_STREAM_RETENTION.toMillis());
+    return cluster.hasSeveralWrongClocks()
+        && cluster.getNodes(NodeRole.STORAGE).stream()
+            .filter(SimulatedNode::isRunning)
+            .map(node -> node.getProcess().getClock())
+            .anyMatch(
+                clock ->
+                    clock.getElapsedMillis() - clock.getRetentionReference().nowMillis()
+                        > SimulatedLimits.DELETED_STREAM_RETENTION.toMillis());
   }
 
   private NavigableMap<String, byte[]> getObjects() {

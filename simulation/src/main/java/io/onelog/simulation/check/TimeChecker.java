@@ -61,8 +61,7 @@ final class TimeChecker extends Checker {
 
   private void pollNodes() {
     cluster.getSimulator().schedule(POLL_INTERVAL, this::pollNodes);
-    hadSeveralWrongClocks |=
-        cluster.getNodes().stream().filter(node -> node.getHost().isClockWrong()).count() > 1;
+    hadSeveralWrongClocks |= cluster.hasSeveralWrongClocks();
     for (SimulatedNode node : cluster.getNodes()) {
       Node running = node.getNode();
       if (running != null && node.isRunning() && !hadSeveralWrongClocks) {

@@ -57,6 +57,7 @@ public final class Workload {
   private final List<Client> clients = new ArrayList<>();
   private final Duration maxLoadInterval;
   private final int maxBurstSize;
+  private Runnable burstListener = () -> {};
   private boolean isLoadEnabled;
   private boolean haveSitePortsOpened;
   private long fullLoadEndNanos = Long.MAX_VALUE;
@@ -165,6 +166,17 @@ public final class Workload {
     return client;
   }
 
+  /** Ends the process of {@code client}. */
+  public void removeClient(Client client) {
+    clients.remove(client);
+    client.getContext().process().crash();
+  }
+
+  /** {@code listener} runs at the start of each burst, and so shortly before most faults. */
+  public void setBurstListener(Runnable listener) {
+    burstListener = listener;
+  }
+
   /** Starts a process for a client. */
   public ClientContext createContext(String name) {
     return createContext(name, drawLocation());
@@ -247,6 +259,7 @@ public final class Workload {
    * Adds load for a short time, so that a fault meets requests at every stage. Returns that time.
    */
   public Duration startBurst() {
+    burstListener.run();
     for (int remaining = random.nextInt(maxBurstSize); remaining > 0; remaining--) {
       simulator.schedule(
           Duration.ofNanos(random.nextLong(BURST_DURATION.toNanos())), this::generateLoad);

@@ -8,6 +8,7 @@ import io.onelog.metadata.capacity.HeapShare;
 import io.onelog.server.config.NodeConfig;
 import io.onelog.server.config.NodeConfigReader;
 import io.onelog.server.config.NodeResources;
+import io.onelog.simulation.history.SensorEvent;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -132,6 +133,13 @@ public record ClusterShape(
   /** The nodes have a store if one of its settings is tuned. */
   public boolean hasObjectStore() {
     return tuning.containsKey("tiering.range_bytes");
+  }
+
+  /** Returns whether a stream stays unchanged after the load. The clients of others never stop. */
+  public static boolean hasFiniteLoad(String streamName) {
+    return TOPICS.contains(streamName)
+        || streamName.equals(HISTORY)
+        || streamName.equals(SensorEvent.TOPIC);
   }
 
   public static String getHostName(int nodeId) {

@@ -153,6 +153,11 @@ public final class SimulatedCluster {
         .anyMatch(id -> simulator.getHost(ClusterShape.getHostName(id)).hasHadWrongClock());
   }
 
+  /** Returns whether several clocks are wrong now, so that no majority may agree on the time. */
+  public boolean hasSeveralWrongClocks() {
+    return nodes.stream().filter(node -> node.getHost().isClockWrong()).count() > 1;
+  }
+
   public int countFormedClusters() {
     return consensus.getClusterCount();
   }
@@ -321,6 +326,20 @@ public final class SimulatedCluster {
   /** Adds the counters of the running processes to the coverage. */
   public void collectCounters() {
     nodes.forEach(SimulatedNode::collectCounters);
+  }
+
+  /** Returns the applied index of each replica that is replaying its log, by node and shard. */
+  public Map<String, Long> findReplayPositions() {
+    Map<String, Long> positions = new TreeMap<>();
+    for (SimulatedNode node : nodes) {
+      node.listReplicaManagers().stream()
+          .flatMap(replicas -> replicas.getReplicas().stream())
+          .filter(replica -> !replica.isStateCurrent())
+          .forEach(
+              replica ->
+                  positions.put(node + "/" + replica.getShardId(), replica.getAppliedIndex()));
+    }
+    return positions;
   }
 
   private boolean isExemptFromSync(ShardInfo shard, int nodeId) {

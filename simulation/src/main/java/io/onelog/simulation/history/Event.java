@@ -187,6 +187,9 @@ public sealed interface Event {
   /** See {@link TransactionEvent}. */
   non-sealed interface Transactional extends Event {}
 
+  /** See {@link SensorEvent}. */
+  non-sealed interface Sensor extends Event {}
+
   /** Repairs begin. */
   record FaultsRepaired() implements Event {}
 }

@@ -11,6 +11,7 @@ import io.onelog.core.codec.VersionGate;
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.core.time.ClusterClock;
+import io.onelog.metadata.OffsetGap;
 import io.onelog.metadata.RestorePoint;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.consensus.ChecksumFrame;
@@ -84,6 +85,20 @@ public sealed interface BackupObject {
       int partCount) {
     public int getLastEpoch() {
       return epochHistory.getLast().epoch();
+    }
+
+    /** Returns whether more than {@code gaps} separates {@code baseOffset} from the log start. */
+    public boolean hasDeletedRecords(long baseOffset, List<OffsetGap> gaps) {
+      return OffsetGap.skipGaps(gaps, baseOffset, endOffset, this::findEpochEnd)
+          < firstReadableOffset;
+    }
+
+    private long findEpochEnd(int epoch) {
+      return epochHistory.stream()
+          .filter(start -> start.epoch() > epoch)
+          .mapToLong(EpochStart::firstOffset)
+          .findFirst()
+          .orElse(endOffset);
     }
   }
 

@@ -134,9 +134,12 @@ public final class RestorePlanner {
         latestTimeMillis = Math.min(latestTimeMillis, shardTimeMillis);
         hasWholeCut &= restored.cut() != null && !restored.cut().isLocal();
         // An offset below the base stands for it, or for a group that waits for a parent shard.
-        long startOffset = restored.head().log().firstReadableOffset();
+        BackupObject.LogExtent log = restored.head().log();
         logStartOffsets.put(
-            shardId, startOffset > metadata.getBaseOffset(shardId) ? startOffset : 0);
+            shardId,
+            log.hasDeletedRecords(metadata.getBaseOffset(shardId), stream.gaps())
+                ? log.firstReadableOffset()
+                : 0);
       }
       // A child may learn of its hand-off after the cut, which has its entries all the same.
       streams.add(hasWholeCut ? stream : UnsavedHandoffs.markAsPending(stream, heads::get));

@@ -14,6 +14,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class BrokerConnection implements ConnectionHandler {
   private record Call(
       RequestHeader header,
+      ApiMessage request,
       ByteBuffer frame,
       Cancellable timeout,
       Consumer<ApiMessage> onResponse,
@@ -78,6 +81,7 @@ final class BrokerConnection implements ConnectionHandler {
     calls.add(
         new Call(
             header,
+            request,
             frame,
             context.process().schedule(timeout, this::close),
             onResponse,
@@ -118,6 +122,13 @@ final class BrokerConnection implements ConnectionHandler {
       }
       ApiMessage response = header.apiKey().messageType.newResponse();
       response.read(new ByteBufferAccessor(frame), header.apiVersion());
+      if (call.request() instanceof FetchRequestData fetch) {
+        String problem =
+            FetchShapeCheck.findProblem(fetch, header.apiVersion(), (FetchResponseData) response);
+        if (problem != null) {
+          context.reportInvalidResponse(problem);
+        }
+      }
       call.onResponse().accept(response);
     }
   }

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
@@ -24,12 +25,16 @@ import org.apache.kafka.common.utils.Utils;
  * @param orphanMarkerOffsets those of the markers that no coordinator has sent
  */
 record CommittedPage(
-    Map<Long, String> valuesByOffset, List<Long> orphanMarkerOffsets, long nextOffset) {
+    Map<Long, String> keysByOffset,
+    Map<Long, String> valuesByOffset,
+    List<Long> orphanMarkerOffsets,
+    long nextOffset) {
   static CommittedPage filterRecords(FetchResponseData.PartitionData result, long fetchOffset) {
     Queue<AbortedTransaction> listed =
         new PriorityQueue<>(Comparator.comparingLong(AbortedTransaction::firstOffset));
-    listed.addAll(result.abortedTransactions());
+    listed.addAll(Objects.requireNonNullElse(result.abortedTransactions(), List.of()));
     Set<Long> abortedProducerIds = new HashSet<>();
+    Map<Long, String> keys = new TreeMap<>();
     Map<Long, String> values = new TreeMap<>();
     List<Long> orphanMarkerOffsets = new ArrayList<>();
     long nextOffset = fetchOffset;
@@ -49,11 +54,12 @@ record CommittedPage(
           }
         } else if (record.offset() >= fetchOffset
             && !(batch.isTransactional() && abortedProducerIds.contains(batch.producerId()))) {
+          keys.put(record.offset(), record.hasKey() ? Utils.utf8(record.key()) : "");
           values.put(record.offset(), Utils.utf8(record.value()));
         }
       }
       nextOffset = Math.max(nextOffset, batch.nextOffset());
     }
-    return new CommittedPage(values, orphanMarkerOffsets, nextOffset);
+    return new CommittedPage(keys, values, orphanMarkerOffsets, nextOffset);
   }
 }

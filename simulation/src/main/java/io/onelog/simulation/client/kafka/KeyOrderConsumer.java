@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.onelog.simulation.client.Client;
 import io.onelog.simulation.client.ClientContext;
 import io.onelog.simulation.cluster.Draws;
+import io.onelog.simulation.history.SensorEvent;
+import io.onelog.simulation.history.SensorHistory;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,18 +14,18 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.FetchResponse;
-import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,26 +41,43 @@ public final class KeyOrderConsumer implements Client {
   private final Brokers brokers;
   private final GroupRequests requests;
   private final String topic;
-  private final Predicate<String> mayRepeat;
+  private final SensorHistory history;
+  private final IsolationLevel isolation;
+  private final int fetchVersion;
+
+  /** Whether the optional sequences must be in order too. */
+  private final boolean isReplayOrdered;
+
   private final Map<TopicPartition, Long> positions = new LinkedHashMap<>();
   private final Map<String, Integer> sequencesByKey = new TreeMap<>();
   private final Map<String, Set<Integer>> partitionsByKey = new TreeMap<>();
-  private boolean hasCommitted;
 
-  /** The topic has {@code partitionCount} partitions, and no record yet. */
+  /** Otherwise it commits {@link #consumedOffsets}, as librdkafka does. */
+  private final boolean commitsPositions;
+
+  /** The offset after the last record that it has consumed, without markers. */
+  private final Map<TopicPartition, Long> consumedOffsets = new LinkedHashMap<>();
+
+  /**
+   * Resets the group to the earliest offsets of {@code resetPartitionCount} partitions, which may
+   * be 0, and starts at the committed ones.
+   */
   public KeyOrderConsumer(
-      ClientContext context, String topic, int partitionCount, Predicate<String> mayRepeat) {
+      ClientContext context,
+      String topic,
+      int resetPartitionCount,
+      boolean isReplayOrdered,
+      SensorHistory history) {
     this.context = context;
     this.topic = topic;
-    this.mayRepeat = mayRepeat;
+    this.isReplayOrdered = isReplayOrdered;
+    this.history = history;
     brokers = new Brokers(context, REQUEST_TIMEOUT);
     requests = new GroupRequests(context.name());
-    for (int index = 0; index < partitionCount; index++) {
-      positions.put(new TopicPartition(topic, index), 0L);
-    }
-    List.copyOf(positions.keySet()).forEach(this::scheduleFetch);
-    brokers.scheduleRetry(this::commitOffsets);
-    brokers.scheduleRetry(this::findAddedPartitions);
+    isolation = Draws.drawElement(context.getRandom(), List.of(IsolationLevel.values()));
+    fetchVersion = Draws.drawValue(context.getRandom(), 10, 12, 12);
+    commitsPositions = context.getRandom().nextBoolean();
+    brokers.scheduleRetry(() -> resetOffsets(new LinkedHashMap<>(), resetPartitionCount));
   }
 
   @Override
@@ -76,12 +95,12 @@ public final class KeyOrderConsumer implements Client {
 
   @Override
   public @Nullable String findPendingWork(long sinceNanos) {
-    return hasCommitted ? null : "awaits its first commit";
+    return positions.isEmpty() ? "awaits its first offsets" : null;
   }
 
-  /** Returns a description of an element of {@code sequences} that is yet to be read, or null. */
-  public @Nullable String findMissingSequence(Map<String, Integer> sequences) {
-    return sequences.entrySet().stream()
+  /** Returns a description of an acknowledged sequence that is yet to be read, or null. */
+  public @Nullable String findMissingSequence() {
+    return history.listRequiredSequences().entrySet().stream()
         .filter(last -> sequencesByKey.getOrDefault(last.getKey(), 0) < last.getValue())
         .map(last -> context.name() + " at " + positions + " awaits " + last)
         .findFirst()
@@ -90,6 +109,45 @@ public final class KeyOrderConsumer implements Client {
 
   public Map<String, Set<Integer>> getPartitionsByKey() {
     return partitionsByKey;
+  }
+
+  private void resetOffsets(Map<TopicPartition, Long> offsets, int partitionCount) {
+    Runnable retry = () -> brokers.scheduleRetry(() -> resetOffsets(offsets, partitionCount));
+    Runnable start =
+        () -> {
+          findAddedPartitions();
+          commitPeriodically();
+        };
+    if (partitionCount == 0) {
+      start.run();
+    } else if (offsets.size() == partitionCount) {
+      commitOffsets(offsets, start, retry);
+    } else {
+      listEarliestOffset(new TopicPartition(topic, offsets.size()), offsets, retry);
+    }
+  }
+
+  private void listEarliestOffset(
+      TopicPartition partition, Map<TopicPartition, Long> offsets, Runnable onEnded) {
+    brokers.refreshMetadata();
+    Brokers.Leader leader = brokers.findLeader(partition);
+    if (leader == null) {
+      onEnded.run();
+      return;
+    }
+    brokers.sendRequest(
+        leader.nodeId(),
+        ScriptedKafkaClient.createOffsetQuery(partition, ListOffsetsRequest.EARLIEST_TIMESTAMP),
+        7,
+        ListOffsetsResponseData.class,
+        response -> {
+          var result = response.topics().getFirst().partitions().getFirst();
+          if (result.errorCode() == Errors.NONE.code()) {
+            offsets.put(partition, result.offset());
+          }
+          onEnded.run();
+        },
+        onEnded);
   }
 
   private void findAddedPartitions() {
@@ -126,8 +184,17 @@ public final class KeyOrderConsumer implements Client {
     scheduleFetch(partition);
   }
 
-  private void commitOffsets() {
-    Runnable retry = () -> context.scheduleWithin(Duration.ofSeconds(1), this::commitOffsets);
+  private void commitPeriodically() {
+    Runnable repeat = () -> context.scheduleWithin(Duration.ofSeconds(1), this::commitPeriodically);
+    Map<TopicPartition, Long> offsets = commitsPositions ? positions : consumedOffsets;
+    if (offsets.isEmpty()) {
+      repeat.run();
+    } else {
+      commitOffsets(offsets, repeat, repeat);
+    }
+  }
+
+  private void commitOffsets(Map<TopicPartition, Long> offsets, Runnable onStored, Runnable retry) {
     brokers.sendRequest(
         brokers.drawBroker(),
         new FindCoordinatorRequestData().setKey(requests.groupId()),
@@ -140,14 +207,14 @@ public final class KeyOrderConsumer implements Client {
           }
           brokers.sendRequest(
               coordinator.nodeId(),
-              requests.createCommit("", -1, positions),
+              requests.createCommit("", -1, offsets),
               9,
               OffsetCommitResponseData.class,
               response -> {
-                hasCommitted |=
+                boolean isStored =
                     response.topics().getFirst().partitions().stream()
                         .allMatch(result -> result.errorCode() == Errors.NONE.code());
-                retry.run();
+                (isStored ? onStored : retry).run();
               },
               retry);
         },
@@ -175,6 +242,7 @@ public final class KeyOrderConsumer implements Client {
             .setPartitionMaxBytes(1 << 20);
     var request =
         new FetchRequestData()
+            .setIsolationLevel(isolation.id())
             .setMaxWaitMs(20)
             .setMinBytes(1)
             .setTopics(
@@ -185,7 +253,7 @@ public final class KeyOrderConsumer implements Client {
     brokers.sendRequest(
         leader.nodeId(),
         request,
-        12,
+        fetchVersion,
         FetchResponseData.class,
         response -> {
           consumeResult(partition, response.responses().getFirst().partitions().getFirst());
@@ -197,23 +265,30 @@ public final class KeyOrderConsumer implements Client {
   private void consumeResult(TopicPartition partition, FetchResponseData.PartitionData result) {
     if (result.errorCode() != Errors.NONE.code()) {
       brokers.requireRetriable(Errors.forCode(result.errorCode()), "a fetch of " + partition);
+      brokers.refreshMetadata();
       return;
     }
-    for (var batch : FetchResponse.recordsOrFail(result).batches()) {
-      for (var record : batch) {
-        String value = Utils.utf8(record.value());
-        if (record.offset() >= requireNonNull(positions.get(partition))
-            && Character.isDigit(value.charAt(0))) {
-          consumeRecord(partition, Utils.utf8(record.key()), Integer.parseInt(value));
-        }
-      }
-      positions.merge(partition, batch.nextOffset(), Math::max);
-    }
+    CommittedPage page =
+        CommittedPage.filterRecords(result, requireNonNull(positions.get(partition)));
+    page.valuesByOffset()
+        .forEach(
+            (offset, value) -> {
+              if (Character.isDigit(value.charAt(0))) {
+                String key = requireNonNull(page.keysByOffset().get(offset));
+                consumeRecord(partition, offset, key, Integer.parseInt(value));
+              }
+              consumedOffsets.put(partition, offset + 1);
+            });
+    positions.put(partition, page.nextOffset());
   }
 
-  private void consumeRecord(TopicPartition partition, String key, int sequence) {
+  private void consumeRecord(TopicPartition partition, long offset, String key, int sequence) {
+    context.recordEvent(
+        new SensorEvent.RecordRead(
+            partition.partition(), offset, new SensorEvent.Reading(key, sequence)));
     int last = sequencesByKey.getOrDefault(key, 0);
-    if (sequence != last + 1 && !(mayRepeat.test(key) && sequence <= last)) {
+    if (!history.mayFollow(key, last, sequence)
+        && (isReplayOrdered || !history.isOptional(key, sequence))) {
       context.reportInvalidResponse(
           "sequence=%d of key=%s in %s follows %d".formatted(sequence, key, partition, last));
     }

@@ -3,9 +3,11 @@ package io.onelog.simulation.client.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.onelog.core.ShardId;
 import io.onelog.kafka.cluster.ClusterView;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.replication.Replica;
 import io.onelog.simulation.client.ClientContext;
 import io.onelog.simulation.client.KafkaLocation;
 import io.onelog.simulation.cluster.SimulatedCluster;
@@ -21,7 +23,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
@@ -207,6 +211,38 @@ public final class ScriptedKafkaClient {
     return collectValues(offset, fetchOffset -> fetchWithRetries(partition, fetchOffset));
   }
 
+  /**
+   * Passes the key and value of each committed record from the log start on to {@code consumer}. It
+   * waits for open transactions, and continues at the log start if retention overtakes it.
+   */
+  public void readCommittedRecords(TopicPartition partition, BiConsumer<String, String> consumer) {
+    long nextOffset = 0;
+    for (long offset = -1; offset < nextOffset; ) {
+      offset = Math.max(nextOffset, findLogStartOffset(partition));
+      FetchResponseData.PartitionData result =
+          fetchUntilFinal(partition, offset, IsolationLevel.READ_COMMITTED);
+      nextOffset = findLogStartOffset(partition);
+      if (nextOffset <= offset) {
+        assertSuccess(result.errorCode());
+        CommittedPage page = CommittedPage.filterRecords(result, offset);
+        page.valuesByOffset()
+            .forEach(
+                (each, value) ->
+                    consumer.accept(requireNonNull(page.keysByOffset().get(each)), value));
+        nextOffset = page.nextOffset();
+      }
+    }
+  }
+
+  private long findLogStartOffset(TopicPartition partition) {
+    ShardId shardId = cluster.getShardId(partition);
+    return cluster.getNodes().stream()
+        .flatMap(node -> Stream.ofNullable(node.getReplica(shardId)))
+        .mapToLong(Replica::getLogStartOffset)
+        .max()
+        .orElse(0);
+  }
+
   private static NavigableMap<Long, String> collectValues(
       long offset, LongFunction<FetchResponseData.PartitionData> fetcher) {
     NavigableMap<Long, String> values = new TreeMap<>();
@@ -224,17 +260,25 @@ public final class ScriptedKafkaClient {
   }
 
   private FetchResponseData.PartitionData fetchWithRetries(TopicPartition partition, long offset) {
+    FetchResponseData.PartitionData result =
+        fetchUntilFinal(partition, offset, IsolationLevel.READ_UNCOMMITTED);
+    assertSuccess(result.errorCode());
+    return result;
+  }
+
+  /** Returns the first result that has records, a final error or the end of the log. */
+  private FetchResponseData.PartitionData fetchUntilFinal(
+      TopicPartition partition, long offset, IsolationLevel isolation) {
     long deadlineNanos = simulator.getNowNanos() + TIMEOUT.toNanos();
     while (true) {
       simulator.runUntil(() -> getLeaderId(partition) >= 0, TIMEOUT);
-      FetchResponseData.PartitionData result = fetchPartition(partition, offset);
+      FetchResponseData.PartitionData result = fetchPartition(partition, offset, isolation);
       boolean isRetriable =
           Errors.forCode(result.errorCode()).exception() instanceof RetriableException
               || (result.errorCode() == Errors.NONE.code()
                   && result.records().sizeInBytes() == 0
                   && (result.highWatermark() < 0 || offset < result.highWatermark()));
       if (!isRetriable) {
-        assertSuccess(result.errorCode());
         return result;
       }
       if (simulator.getNowNanos() > deadlineNanos) {
@@ -248,6 +292,18 @@ public final class ScriptedKafkaClient {
   /** Returns whether one Fetch from {@code offset} gets any record. */
   public boolean canFetchRecord(TopicPartition partition, long offset, IsolationLevel isolation) {
     return FetchResponse.recordsSize(fetchPartition(partition, offset, isolation)) > 0;
+  }
+
+  /** Returns the answer to one Fetch from the site of {@code nodeId}, which may be a follower. */
+  public FetchResponseData.PartitionData fetchFromNode(
+      int nodeId, TopicPartition partition, long offset) {
+    FetchResponseData response =
+        call(
+            nodeId,
+            TransactionRequests.createFetch(partition, offset, 1 << 20)
+                .setRackId(cluster.getShape().getSite(nodeId)),
+            12);
+    return response.responses().getFirst().partitions().getFirst();
   }
 
   /** Returns the answer to a Fetch of offset 0 that names {@code leaderEpoch} and allows hints. */
@@ -327,13 +383,20 @@ public final class ScriptedKafkaClient {
   }
 
   public void deleteRecords(String topic, long offset) {
-    var topicData = new DeleteRecordsRequestData.DeleteRecordsTopic().setName(topic);
+    deleteRecords(new TopicPartition(topic, 0), offset);
+  }
+
+  public void deleteRecords(TopicPartition partition, long offset) {
+    var topicData = new DeleteRecordsRequestData.DeleteRecordsTopic().setName(partition.topic());
     topicData
         .partitions()
-        .add(new DeleteRecordsRequestData.DeleteRecordsPartition().setOffset(offset));
+        .add(
+            new DeleteRecordsRequestData.DeleteRecordsPartition()
+                .setPartitionIndex(partition.partition())
+                .setOffset(offset));
     DeleteRecordsResponseData response =
         call(
-            getLeaderId(topic),
+            getLeaderId(partition),
             new DeleteRecordsRequestData().setTopics(List.of(topicData)).setTimeoutMs(TIMEOUT_MS),
             2);
     assertSuccess(response.topics().iterator().next().partitions().iterator().next().errorCode());
@@ -456,7 +519,7 @@ public final class ScriptedKafkaClient {
     return cluster.getMetadata().getLeaderId(cluster.getShardId(partition));
   }
 
-  private long listOffset(TopicPartition queried, long timestamp) {
+  static ListOffsetsRequestData createOffsetQuery(TopicPartition queried, long timestamp) {
     var topicData = new ListOffsetsRequestData.ListOffsetsTopic().setName(queried.topic());
     topicData
         .partitions()
@@ -464,11 +527,12 @@ public final class ScriptedKafkaClient {
             new ListOffsetsRequestData.ListOffsetsPartition()
                 .setPartitionIndex(queried.partition())
                 .setTimestamp(timestamp));
+    return new ListOffsetsRequestData().setReplicaId(-1).setTopics(List.of(topicData));
+  }
+
+  private long listOffset(TopicPartition queried, long timestamp) {
     ListOffsetsResponseData response =
-        call(
-            getLeaderId(queried),
-            new ListOffsetsRequestData().setReplicaId(-1).setTopics(List.of(topicData)),
-            7);
+        call(getLeaderId(queried), createOffsetQuery(queried, timestamp), 7);
     var partition = response.topics().getFirst().partitions().getFirst();
     assertSuccess(partition.errorCode());
     return partition.offset();

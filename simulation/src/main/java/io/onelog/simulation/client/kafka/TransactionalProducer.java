@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.AddPartitionsToTxnResponseData;
@@ -58,6 +59,9 @@ public final class TransactionalProducer implements Client {
       Consumer<T> onSuccess) {}
 
   private final ClientContext context;
+  private final String topic;
+  private final IntFunction<String> keySelector;
+  private final Consumer<TransactionEvent> listener;
   private final Brokers brokers;
   private final BooleanSupplier mayStart;
   private final boolean bumpsEpoch;
@@ -75,7 +79,29 @@ public final class TransactionalProducer implements Client {
 
   /** It writes nothing until {@code mayStart} is true. */
   public TransactionalProducer(ClientContext context, BooleanSupplier mayStart) {
+    this(
+        context,
+        TransactionEvent.TOPIC,
+        _ -> "k" + context.getRandom().nextInt(KEY_COUNT),
+        mayStart,
+        context::recordEvent);
+  }
+
+  /**
+   * It creates no other {@code topic} than {@link TransactionEvent#TOPIC}. {@code keySelector}
+   * gives a key for a partition index.
+   */
+  public TransactionalProducer(
+      ClientContext context,
+      String topic,
+      IntFunction<String> keySelector,
+      BooleanSupplier mayStart,
+      Consumer<TransactionEvent> listener) {
     this.context = context;
+    this.topic = topic;
+    this.keySelector = keySelector;
+    this.listener = listener;
+    isTopicCreated = !topic.equals(TransactionEvent.TOPIC);
     this.mayStart = mayStart;
     brokers = new Brokers(context, REQUEST_TIMEOUT);
     bumpsEpoch = context.getRandom().nextBoolean();
@@ -144,7 +170,7 @@ public final class TransactionalProducer implements Client {
   }
 
   private void startTransaction() {
-    if (remainingTransactionCount-- <= 0) {
+    if (remainingTransactionCount-- <= 0 || !mayStart.getAsBoolean()) {
       isBusy = false;
       return;
     }
@@ -188,8 +214,7 @@ public final class TransactionalProducer implements Client {
   }
 
   private TopicPartition drawPartition() {
-    return new TopicPartition(
-        TransactionEvent.TOPIC, context.getRandom().nextInt(TransactionEvent.PARTITION_COUNT));
+    return new TopicPartition(topic, context.getRandom().nextInt(TransactionEvent.PARTITION_COUNT));
   }
 
   private void addPartition(TopicPartition partition, Runnable onAdded) {
@@ -222,7 +247,7 @@ public final class TransactionalProducer implements Client {
         _ ->
             new SimpleRecord(
                 0,
-                Utils.utf8("k" + context.getRandom().nextInt(KEY_COUNT)),
+                Utils.utf8(keySelector.apply(partition.partition())),
                 Utils.utf8(getTransactionName() + "/" + recordCount++)));
     int sequence = nextSequences[partition.partition()];
     nextSequences[partition.partition()] += records.length;
@@ -238,7 +263,7 @@ public final class TransactionalProducer implements Client {
         response -> {
           long offset = getResult(response).baseOffset();
           for (SimpleRecord record : records) {
-            context.recordEvent(
+            listener.accept(
                 new TransactionEvent.RecordStored(
                     partition.partition(),
                     offset++,
@@ -324,7 +349,7 @@ public final class TransactionalProducer implements Client {
   }
 
   private void recordStage(TransactionEvent.Stage stage) {
-    context.recordEvent(new TransactionEvent.StageReached(getTransactionName(), stage));
+    listener.accept(new TransactionEvent.StageReached(getTransactionName(), stage));
   }
 
   private void startCall(Call<?> call) {

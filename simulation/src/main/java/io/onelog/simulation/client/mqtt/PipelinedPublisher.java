@@ -6,12 +6,12 @@ import static java.util.Objects.requireNonNull;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.simulation.client.Client;
 import io.onelog.simulation.client.ClientContext;
+import io.onelog.simulation.history.SensorHistory;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A persistent MQTT 3.1.1 device that publishes 1, 2, 3 and so on, with several in flight. */
@@ -26,7 +26,7 @@ final class PipelinedPublisher implements Client {
   private final String topic;
   private final int qos;
   private final BooleanSupplier mayPublish;
-  private final IntConsumer onAcknowledged;
+  private final SensorHistory history;
   private final Runnable onConnectionLost;
 
   /** Whether PUBREC has arrived, by the sequence of each unfinished exchange. */
@@ -34,20 +34,19 @@ final class PipelinedPublisher implements Client {
 
   private @Nullable DeviceConnection connection;
   private boolean isEstablished;
-  private int lastSequence;
 
   PipelinedPublisher(
       ClientContext context,
       String topic,
       int qos,
       BooleanSupplier mayPublish,
-      IntConsumer onAcknowledged,
+      SensorHistory history,
       Runnable onConnectionLost) {
     this.context = context;
     this.topic = topic;
     this.qos = qos;
     this.mayPublish = mayPublish;
-    this.onAcknowledged = onAcknowledged;
+    this.history = history;
     this.onConnectionLost = onConnectionLost;
     reconnect();
   }
@@ -61,9 +60,11 @@ final class PipelinedPublisher implements Client {
   public void generateLoad() {
     if (isEstablished
         && mayPublish.getAsBoolean()
-        && (exchanges.isEmpty() || lastSequence + 1 - exchanges.firstKey() < WINDOW_SIZE)) {
-      exchanges.put(++lastSequence, false);
-      sendPublish(lastSequence, 0);
+        && (exchanges.isEmpty()
+            || history.getSentSequence(context.name()) + 1 - exchanges.firstKey() < WINDOW_SIZE)) {
+      int sequence = history.createSequence(context.name());
+      exchanges.put(sequence, false);
+      sendPublish(sequence, 0);
     }
   }
 
@@ -127,7 +128,7 @@ final class PipelinedPublisher implements Client {
       } else {
         exchanges.remove(sequence);
       }
-      onAcknowledged.accept(sequence);
+      history.recordAcknowledgment(context.name(), sequence, context.getNowNanos());
     }
   }
 

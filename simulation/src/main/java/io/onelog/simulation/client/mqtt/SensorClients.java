@@ -1,9 +1,14 @@
 package io.onelog.simulation.client.mqtt;
 
+import static java.util.Objects.requireNonNull;
+
 import io.onelog.simulation.client.Client;
 import io.onelog.simulation.client.ClientContext;
 import io.onelog.simulation.client.Workload;
+import io.onelog.simulation.client.kafka.KeyOrderConsumer;
 import io.onelog.simulation.cluster.Draws;
+import io.onelog.simulation.history.SensorEvent;
+import io.onelog.simulation.history.SensorHistory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -11,8 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,36 +34,63 @@ import org.jspecify.annotations.Nullable;
 public final class SensorClients {
   public static final String TEMPLATE = "sensors/{key}/#";
 
+  public static final String GROUP_ID = "key-order";
+
+  private static final Duration BURST_DURATION = Duration.ofMillis(100);
+  private static final int MAX_BURST_SIZE = 16;
   private static final Duration MAX_OFFLINE_DURATION = Duration.ofSeconds(6);
   private static final String WILL_LEVEL = "will";
 
-  /** The keys of devices that publish at QoS 1, and so may store a sequence again. */
-  private static final String QOS_1_PREFIX = "once-or-more";
-
-  private static final String RETAINING_PREFIX = "retaining";
-
   private final Workload workload;
-  private final SortedMap<String, Integer> acknowledgedSequences = new TreeMap<>();
+  private final SensorHistory history;
   private final List<Client> publishers = new ArrayList<>();
   private final List<PipelinedPublisher> pipelinedPublishers = new ArrayList<>();
   private final List<Subscriber> subscribers = new ArrayList<>();
   private final List<Viewer> viewers = new ArrayList<>();
+  private final List<Reporter> reporters = new ArrayList<>();
+  private @Nullable KeyOrderConsumer consumer;
+  private boolean hasHadUnorderedReplay;
   private boolean isPublishing;
   private int lostConnectionCount;
 
-  public SensorClients(Workload workload) {
+  public SensorClients(Workload workload, SensorHistory history) {
     this.workload = workload;
+    this.history = history;
+  }
+
+  /**
+   * Returns the publishers and subscribers as they return to a restored cluster. A subscriber still
+   * holds its {@code heldPacketIds}.
+   */
+  public SensorClients createSuccessor(
+      Workload restoredWorkload,
+      SensorHistory restoredHistory,
+      Map<String, Set<Integer>> heldPacketIds) {
+    SensorClients successor = new SensorClients(restoredWorkload, restoredHistory);
+    successor.addPublishers(reporters.size(), false);
+    for (Subscriber subscriber : subscribers) {
+      successor.addSubscriber(subscriber.keyLevel);
+      successor
+          .subscribers
+          .getLast()
+          .getUnreleasedIds()
+          .addAll(requireNonNull(heldPacketIds.get(subscriber.context.name())));
+      successor.subscribers.getLast().isResubscribing = true;
+    }
+    return successor;
   }
 
   /** Adds devices of each kind. They connect at once, and publish after {@link #setPublishing}. */
   public void addPublishers(int countPerKind, boolean usesWills) {
     for (int index = 0; index < countPerKind; index++) {
-      addPipelinedPublisher(QOS_1_PREFIX + index, 1);
+      addPipelinedPublisher(SensorHistory.QOS_1_PREFIX + index, 1);
       addPipelinedPublisher("once" + index, 2);
       boolean isRare = index % 2 == 1;
-      publishers.add(
+      reporters.add(
           workload.addClient(
-              RETAINING_PREFIX + index, context -> new Reporter(context, usesWills, isRare)));
+              SensorHistory.RETAINING_PREFIX + index,
+              context -> new Reporter(context, usesWills, isRare)));
+      publishers.add(reporters.getLast());
     }
   }
 
@@ -74,12 +106,59 @@ public final class SensorClients {
         workload.addClient("viewer" + viewers.size(), context -> new Viewer(context, keyLevel)));
   }
 
+  /** See the constructor of {@link KeyOrderConsumer}. */
+  public KeyOrderConsumer addConsumer(
+      String topic, int resetPartitionCount, boolean isReplayOrdered) {
+    hasHadUnorderedReplay |= !isReplayOrdered;
+    consumer =
+        workload.addClient(
+            GROUP_ID,
+            context ->
+                new KeyOrderConsumer(
+                    context, topic, resetPartitionCount, isReplayOrdered, history));
+    return consumer;
+  }
+
+  /** Returns whether a backup may hold offsets of the group that keep no order. */
+  public boolean hasHadUnorderedReplay() {
+    return hasHadUnorderedReplay;
+  }
+
+  public void removeConsumer() {
+    workload.removeClient(requireNonNull(consumer));
+    consumer = null;
+  }
+
+  /** Has random publishers send a few sequences soon. */
+  public void startBurst(RandomGenerator random) {
+    for (int remaining = random.nextInt(1, MAX_BURST_SIZE); remaining > 0; remaining--) {
+      Client publisher = Draws.drawElement(random, publishers);
+      publisher.getContext().scheduleWithin(BURST_DURATION, publisher::generateLoad);
+    }
+  }
+
+  public void reconnectReceivers() {
+    listReceivers().forEach(client -> client.getContext().process().execute(client::injectFault));
+  }
+
   public void setPublishing(boolean publishing) {
     isPublishing = publishing;
   }
 
   public List<Client> getPublishers() {
     return publishers;
+  }
+
+  /** Returns the packet ids of each subscriber's unfinished QoS 2 exchanges. */
+  public Map<String, Set<Integer>> listHeldPacketIds() {
+    Map<String, Set<Integer>> packetIds = new TreeMap<>();
+    subscribers.forEach(
+        each -> packetIds.put(each.context.name(), Set.copyOf(each.getUnreleasedIds())));
+    return packetIds;
+  }
+
+  public List<String> listSubscriberIds() {
+    return subscribers.stream().map(subscriber -> subscriber.context.name()).toList();
   }
 
   public List<Client> listReceivers() {
@@ -91,24 +170,30 @@ public final class SensorClients {
     return lostConnectionCount;
   }
 
-  public SortedMap<String, Integer> getAcknowledgedSequences() {
-    return acknowledgedSequences;
+  public SensorHistory getHistory() {
+    return history;
   }
 
-  public static boolean mayRepeat(String key) {
-    return key.startsWith(QOS_1_PREFIX);
+  /** Returns whether a device has published to the present stream, so that it grows by a split. */
+  public boolean hasAcknowledgment() {
+    return !history.listRequiredSequences().isEmpty();
   }
 
   /** Returns what must still happen after the publishing has ended, or null. */
   public @Nullable String findObligation() {
-    if (pipelinedPublishers.stream().anyMatch(PipelinedPublisher::hasUnfinishedExchange)) {
-      return "a publish has no acknowledgment";
-    }
-    return Stream.<Receiver>concat(subscribers.stream(), viewers.stream())
-        .map(Receiver::findMissingSequence)
-        .filter(Objects::nonNull)
-        .findFirst()
-        .orElse(null);
+    List<@Nullable String> obligations = new ArrayList<>();
+    obligations.add(findUnfinishedPublish());
+    subscribers.forEach(subscriber -> obligations.add(subscriber.findMissingSequence()));
+    viewers.forEach(viewer -> obligations.add(viewer.findMissingSequence()));
+    obligations.add(consumer == null ? null : consumer.findMissingSequence());
+    return obligations.stream().filter(Objects::nonNull).findFirst().orElse(null);
+  }
+
+  public @Nullable String findUnfinishedPublish() {
+    return pipelinedPublishers.stream().anyMatch(PipelinedPublisher::hasUnfinishedExchange)
+            || reporters.stream().anyMatch(Reporter::hasUnfinishedPublish)
+        ? "a publish has no acknowledgment"
+        : null;
   }
 
   private void addPipelinedPublisher(String key, int qos) {
@@ -121,7 +206,7 @@ public final class SensorClients {
                     formatTopic(key, "value"),
                     qos,
                     () -> isPublishing,
-                    sequence -> acknowledgedSequences.merge(key, sequence, Math::max),
+                    history,
                     () -> lostConnectionCount++));
     publishers.add(publisher);
     pipelinedPublishers.add(publisher);
@@ -138,7 +223,6 @@ public final class SensorClients {
     private final boolean isRare;
 
     private int connectionNumber;
-    private int sequence;
 
     Reporter(ClientContext context, boolean usesWills, boolean isRare) {
       super(context, true, null);
@@ -155,33 +239,36 @@ public final class SensorClients {
 
     @Override
     public void generateLoad() {
-      if (isPublishing && canPublish() && !(isRare && sequence > 0)) {
-        publish(new Text(formatTopic(context.name(), "value"), Integer.toString(++sequence), true));
+      if (isPublishing
+          && canPublish()
+          && !(isRare && history.getSentSequence(context.name()) > 0)) {
+        int sequence = history.createSequence(context.name());
+        publish(new Text(formatTopic(context.name(), "value"), Integer.toString(sequence), true));
       }
     }
 
     @Override
     void onPublished(Text message) {
-      acknowledgedSequences.put(context.name(), sequence);
+      history.recordAcknowledgment(
+          context.name(), Integer.parseInt(message.payload()), context.getNowNanos());
     }
   }
 
   private abstract class Receiver extends SessionEndpoint {
     final Map<String, Integer> sequencesByKey = new TreeMap<>();
-    private final String keyLevel;
+    final String keyLevel;
 
     Receiver(ClientContext context, boolean isPersistent, String keyLevel) {
       super(context, isPersistent, formatTopic(keyLevel, "#"));
       this.keyLevel = keyLevel;
     }
 
-    /** Returns whether this receiver must reach the last acknowledged sequence of {@code key}. */
-    abstract boolean isOwed(String key);
+    /** Returns the sequences that this receiver must reach, if it subscribes to their keys. */
+    abstract Map<String, Integer> listOwedSequences();
 
     final @Nullable String findMissingSequence() {
-      return acknowledgedSequences.entrySet().stream()
+      return listOwedSequences().entrySet().stream()
           .filter(last -> keyLevel.equals("+") || keyLevel.equals(last.getKey()))
-          .filter(last -> isOwed(last.getKey()))
           .filter(last -> sequencesByKey.getOrDefault(last.getKey(), 0) < last.getValue())
           .map(last -> context.name() + " has " + sequencesByKey + ", and awaits " + last)
           .findFirst()
@@ -190,7 +277,7 @@ public final class SensorClients {
 
     final void requireNextSequence(Text message, String key, int sequence) {
       int last = sequencesByKey.getOrDefault(key, 0);
-      if (sequence != last + 1 && !(mayRepeat(key) && sequence <= last)) {
+      if (!history.mayFollow(key, last, sequence)) {
         context.reportInvalidResponse(message + " follows sequence=" + last);
       }
       sequencesByKey.merge(key, sequence, Math::max);
@@ -199,6 +286,9 @@ public final class SensorClients {
 
   private final class Subscriber extends Receiver {
     private final Set<Text> wills = new HashSet<>();
+
+    /** It repeats its SUBSCRIBE, and so gets retained messages amid its queued ones. */
+    private boolean isResubscribing;
 
     Subscriber(ClientContext context, String keyLevel) {
       super(context, true, keyLevel);
@@ -212,15 +302,21 @@ public final class SensorClients {
     }
 
     @Override
-    boolean isOwed(String key) {
-      return true;
+    Map<String, Integer> listOwedSequences() {
+      return history.listRequiredSequences();
     }
 
     @Override
     void onMessage(Text message) {
       String[] levels = message.topic().split("/", -1);
+      if (isResubscribing && message.retain()) {
+        return;
+      }
       if (!levels[2].equals(WILL_LEVEL)) {
-        requireNextSequence(message, levels[1], Integer.parseInt(message.payload()));
+        int sequence = Integer.parseInt(message.payload());
+        requireNextSequence(message, levels[1], sequence);
+        context.recordEvent(
+            new SensorEvent.Received(context.name(), new SensorEvent.Reading(levels[1], sequence)));
       } else if (!wills.add(message)) {
         context.reportInvalidResponse(message + " is repeated");
       }
@@ -237,25 +333,26 @@ public final class SensorClients {
     @Override
     void onConnected() {
       sequencesByKey.clear();
-      minFirstSequences = Map.copyOf(acknowledgedSequences);
+      minFirstSequences = Map.copyOf(history.getMinRetainedSequences());
     }
 
     @Override
-    boolean isOwed(String key) {
-      return key.startsWith(RETAINING_PREFIX);
+    Map<String, Integer> listOwedSequences() {
+      return history.getMinRetainedSequences();
     }
 
     @Override
     void onMessage(Text message) {
       String[] levels = message.topic().split("/", -1);
       String key = levels[1];
-      if (levels[2].equals(WILL_LEVEL) || !isOwed(key)) {
+      if (levels[2].equals(WILL_LEVEL) || !key.startsWith(SensorHistory.RETAINING_PREFIX)) {
         return;
       }
       int sequence = Integer.parseInt(message.payload());
       if (sequencesByKey.containsKey(key)) {
         requireNextSequence(message, key, sequence);
-      } else if (sequence < minFirstSequences.getOrDefault(key, 0)) {
+      } else if (sequence < minFirstSequences.getOrDefault(key, 0)
+          && sequence < history.getMinRetainedSequences().getOrDefault(key, 0)) {
         context.reportInvalidResponse(message + " is older than " + minFirstSequences.get(key));
       }
       sequencesByKey.put(key, sequence);

@@ -69,6 +69,15 @@ abstract class SessionEndpoint implements Client {
     return isSubscribed;
   }
 
+  final boolean hasUnfinishedPublish() {
+    return unfinishedPublish != null;
+  }
+
+  /** Returns the packet ids of the QoS 2 messages that it has received and not seen released. */
+  final Set<Integer> getUnreleasedIds() {
+    return unreleasedIds;
+  }
+
   final boolean canPublish() {
     return isEstablished && unfinishedPublish == null;
   }

@@ -1,0 +1,39 @@
+# Random seeds mix splits, deletions, restores, settings, transactions, moves and sites
+
+**Problem.** Testers found about 80 bugs where features meet, and no seed had. Splits and stream restores ran only in focused scenarios, each alone, and no client ever used a restored cluster.
+
+**Design.** Half of the random seeds add `SensorWorkload`: devices, subscribers or a transactional producer, and a group, on one stream. Its operator splits, reconfigures, deletes and restores that stream just before and after faults, in every phase.
+`RestorePhase` starts such a change up to 4 s before it copies the store. It then audits the restored stream, and brings the clients back with their sessions, packet ids and group. Upgrades start at version 3, 4 or 5.
+
+| Option | Verdict |
+|---|---|
+| Split `readings` and `commands` | Not built. Most checkers assume fixed partitions, and Kafka producers with subscribers forbid a split. |
+| Changes as a kind of `Fault` | Not built. Only some seeds enable each kind, and only one phase draws from them. |
+| **Changes at the start of a burst** | Chosen. A burst precedes nearly every fault. |
+
+## Each rule's check, and a fault that it finds
+
+The counts are failed seeds of those that ran, in the focused scenarios `stream-changes` and `site-move` unless named. A run stopped at its second failure.
+
+| Rule | Check | Planted fault or reverted fix | Failed |
+|---|---|---|---|
+| A restore is one history up to its time | `StreamAudit` | The printed time is 1.5 s late | 2 of 4 |
+| | `RestoredSensors` | No confirmation of lost packet ids | 2 of 23 |
+| | Any publish after a stream's restore | Writers keep their sequences | 3 of 3 |
+| | | A cut's open transactions are aborted; no hand-off is repeated | **0 of 60 each** |
+| A group waits only for records, and keeps each key's order | `KeyOrderConsumer` | A reset stores no waiting offset | 2 of 9 |
+| | | The wait ignores where the parent's records end | 1 of 60 |
+| A response has a shape that Kafka sends | `FetchShapeCheck`, on every Fetch | An unlisted abort marker; a lone empty batch in version 10 | 2 of 9; 2 of 7 |
+| Elections and moves know sites | `SiteMovePhase` | Elections count nodes; a drain ignores a dead node | 3 of 8; 2 of 5 |
+| One true outcome | `SensorOutcomeChecker` | Added shards are not reported | 2 of 12 |
+| Memory is charged by the state alone | `MemoryChecker`, in `retained-will` | A will's release leaves its topic's bytes | 3 of 7 |
+| | | A tombstone's pending bytes are not released | **0 of 40** |
+
+The drain's fault passed 16 seeds while its destination crashed after the drain had begun, because all moves were planned by then.
+The simulator has no heap, so it cannot see an allocation that is never charged. `HeapSharesIT` does. Packet ids are not compared: their layout depends on the order of releases, and a restart only shrinks it.
+
+**Found.** [Three bugs of a child after a gap](3841-child-that-starts-after-a-gap.md), [a restored shard without a leader](3842-restored-shard-has-one-vote.md), and [uploads that stopped for ever](3846-deposed-backup-keeps-its-slot.md).
+
+**Cost.** A seed has 15% more events, and takes about 4 CPU-seconds as before: `BackupChecker` had spent 14% of the time in listing the same keys at every poll.
+
+**Not mixed.** A cluster is restored only from the newest version's backups, and a restored cluster has faults only while it loads. Accepted losses stay in focused scenarios.
