@@ -74,7 +74,7 @@ final class GatewayContext {
     connectDecoder = new ConnectDecoder(topicSyntax);
     publishDecoder = new PublishDecoder(topicSyntax);
     controlDecoder = new ControlDecoder(topicSyntax);
-    largePublishes = new LargePublishQueue(loop, congestion, config);
+    largePublishes = new LargePublishQueue(loop, congestion, config, metrics.pacedPublishes);
     idleSockets = new IdleSocketCloser(loop);
     bufferBudget = new BufferBudget(connections, config.capacity());
     deferralBudget = new DeferredPackets.Budget(config.capacity());

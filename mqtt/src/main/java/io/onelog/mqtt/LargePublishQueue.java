@@ -1,5 +1,6 @@
 package io.onelog.mqtt;
 
+import io.micrometer.core.instrument.Counter;
 import io.onelog.core.loop.EventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -7,10 +8,19 @@ import java.util.Queue;
 
 /**
  * Paces the large publishes of all connections of a gateway together, in the order of their
- * arrival. Its timeout and its size limit release a publish early, so it closes no connection. See
- * journal/3912-flood-paced-per-connection.md.
+ * arrival. Its timeout grants a turn early, so it closes no connection. A connection has at most
+ * two requests. See journal/3912-flood-paced-per-connection.md.
  */
 final class LargePublishQueue {
+  /** Every packet of this size needs a turn. */
+  static final int MIN_PACKET_BYTES = 128 << 10;
+
+  enum TurnState {
+    NOT_REQUESTED,
+    WAITING,
+    GRANTED
+  }
+
   /** All connections together may be as fast as this many paced ones. */
   private static final int FULL_RATE_CONNECTION_COUNT = 4;
 
@@ -26,9 +36,8 @@ final class LargePublishQueue {
   private final EventLoop loop;
   private final CongestionMonitor congestion;
   private final long timeoutNanos;
-  private final long maxWaitingKib;
+  private final Counter delayedPublishes;
   private final Queue<Waiter> waiters = new ArrayDeque<>();
-  private long waitingKib;
 
   /** The bytes that were granted ahead of the rate, as of {@link #updatedNanos}. */
   private double excessMebibytes;
@@ -36,29 +45,26 @@ final class LargePublishQueue {
   private long updatedNanos;
   private boolean isCheckScheduled;
 
-  LargePublishQueue(EventLoop loop, CongestionMonitor congestion, MqttConfig config) {
+  LargePublishQueue(
+      EventLoop loop, CongestionMonitor congestion, MqttConfig config, Counter delayedPublishes) {
     this.loop = loop;
     this.congestion = congestion;
     timeoutNanos = config.timeouts().holdTimeout().toNanos() / 3;
-    maxWaitingKib =
-        Math.min(config.capacity().maxInputBytes(), config.capacity().maxBufferedBytes()) / 3 >> 10;
+    this.delayedPublishes = delayedPublishes;
   }
 
-  /** Returns whether {@code sizeKib} may pass now. Otherwise {@code onGranted} runs later. */
-  boolean checkOrAwaitTurn(PacketInput connection, int sizeKib, Runnable onGranted) {
-    if (waiters.isEmpty() && computeDelayNanos() == 0) {
+  /** {@code onGranted} runs later if the result is {@link TurnState#WAITING}. */
+  TurnState requestTurn(PacketInput connection, int sizeKib, Runnable onGranted) {
+    long delayNanos = computeDelayNanos();
+    if (waiters.isEmpty() && delayNanos == 0) {
       chargeTurn(sizeKib);
-      return true;
+      return TurnState.GRANTED;
     }
     waiters.add(
         new Waiter(connection, sizeKib, loop.getMonotonicNanos() + timeoutNanos, onGranted));
-    waitingKib += sizeKib;
-    if (waitingKib > maxWaitingKib) {
-      loop.executeInNextCycle(this::grantTurns);
-    } else {
-      scheduleCheck(computeDelayNanos());
-    }
-    return false;
+    delayedPublishes.increment();
+    scheduleCheck(delayNanos);
+    return TurnState.WAITING;
   }
 
   private void grantTurns() {
@@ -66,13 +72,11 @@ final class LargePublishQueue {
       long delayNanos =
           Math.min(
               computeDelayNanos(), waiters.element().deadlineNanos() - loop.getMonotonicNanos());
-      boolean isDue = delayNanos <= 0 || waitingKib > maxWaitingKib;
-      if (!isDue || loop.getWorkBudget().isExhausted()) {
-        scheduleCheck(isDue ? 0 : delayNanos);
+      if (delayNanos > 0 || loop.getWorkBudget().isExhausted()) {
+        scheduleCheck(Math.max(0, delayNanos));
         return;
       }
       Waiter waiter = waiters.remove();
-      waitingKib -= waiter.sizeKib();
       if (!waiter.connection().isClosed()) {
         chargeTurn(waiter.sizeKib());
         loop.getWorkBudget().chargeBytes((long) waiter.sizeKib() << 10);

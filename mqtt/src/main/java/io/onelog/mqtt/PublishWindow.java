@@ -24,16 +24,6 @@ final class PublishWindow {
   /** The latency of a connection that uses more slots does not indicate harm to other clients. */
   private static final int MAX_ORDINARY_SLOT_COUNT = 8 * SLOTS_PER_KIB;
 
-  /** A packet of this size always passes the {@link LargePublishQueue}. */
-  private static final int MIN_QUEUED_SLOT_COUNT = 128 * SLOTS_PER_KIB;
-
-  /** The state of the current packet in the {@link LargePublishQueue}. */
-  private enum TurnState {
-    NOT_REQUESTED,
-    WAITING,
-    GRANTED
-  }
-
   private final GatewayContext context;
   private final PacketInput connection;
   private final PublishListener qos0Listener;
@@ -47,10 +37,11 @@ final class PublishWindow {
   private int unpacedSlotCount;
 
   private long pacingStartNanos;
-  private TurnState turnState = TurnState.NOT_REQUESTED;
 
-  /** Whether the last MiB was delayed, and so is charged to the {@link LargePublishQueue} too. */
+  /** Whether a delayed MiB has yet to be charged to the {@link LargePublishQueue}. */
   private boolean hasDelayedMebibyte;
+
+  private boolean isAwaitingTurn;
 
   /** Passes outcomes to {@code completion}, and leaves moves to {@code owner}. */
   private record SlotListener(PublishListener owner, PublishListener completion)
@@ -130,23 +121,22 @@ final class PublishWindow {
     return checkOrAwaitInterval() && (connection.isExemptFromPacing() || checkOrAwaitTurn());
   }
 
+  /** Only a packet that {@link PacketInput} has not queued starts a wait. */
   private boolean checkOrAwaitTurn() {
-    boolean isQueuedSize = currentSlotCount >= MIN_QUEUED_SLOT_COUNT;
-    if (turnState == TurnState.NOT_REQUESTED && (isQueuedSize || hasDelayedMebibyte)) {
-      int sizeKib = (isQueuedSize ? currentSlotCount : SLOT_COUNT) / SLOTS_PER_KIB;
-      hasDelayedMebibyte = false;
-      if (context.largePublishes.checkOrAwaitTurn(connection, sizeKib, this::handleGrantedTurn)) {
-        turnState = TurnState.GRANTED;
-      } else {
-        turnState = TurnState.WAITING;
-        context.metrics.pacedPublishes.increment();
-      }
+    if (hasDelayedMebibyte
+        && !isAwaitingTurn
+        && getCurrentSizeKib() < LargePublishQueue.MIN_PACKET_BYTES >> 10) {
+      isAwaitingTurn =
+          context.largePublishes.requestTurn(
+                  connection, SLOT_COUNT / SLOTS_PER_KIB, this::handleGrantedTurn)
+              == LargePublishQueue.TurnState.WAITING;
     }
-    return turnState != TurnState.WAITING;
+    hasDelayedMebibyte = false;
+    return !isAwaitingTurn;
   }
 
   private void handleGrantedTurn() {
-    turnState = TurnState.GRANTED;
+    isAwaitingTurn = false;
     connection.resume(WaitReason.PACING);
   }
 
@@ -171,9 +161,6 @@ final class PublishWindow {
   }
 
   void acquireSlots() {
-    if (turnState == TurnState.GRANTED) {
-      turnState = TurnState.NOT_REQUESTED;
-    }
     usedSlotCount += currentSlotCount;
     if (currentSlotCount >= SLOTS_PER_KIB) {
       unpacedSlotCount += currentSlotCount;

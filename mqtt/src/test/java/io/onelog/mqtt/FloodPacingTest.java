@@ -129,6 +129,21 @@ class FloodPacingTest {
   }
 
   @Test
+  void shouldStoreQueuedPublishesOfClientsThatCloseWithoutWaiting() {
+    List<TestClient> clients =
+        IntStream.range(0, 64).mapToObj(index -> connectClient("flood-" + index)).toList();
+    startOrdinaryDevice();
+    commitEvery(Duration.ofMillis(100));
+    fixture.advanceSeconds(1);
+
+    clients.forEach(client -> sendPublishes(client, 0, 1, 512 << 10));
+    clients.forEach(client -> client.socket.close());
+    fixture.advanceSeconds(11);
+
+    assertThat(getFloodTopics()).hasSize(clients.size());
+  }
+
+  @Test
   void shouldPaceMediumPublishesOfManyConnectionsTogether() {
     List<TestClient> clients =
         IntStream.range(0, 16).mapToObj(index -> connectClient("flood-" + index)).toList();

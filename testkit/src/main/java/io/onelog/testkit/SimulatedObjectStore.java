@@ -53,6 +53,7 @@ public final class SimulatedObjectStore implements ObjectStore {
   private final Set<String> corruptKeys = new HashSet<>();
   private Duration maxLatency = Duration.ofMillis(20);
   private Consumer<String> deletionListener = _ -> {};
+  private Consumer<String> downloadListener = _ -> {};
   private long requestCount;
   private @Nullable String unreadablePrefix;
   private @Nullable ListingDelay listingDelay;
@@ -94,6 +95,11 @@ public final class SimulatedObjectStore implements ObjectStore {
   /** {@code listener} gets the key of each existing object just before it is deleted. */
   public void setDeletionListener(Consumer<String> listener) {
     deletionListener = listener;
+  }
+
+  /** Gives {@code listener} the key of each download. */
+  public void setDownloadListener(Consumer<String> listener) {
+    downloadListener = listener;
   }
 
   /** Fails the downloads of the keys under {@code prefix} until {@link #clearFaults}. */
@@ -160,6 +166,7 @@ public final class SimulatedObjectStore implements ObjectStore {
       Consumer<IOException> onFailure) {
     submit(
         () -> {
+          downloadListener.accept(key);
           if (unreadablePrefix != null && key.startsWith(unreadablePrefix)) {
             throw new IOException("injected refusal of key=" + key);
           }

@@ -5,8 +5,10 @@ import io.onelog.core.Environment;
 import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.MetadataView;
+import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.SegmentConfig;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.capacity.HeapShare;
 import io.onelog.replication.remote.RemoteRange;
 import io.onelog.replication.remote.UploadableLog;
 import io.onelog.tiering.access.StoreClient;
@@ -280,7 +282,12 @@ public final class ShardTiering {
   /** Returns false if the snapshot is large, and another loop is backing up a large one. */
   private boolean tryStartBackup(LedShard shard, long startNanos) {
     long reservedBytes = shard.log.getSnapshotBytes();
-    boolean isLarge = reservedBytes > Math.max(MIN_LARGE_SNAPSHOT_BYTES, config.rangeBytes());
+    boolean isLarge =
+        reservedBytes
+            > Math.max(
+                MIN_LARGE_SNAPSHOT_BYTES,
+                HeapShare.STORAGE_CACHES.computeSmallestBytes(
+                    view.getMetadata(), NodeRole.STORAGE));
     if (isLarge && !largeBackup.isRunning.compareAndSet(false, true)) {
       return false;
     }
