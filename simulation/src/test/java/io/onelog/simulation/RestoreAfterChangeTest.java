@@ -80,6 +80,58 @@ class RestoreAfterChangeTest extends RestoreFixture {
     assertThat(source.kafka.readAllValues(PARTITION, startOffset)).containsAllEntriesOf(expected);
   }
 
+  @Test
+  void shouldKeepNewRecordsAtOffsetsThatAbandonedHistoryHasDeleted() {
+    createEvictedTopic();
+    RestoredCluster source = backUpAndRestore();
+    long endOffset = rollBackDeletionBeyondLogEnd(source);
+    appendRecords(source, RECORD_COUNT / 2);
+    source.simulator.runFor(BACKUP_DELAY.multipliedBy(3));
+    NavigableMap<Long, String> expected = source.kafka.readAllValues(PARTITION, endOffset);
+    Map.Entry<String, byte[]> newObject =
+        source.store.getObjects().ceilingEntry(getRangePrefix() + "%019d".formatted(endOffset + 1));
+
+    source.store.getObjects().remove(newObject.getKey());
+    source.simulator.runFor(BACKUP_DELAY.multipliedBy(3));
+    source.store.getObjects().put(newObject.getKey(), newObject.getValue());
+
+    assertThat(source.kafka.readStartOffset(TOPIC)).isLessThanOrEqualTo(endOffset);
+    assertThat(source.kafka.readAllValues(PARTITION, endOffset)).isEqualTo(expected);
+  }
+
+  @Test
+  void shouldPassDeletedObjectsIfAbandonedHistoryHasDeletedLaterOnesToo() {
+    createEvictedTopic();
+    RestoredCluster source = backUpAndRestore();
+
+    rollBackDeletionBeyondLogEnd(source);
+
+    long startOffset = source.kafka.readStartOffset(TOPIC);
+    expectFailure("rollback-lists-deleted-objects", () -> assertThat(startOffset).isPositive());
+  }
+
+  /** Returns the end offset of the copies. The abandoned history has deleted later records too. */
+  private long rollBackDeletionBeyondLogEnd(RestoredCluster source) {
+    appendRecords(source, 1);
+    long endOffset = source.kafka.readEndOffset(TOPIC);
+    DiskCopies copies = DiskCopies.copyDisks(source);
+    startNodes(source);
+    appendRecords(source, RECORD_COUNT);
+    source.simulator.runFor(BACKUP_DELAY.multipliedBy(3));
+    source.kafka.deleteRecords(TOPIC, source.kafka.readEndOffset(TOPIC));
+    source.simulator.runFor(BACKUP_DELAY.multipliedBy(3));
+    copies.restoreDisks(source);
+    source.simulator.runFor(BACKUP_DELAY.multipliedBy(3));
+    return endOffset;
+  }
+
+  private void appendRecords(RestoredCluster target, int recordCount) {
+    for (int number = 0; number < recordCount; number++) {
+      appendValue(target.kafka, PARTITION, (recordCount + "-" + number + " ").repeat(100));
+      target.simulator.runFor(Duration.ofMillis(10));
+    }
+  }
+
   /** Copies of the disks from before a cluster's first deletion leave such a marker. */
   @Test
   void shouldRemoveDeletionMarkerOfExistingStream() {

@@ -65,11 +65,17 @@ public final class MissingObjects {
 
   /** Must succeed before {@code expiredKeys}, which ascend, are deleted. */
   void recordExpiry(List<String> expiredKeys, Runnable onDone, Consumer<IOException> onFailure) {
-    if (expiredKeys.isEmpty()) {
+    // An older index may list a range without the manifest that was written later.
+    List<ObjectName> ranges =
+        expiredKeys.stream()
+            .map(MissingObjects::parseName)
+            .filter(name -> !name.isManifest())
+            .toList();
+    if (ranges.isEmpty()) {
       onDone.run();
       return;
     }
-    String markerKey = BackupKeys.formatExpiryKey(directory, parseEndOffset(expiredKeys.getLast()));
+    String markerKey = BackupKeys.formatExpiryKey(directory, ranges.getLast());
     client.putVerifiedObject(
         markerKey,
         List.of(),
@@ -83,11 +89,11 @@ public final class MissingObjects {
   }
 
   private void passExpiredObjects(List<String> markerKeys, Runnable onDone) {
-    String markerKey = markerKeys.isEmpty() ? "" : markerKeys.getLast();
     long expiredOffset =
         keys.stream()
-            .mapToLong(MissingObjects::parseEndOffset)
-            .filter(end -> BackupKeys.formatExpiryKey(directory, end).compareTo(markerKey) <= 0)
+            .map(MissingObjects::parseName)
+            .filter(name -> markerKeys.contains(BackupKeys.formatExpiryKey(directory, name)))
+            .mapToLong(ObjectName::endOffset)
             .max()
             .orElse(0);
     // The records that are still on the disk stay readable.
@@ -104,6 +110,10 @@ public final class MissingObjects {
   }
 
   private static long parseEndOffset(String key) {
-    return requireNonNull(ObjectName.parseKey(key)).endOffset();
+    return parseName(key).endOffset();
+  }
+
+  private static ObjectName parseName(String key) {
+    return requireNonNull(ObjectName.parseKey(key));
   }
 }

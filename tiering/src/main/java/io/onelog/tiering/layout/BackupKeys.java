@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * backups/ID-UUID/SHARD-GENERATION/OWNER-EPOCH-SEQUENCE/cut-NAME-SEQUENCE-entries-N
  *                                                                  entries from the snapshot to a cut
  * backups/ID-UUID/SHARD-GENERATION/OWNER-EPOCH-SEQUENCE/cut-NAME-SEQUENCE-head
- * backups/ID-UUID/expired-SHARD-GENERATION/END_OFFSET              the last range that has expired
+ * backups/ID-UUID/expired-SHARD-GENERATION/RANGE_NAME              the last range that has expired
  * cuts/NAME                                                        the controller's part, written last
  * </pre>
  *
@@ -98,9 +98,12 @@ public final class BackupKeys {
         directory.logGeneration());
   }
 
-  /** The marker states that the ranges which end at or below {@code endOffset} have expired. */
-  public static String formatExpiryKey(ShardDirectory directory, long endOffset) {
-    return String.format(Locale.ROOT, "%s%019d", formatExpiryPrefix(directory), endOffset);
+  /**
+   * The marker states that {@code name} and the objects before it in its history have expired. An
+   * offset would not identify that history, because a rollback reuses offsets.
+   */
+  public static String formatExpiryKey(ShardDirectory directory, ObjectName name) {
+    return formatExpiryPrefix(directory) + name.format();
   }
 
   public static String formatBackupPrefix(
