@@ -21,6 +21,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -273,6 +274,29 @@ class RetainedTest {
     cluster.runForSeconds(5);
 
     assertThat(device.payloads).hasSize(40).containsAll(topics);
+  }
+
+  /** An endless search would not let the simulated time advance. */
+  @Test
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void shouldEndSearchForCopiesInDeletedStream() {
+    cluster.publishRetained("devices/d1/commands", 1, "retained");
+    cluster.settle();
+    device.acknowledging = false;
+    subscribe(Subscription.of("devices/d1/commands", 1));
+    subscribe(Subscription.of("t/0", 1));
+    device.disconnect();
+    cluster.failOver(cluster.getSessionShard("d1"), 100);
+    cluster.deleteStream(SessionCluster.COMMANDS);
+    cluster.settle();
+
+    device.payloads.clear();
+    device.acknowledging = true;
+    device.connect(1);
+    cluster.publishRetained("t/0", 1, "later");
+    cluster.runForSeconds(5);
+
+    assertThat(device.payloads).containsExactly("later");
   }
 
   @ParameterizedTest

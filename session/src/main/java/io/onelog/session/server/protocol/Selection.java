@@ -86,6 +86,11 @@ public record Selection(
     return new Selection(0, Long.MAX_VALUE, ANY_OFFSET, KeyFilter.ALL_KEYS, 0, null, streamIds);
   }
 
+  /** Returns the next offset of a page after which nothing remains to be read. */
+  public long getFinalOffset() {
+    return retained != null && offsets.length > 0 ? Long.MAX_VALUE : endOffset;
+  }
+
   /** Returns whether the read returns messages of the log. */
   public boolean selectsLogMessages() {
     return retained == null && deletedStreamIds.isEmpty();

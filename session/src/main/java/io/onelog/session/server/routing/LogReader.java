@@ -342,7 +342,10 @@ public final class LogReader {
       task.callback()
           .accept(
               new MessagePage(
-                  task.source().index(), selection.fromOffset(), selection.endOffset(), List.of()));
+                  task.source().index(),
+                  selection.fromOffset(),
+                  selection.getFinalOffset(),
+                  List.of()));
       return;
     }
     ShardInfo shard = metadata.getShard(task.source());
