@@ -11,6 +11,20 @@
 | Changes as a kind of `Fault` | Not built. Only some seeds enable each kind, and only one phase draws from them. |
 | **Changes at the start of a burst** | Chosen. A burst precedes nearly every fault. |
 
+## Overlaps
+
+Of the seeds 0 to 999, those that used both features within 3 s. Before: 150 seeds without `SensorWorkload`, scaled to 1,000. A restore is that of a stream, or the copy for that of a cluster. Sites means three.
+
+| Before → after | move | restore | settings | sites | split | transaction | upgrade |
+|---|---|---|---|---|---|---|---|
+| deletion | 280 → 288 | 30 → 75 | 250 → 333 | 70 → 112 | 0 → 95 | 170 → 216 | 90 → 85 |
+| move |  | 70 → 83 | 340 → 448 | 220 → 199 | 0 → 156 | 310 → 325 | 90 → 90 |
+| restore |  |  | 50 → 108 | 40 → 49 | 0 → 33 | 50 → 96 | 0 → 10 |
+| settings |  |  |  | 190 → 206 | 0 → 213 | 390 → 436 | 130 → 167 |
+| sites |  |  |  |  | 0 → 70 | 110 → 109 | 70 → 51 |
+| split |  |  |  |  |  | 0 → 156 | 0 → 45 |
+| transaction |  |  |  |  |  |  | 100 → 102 |
+
 ## Each rule's check, and a fault that it finds
 
 The counts are failed seeds of those that ran, in the focused scenarios `stream-changes` and `site-move` unless named. A run stopped at its second failure.
@@ -32,7 +46,7 @@ The counts are failed seeds of those that ran, in the focused scenarios `stream-
 The drain's fault passed 16 seeds while its destination crashed after the drain had begun, because all moves were planned by then.
 The simulator has no heap, so it cannot see an allocation that is never charged. `HeapSharesIT` does. Packet ids are not compared: their layout depends on the order of releases, and a restart only shrinks it.
 
-**Found.** [Three bugs of a child after a gap](3841-child-that-starts-after-a-gap.md), [a restored shard without a leader](3842-restored-shard-has-one-vote.md), and [uploads that stopped for ever](3846-deposed-backup-keeps-its-slot.md).
+**Found.** [Three bugs of a child after a gap](3841-child-that-starts-after-a-gap.md), [a restored shard without a leader](3842-restored-shard-has-one-vote.md), [uploads that stopped for ever](3846-deposed-backup-keeps-its-slot.md), and [an endless search](3847-endless-search-in-deleted-stream.md).
 
 **Cost.** A seed has 15% more events, and takes about 4 CPU-seconds as before: `BackupChecker` had spent 14% of the time in listing the same keys at every poll.
 

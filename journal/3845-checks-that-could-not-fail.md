@@ -29,6 +29,7 @@ By a model that wrote none of these checks.
 | `rollback-phase-narrowed` | Right: it applies in 20 of 265 phases, whose loss is within the 0.2 s of `lost-last-sync-keeps-vote`. |
 | `site-phase-loosened` | Closed: with 2 KiB responses every next record has the timeout, and not only the first. The wait for a current consumer is right, because a backlog from before the fault proves nothing about it. |
 | `SlowNodePhase` | Wrong in one seed: a node whose only shard was deleted, and which a new stream selected 35 ms before its demotion, counted as overdue. Its time now restarts at each such selection until its first demotion. |
+| `ConvergenceChecker` | Its scan of a replica did not count as progress, so 4,000 records in ranges of 2 KiB took too long. It counts now. |
 
 ## Random commands
 

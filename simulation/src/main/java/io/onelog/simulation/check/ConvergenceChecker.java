@@ -1,5 +1,7 @@
 package io.onelog.simulation.check;
 
+import static java.util.Objects.requireNonNull;
+
 import io.onelog.core.ShardId;
 import io.onelog.replication.ReadListener;
 import io.onelog.replication.Replica;
@@ -83,7 +85,9 @@ final class ConvergenceChecker extends Checker {
                   + ": commitOffset="
                   + replica.getCommitOffset()
                   + ", endOffset="
-                  + replica.getEndOffset();
+                  + replica.getEndOffset()
+                  + ", readOffset="
+                  + requireNonNull(scans.get(replica)).offset;
         }
       }
     }
