@@ -11,7 +11,6 @@ import io.onelog.tiering.layout.ShardDirectory;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -26,7 +25,7 @@ class RestoreMemoryTest extends TieringFixture {
 
   private static ClusterShape createShape() {
     ClusterShape shape = ClusterShape.createFixedShape();
-    Map<String, String> tuning = new TreeMap<>(shape.tuning());
+    TreeMap<String, String> tuning = new TreeMap<>(shape.tuning());
     tuning.put("transport.shard_loop_count", "1");
     return new ClusterShape(
         shape.nodeRoles(), shape.shardCount(), SESSION_SHARD_COUNT, shape.rackCount(), tuning);

@@ -247,11 +247,7 @@ public final class ShardTiering {
       } else if (isBackupDue(shard, nowNanos) && needsUploadBeforeBackup(shard)) {
         shard.hasUploadedForBackup = true;
         startUpload(shard, nowNanos);
-      } else if (isBackupDue(shard, nowNanos)
-          && shard.backupWriter.prepareBackup(stream)
-          && tryStartBackup(shard, nowNanos)) {
-        continue;
-      } else if (isUploadDue(shard, nowNanos)) {
+      } else if (!tryStartBackup(shard, stream, nowNanos) && isUploadDue(shard, nowNanos)) {
         shard.measurePendingRecords(nowNanos);
         if (shard.getPendingBytes() > 0) {
           startUpload(shard, nowNanos);
@@ -279,8 +275,11 @@ public final class ShardTiering {
     return shard.getPendingBytes() > config.rangeBytes() / BACKUP_RANGE_DIVISOR;
   }
 
-  /** Returns false if the snapshot is large, and another loop is backing up a large one. */
-  private boolean tryStartBackup(LedShard shard, long startNanos) {
+  /** Starts a backup that is due and prepared, unless it must wait for another large one. */
+  private boolean tryStartBackup(LedShard shard, StreamInfo stream, long startNanos) {
+    if (!isBackupDue(shard, startNanos) || !shard.backupWriter.prepareBackup(stream)) {
+      return false;
+    }
     long reservedBytes = shard.log.getSnapshotBytes();
     boolean isLarge =
         reservedBytes
