@@ -18,3 +18,4 @@ One of their objects was then absent for 10 s, and the leader deleted 1,277 of 1
 **Remains** (`rollback-lists-deleted-objects`). If the lost history has deleted objects beyond the restored index, readers wait until an operator deletes the records, as before the markers.
 
 **Tests.** `RestoreAfterChangeTest.shouldKeepNewRecordsAtOffsetsThatAbandonedHistoryHasDeleted` failed before the fix. `shouldPassDeletedObjectsIfAbandonedHistoryHasDeletedLaterOnesToo` is the expected failure.
+The tester's script now loses none of the 1,500, in one run.
