@@ -20,3 +20,5 @@ It stops at its local start, since the records on its disk are readable. A wrong
 **Remains.** Objects that an earlier build has deleted have no marker, and neither have those of a stream whose deletion and collection were both rolled back. Health names them, and an operator deletes the records, as before.
 
 **Tests.** `RestoreAfterChangeTest.shouldPassRecordsWhoseObjectsAbandonedHistoryHasDeleted` failed before the fix. `shouldKeepRecordsOfMissingObjectThatHasNotExpired` checks the other direction. On real processes the consumer now reaches the new record, and health is clear.
+
+**This fix is undone**: see [entry 3871](3871-stale-expiry-deletes-new-records.md).

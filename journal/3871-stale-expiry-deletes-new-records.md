@@ -7,7 +7,7 @@ One of their objects was then absent for 10 s, and the leader deleted 1,277 of 1
 
 **Rule.** A leader passes missing objects only on evidence about an object of its own index.
 
-**Fix.** The marker is the whole name of the last expired range. A leader passes objects only up to a missing one with exactly that name.
+**Attempt** (the commit "Name the expired object in its marker"). The marker is the whole name of the last expired range. A leader passes objects only up to a missing one with exactly that name.
 
 | Other option, not built | Why not |
 |---|---|
@@ -15,7 +15,14 @@ One of their objects was then absent for 10 s, and the leader deleted 1,277 of 1
 | Pass only a prefix of missing objects | The first new object is such a prefix. |
 | One marker for each deleted object | Nothing could ever delete them, since a copy may be of any age. |
 
-**Remains** (`rollback-lists-deleted-objects`). If the lost history has deleted objects beyond the restored index, readers wait until an operator deletes the records, as before the markers.
+The tester's script then lost none of the 1,500, in one run. But the same tester found two more regressions:
 
-**Tests.** `RestoreAfterChangeTest.shouldKeepNewRecordsAtOffsetsThatAbandonedHistoryHasDeleted` failed before the fix. `shouldPassDeletedObjectsIfAbandonedHistoryHasDeletedLaterOnesToo` is the expected failure.
-The tester's script now loses none of the 1,500, in one run.
+- A full MinIO refused the marker, so no expired object was ever deleted.
+- A rebuilt leader advanced the log start to its own first record, and both followers deleted their only copies of 2,000 records.
+
+**The markers are undone**, because the old bug only makes readers wait until an operator acts.
+
+## Still open
+
+- `rollback-lists-deleted-objects`, with an expected failure in `RestoreAfterChangeTest`. `shouldKeepNewRecordsAtOffsetsThatAbandonedHistoryHasDeleted` there guards a later attempt.
+- Older than the markers: restored copies evict by their rolled-back index, and so drop records whose objects are gone. That lost 2,000 of 2,000 records, which the lost history had deleted.

@@ -64,7 +64,6 @@ class RestoreAfterChangeTest extends RestoreFixture {
   void shouldPassRecordsWhoseObjectsAbandonedHistoryHasDeleted() {
     createEvictedTopic();
     RestoredCluster source = backUpAndRestore();
-    NavigableMap<Long, String> expected = source.kafka.readAllValues(PARTITION, RECORD_COUNT / 2);
     DiskCopies copies = DiskCopies.copyDisks(source);
     startNodes(source);
     String firstKey = source.store.getObjects().ceilingKey(getRangePrefix());
@@ -76,8 +75,7 @@ class RestoreAfterChangeTest extends RestoreFixture {
     source.simulator.runFor(BACKUP_DELAY.multipliedBy(3));
 
     long startOffset = source.kafka.readStartOffset(TOPIC);
-    assertThat(startOffset).isBetween(1L, RECORD_COUNT / 2L);
-    assertThat(source.kafka.readAllValues(PARTITION, startOffset)).containsAllEntriesOf(expected);
+    expectFailure("rollback-lists-deleted-objects", () -> assertThat(startOffset).isPositive());
   }
 
   @Test
@@ -97,17 +95,6 @@ class RestoreAfterChangeTest extends RestoreFixture {
 
     assertThat(source.kafka.readStartOffset(TOPIC)).isLessThanOrEqualTo(endOffset);
     assertThat(source.kafka.readAllValues(PARTITION, endOffset)).isEqualTo(expected);
-  }
-
-  @Test
-  void shouldPassDeletedObjectsIfAbandonedHistoryHasDeletedLaterOnesToo() {
-    createEvictedTopic();
-    RestoredCluster source = backUpAndRestore();
-
-    rollBackDeletionBeyondLogEnd(source);
-
-    long startOffset = source.kafka.readStartOffset(TOPIC);
-    expectFailure("rollback-lists-deleted-objects", () -> assertThat(startOffset).isPositive());
   }
 
   /** Returns the end offset of the copies. The abandoned history has deleted later records too. */

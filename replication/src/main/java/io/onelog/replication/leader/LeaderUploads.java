@@ -92,20 +92,6 @@ public final class LeaderUploads implements UploadableLog {
   }
 
   @Override
-  public long getLocalStartOffset() {
-    return storedLog.getStartOffset();
-  }
-
-  @Override
-  public void advanceLogStart(long offset, Runnable onEnded) {
-    if (isLeader()) {
-      leaderState.advanceLogStart(offset, _ -> context.getLoop().execute(onEnded));
-    } else {
-      context.getLoop().execute(onEnded);
-    }
-  }
-
-  @Override
   public long getCommitIndex() {
     return log.getCommitIndex();
   }

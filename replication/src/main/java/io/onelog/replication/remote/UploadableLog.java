@@ -35,15 +35,6 @@ public interface UploadableLog {
     return getLogStartOffset();
   }
 
-  /** Returns the offset of the first record on this node's disk. */
-  long getLocalStartOffset();
-
-  /**
-   * Deletes the records below {@code offset}. {@code onEnded} also runs if that fails, and never
-   * during the call.
-   */
-  void advanceLogStart(long offset, Runnable onEnded);
-
   long getCommitIndex();
 
   long getCommitOffset();

@@ -100,8 +100,7 @@ public final class ShardCollector {
                         later -> comparePage(index, later, onDone, onFailure),
                         onFailure);
           }
-          missingObjects.recordExpiry(
-              expiredKeys, () -> client.deleteObjects(expiredKeys, nextStep, onFailure), onFailure);
+          client.deleteObjects(expiredKeys, nextStep, onFailure);
         },
         onFailure);
   }

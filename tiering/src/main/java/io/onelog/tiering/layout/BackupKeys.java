@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * backups/ID-UUID/SHARD-GENERATION/OWNER-EPOCH-SEQUENCE/cut-NAME-SEQUENCE-entries-N
  *                                                                  entries from the snapshot to a cut
  * backups/ID-UUID/SHARD-GENERATION/OWNER-EPOCH-SEQUENCE/cut-NAME-SEQUENCE-head
- * backups/ID-UUID/expired-SHARD-GENERATION/RANGE_NAME              the last range that has expired
  * cuts/NAME                                                        the controller's part, written last
  * </pre>
  *
@@ -85,25 +84,6 @@ public final class BackupKeys {
   /** Returns the prefix of all backups of a shard. */
   public static String formatShardPrefix(ShardDirectory directory) {
     return SHARDS_PREFIX + directory.getPrefix().substring(ShardDirectory.STREAMS_PREFIX.length());
-  }
-
-  /** Returns the prefix of the markers of a shard's expired ranges. */
-  public static String formatExpiryPrefix(ShardDirectory directory) {
-    return String.format(
-        Locale.ROOT,
-        "%s%sexpired-%d-%d/",
-        SHARDS_PREFIX,
-        directory.getStreamDirectory(),
-        directory.shardId().index(),
-        directory.logGeneration());
-  }
-
-  /**
-   * The marker states that {@code name} and the objects before it in its history have expired. An
-   * offset would not identify that history, because a rollback reuses offsets.
-   */
-  public static String formatExpiryKey(ShardDirectory directory, ObjectName name) {
-    return formatExpiryPrefix(directory) + name.format();
   }
 
   public static String formatBackupPrefix(
