@@ -130,6 +130,7 @@ final class TransactionLossScenario extends FocusedScenario {
     waitUntil(
         () -> cluster.getMetadata().getLeaderId(shardId) == replicas.getFirst(),
         () -> "node " + replicas.getFirst() + " does not lead shard " + shardId);
+    waitForWritableLeader(shardId);
   }
 
   private record BatchCopier(List<String> target) implements ReadListener {

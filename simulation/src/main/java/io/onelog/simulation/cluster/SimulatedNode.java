@@ -24,6 +24,7 @@ import io.onelog.server.GatewayRole;
 import io.onelog.server.Node;
 import io.onelog.server.config.NodeConfig;
 import io.onelog.simulation.history.Coverage;
+import io.onelog.simulation.history.Violation;
 import io.onelog.testkit.SimulatedHost;
 import io.onelog.testkit.SimulatedLoop;
 import io.onelog.testkit.SimulatedProcess;
@@ -43,6 +44,8 @@ import org.slf4j.LoggerFactory;
 public final class SimulatedNode {
   public static final int AUTHENTICATING_MQTT_PORT = 8883;
 
+  private static final int MAX_SIMULTANEOUS_TASK_COUNT = 1_000_000;
+
   private static final Logger LOG = LoggerFactory.getLogger(SimulatedNode.class);
 
   private final NodeConfig config;
@@ -55,6 +58,8 @@ public final class SimulatedNode {
   private @Nullable Node node;
 
   private long lastDataLossNanos;
+  private long lastTaskNanos;
+  private int simultaneousTaskCount;
   private boolean isStopping;
   private boolean isDestroyed;
   private boolean isRefusalExpected;
@@ -310,7 +315,18 @@ public final class SimulatedNode {
     startListener.accept(this);
   }
 
+  /** Tasks take no simulated time, so a node that spins would keep its seed running for ever. */
+  private void checkTimeAdvances() {
+    long nowNanos = process.getMonotonicNanos();
+    simultaneousTaskCount = nowNanos == lastTaskNanos ? simultaneousTaskCount + 1 : 0;
+    lastTaskNanos = nowNanos;
+    if (simultaneousTaskCount > MAX_SIMULTANEOUS_TASK_COUNT) {
+      throw new Violation("liveness", this + " runs tasks without waiting for anything");
+    }
+  }
+
   private void runTask(Runnable task) {
+    checkTimeAdvances();
     LogContext.setLabel(process.getMonotonicNanos(), host.getName());
     try {
       task.run();
