@@ -63,7 +63,9 @@ final class ControllerState {
   /** The greatest leader epoch of any deleted stream. */
   int retiredLeaderEpoch;
 
-  final DeletedTopics deletedTopics = new DeletedTopics();
+  final DeletedTopics deletedTopics =
+      new DeletedTopics(topic -> SealRules.keepEndOffset(this, topic));
+  final ForgottenOffsets forgottenOffsets = new ForgottenOffsets();
   final UnreadReports unreadReports = new UnreadReports();
 
   /** The value of {@link #nextProducerId} when a stream was last deleted. */
@@ -93,7 +95,7 @@ final class ControllerState {
   private @Nullable GroupDirectory groupImage;
 
   /** The sum of {@link #measureGroup}, or null after a change of the streams that it depends on. */
-  private @Nullable GroupSize totalGroupSize;
+  private @Nullable GroupUsage groupUsage;
 
   record Snapshot(
       long version,
@@ -121,7 +123,8 @@ final class ControllerState {
       @AddedIn(formatVersion = 5) long retiredIncarnation,
       @AddedIn(formatVersion = 5) List<StreamDeletion> recentDeletions,
       @AddedIn(formatVersion = 5) List<IdentifierSkip> identifierSkips,
-      @Since(ClusterVersion.V3) List<ControllerRecord.AddBackupChunk> backupChunks) {}
+      @Since(ClusterVersion.V3) List<ControllerRecord.AddBackupChunk> backupChunks,
+      @Since(ClusterVersion.V6) byte[] forgottenOffsets) {}
 
   static ControllerState decodeSnapshot(byte[] bytes, VersionGate versionGate) {
     ControllerState state = new ControllerState();
@@ -145,6 +148,7 @@ final class ControllerState {
     state.nextStreamId = snapshot.nextStreamId();
     state.retiredLeaderEpoch = snapshot.retiredLeaderEpoch();
     snapshot.deletedTopics().forEach(state.deletedTopics::addTopic);
+    state.forgottenOffsets.restoreCells(snapshot.forgottenOffsets());
     state.readers = snapshot.readers();
     state.unreadReports.restoreImage(snapshot.unreadReports());
     state.retiredProducerIdLimit = snapshot.retiredProducerIdLimit();
@@ -193,7 +197,8 @@ final class ControllerState {
             retiredIncarnation,
             recentDeletions,
             identifierSkips,
-            backupChunks);
+            backupChunks,
+            forgottenOffsets.copyCells());
     return () -> SNAPSHOT_CODEC.encode(snapshot, clusterVersion);
   }
 
@@ -306,7 +311,8 @@ final class ControllerState {
             retiredIncarnation,
             backup.recentDeletions,
             backup.identifierSkips,
-            List.of()));
+            List.of(),
+            backup.forgottenOffsets.copyCells()));
     invalidateMetadata();
   }
 
@@ -341,7 +347,7 @@ final class ControllerState {
     if (previous == null
         || previous.isSealed() != stream.isSealed()
         || previous.getShardCount() != stream.getShardCount()) {
-      totalGroupSize = null;
+      groupUsage = null;
     }
     if (!StreamKind.isReservedId(stream.id())) {
       nextStreamId = Math.max(nextStreamId, stream.id() + 1);
@@ -351,17 +357,33 @@ final class ControllerState {
 
   void removeStream(int streamId) {
     streams.removeStream(streamId);
-    totalGroupSize = null;
+    groupUsage = null;
     invalidateMetadata();
   }
 
   /** Adds {@code stream}, which has just been removed or sealed, to the recent deletions. */
   void recordDeletion(StreamInfo stream) {
     int number = nextStreamId - streams.countUnsealedSequentialStreams();
+    StreamDeletion deletion =
+        new StreamDeletion(
+            number,
+            stream.id(),
+            stream.config().template(),
+            DeletedOffsetRanges.createRanges(this, stream));
     recentDeletions =
         Stream.concat(
-                recentDeletions.stream().skip(recentDeletions.size() / MAX_RECENT_DELETIONS),
-                Stream.of(new StreamDeletion(number, stream.id(), stream.config().template())))
+                DeletedOffsetRanges.trimRanges(recentDeletions).stream()
+                    .skip(recentDeletions.size() / MAX_RECENT_DELETIONS),
+                Stream.of(deletion))
+            .toList();
+    invalidateMetadata();
+  }
+
+  /** Replaces the recent deletion of {@code streamId}, if there is one. */
+  void updateDeletion(int streamId, UnaryOperator<StreamDeletion> update) {
+    recentDeletions =
+        recentDeletions.stream()
+            .map(deletion -> deletion.streamId() == streamId ? update.apply(deletion) : deletion)
             .toList();
     invalidateMetadata();
   }
@@ -425,18 +447,23 @@ final class ControllerState {
     return group == null ? GroupSize.ZERO : ControllerSizes.measureGroup(group, getMetadata());
   }
 
-  GroupSize getTotalGroupSize() {
-    if (totalGroupSize == null) {
-      totalGroupSize =
-          groups.values().stream().map(this::measureGroup).reduce(GroupSize.ZERO, GroupSize::plus);
+  GroupUsage getGroupUsage() {
+    if (groupUsage == null) {
+      groupUsage = new GroupUsage();
+      for (GroupInfo group : groups.values()) {
+        groupUsage.addGroup(group, measureGroup(group));
+      }
     }
-    return totalGroupSize;
+    return groupUsage;
   }
 
   private void onGroupReplaced(@Nullable GroupInfo previous, @Nullable GroupInfo current) {
     groupImage = null;
-    if (totalGroupSize != null) {
-      totalGroupSize = totalGroupSize.plus(measureGroup(current)).minus(measureGroup(previous));
+    if (groupUsage != null && previous != null) {
+      groupUsage.removeGroup(previous, measureGroup(previous));
+    }
+    if (groupUsage != null && current != null) {
+      groupUsage.addGroup(current, measureGroup(current));
     }
   }
 

@@ -8,11 +8,13 @@ import io.onelog.metadata.GroupInfo;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.StreamDeletion.OffsetRange;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.StreamSeal;
 import io.onelog.metadata.TopicTemplate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -76,6 +78,12 @@ final class SealRules {
     }
   }
 
+  /** Has a later stream with the name of the evicted {@code topic} start above all of its ends. */
+  static void keepEndOffset(ControllerState state, DeletedTopics.Topic topic) {
+    long endOffset = topic.endOffsets().stream().mapToLong(BaseOffset::offset).max().orElse(0);
+    state.forgottenOffsets.addName(topic.name(), endOffset, state.getClusterVersion());
+  }
+
   static CommandResult applyReports(ControllerState state, List<SealedShard> reports) {
     reports.stream()
         .collect(
@@ -89,12 +97,15 @@ final class SealRules {
   static void removeLostShards(ControllerState state, List<Integer> lostIds) {
     List<SealedShard> reports = new ArrayList<>();
     for (StreamInfo stream : state.getMetadata().getSealedStreams()) {
+      Map<Integer, Long> endOffsetsByIndex = new TreeMap<>();
       stream.forEachShard(
           (shardId, shard) -> {
             if (lostIds.containsAll(shard.replicas())) {
               reports.add(new SealedShard(shardId, 0, false, false));
+              endOffsetsByIndex.put(shardId.index(), OffsetRange.LOST);
             }
           });
+      DeletedOffsetRanges.recordEndOffsets(state, stream.id(), endOffsetsByIndex);
     }
     applyReports(state, reports);
   }
@@ -123,7 +134,10 @@ final class SealRules {
    */
   static List<BaseOffset> listBaseOffsets(ControllerState state, String name, int shardCount) {
     List<BaseOffset> endOffsets = state.deletedTopics.listEndOffsets(name, shardCount);
-    long minOffset = state.getMetadataWithoutStreams().getFirstUnusedOffset();
+    long minOffset =
+        Math.max(
+            state.getMetadataWithoutStreams().getFirstUnusedOffset(),
+            state.forgottenOffsets.findEndOffset(name));
     return minOffset == 0
         ? endOffsets
         : IntStream.range(0, shardCount)
@@ -157,6 +171,13 @@ final class SealRules {
       }
     }
     storeSealedStream(state, stream, shards, new StreamSeal(unreportedIndexes, unsavedIndexes));
+    DeletedOffsetRanges.recordEndOffsets(
+        state,
+        streamId,
+        reports.stream()
+            .collect(
+                Collectors.toMap(
+                    report -> report.shardId().index(), SealedShard::endOffset, Math::max)));
 
     UnaryOperator<List<BaseOffset>> resolver = offsets -> resolveOffsets(offsets, reports);
     state.deletedTopics.updateEndOffsets(stream.name(), resolver);

@@ -35,6 +35,15 @@ public interface UploadableLog {
     return getLogStartOffset();
   }
 
+  /** Returns the offset of the first record on this node's disk. */
+  long getLocalStartOffset();
+
+  /**
+   * Deletes the records below {@code offset}. {@code onEnded} also runs if that fails, and never
+   * during the call.
+   */
+  void advanceLogStart(long offset, Runnable onEnded);
+
   long getCommitIndex();
 
   long getCommitOffset();
@@ -75,6 +84,9 @@ public interface UploadableLog {
    * and no eviction waits for the other entries.
    */
   long estimatePendingBytes();
+
+  /** Returns whether the shard refuses writes while a replica's disk is full. */
+  boolean isBlockedByFullDisks();
 
   /** Returns whether the log holds, or once held, the entry with this index and epoch. */
   boolean hasEntry(long index, int epoch);
