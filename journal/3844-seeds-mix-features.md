@@ -48,6 +48,9 @@ The simulator has no heap, so it cannot see an allocation that is never charged.
 
 **Found.** [Three bugs of a child after a gap](3841-child-that-starts-after-a-gap.md), [a restored shard without a leader](3842-restored-shard-has-one-vote.md), [uploads that stopped for ever](3846-deposed-backup-keeps-its-slot.md), and [an endless search](3847-endless-search-in-deleted-stream.md).
 
+**Two first rules were too strict.** A producer rightly gets `OUT_OF_ORDER_SEQUENCE_NUMBER` from a stream that returns without its last batches. And a restore without a cut can repeat the hand-off of a child whose backup began before it,
+so a retained message can be older than its topic's last record, though not than the reported time.
+
 **Cost.** A seed has 15% more events, and takes about 4 CPU-seconds as before: `BackupChecker` had spent 14% of the time in listing the same keys at every poll.
 
 **Not mixed.** A cluster is restored only from the newest version's backups, and a restored cluster has faults only while it loads. Accepted losses stay in focused scenarios.

@@ -54,6 +54,7 @@ final class SensorWorkload {
   /** Null until the first {@link #completeChanges}, and from a deletion until the next. */
   private @Nullable KeyOrderConsumer consumer;
 
+  private @Nullable TransactionalProducer producer;
   private int streamId;
   private int deletionCount;
   private boolean isWriting;
@@ -83,15 +84,16 @@ final class SensorWorkload {
     clients = new SensorClients(workload, history);
     clients.addPublishers(2, true);
     if (hasTransactions) {
-      workload.addClient(
-          "sensor-transactions",
-          context ->
-              new TransactionalProducer(
-                  context,
-                  SensorScenario.STREAM_NAME,
-                  SensorWorkload::findUnmovedKey,
-                  () -> isWriting,
-                  event -> transactions.recordEvent(event, context.getNowNanos())));
+      producer =
+          workload.addClient(
+              "sensor-transactions",
+              context ->
+                  new TransactionalProducer(
+                      context,
+                      SensorScenario.STREAM_NAME,
+                      SensorWorkload::findUnmovedKey,
+                      () -> isWriting,
+                      event -> transactions.recordEvent(event, context.getNowNanos())));
     } else {
       clients.addSubscriber("+");
       clients.addSubscriber(Draws.drawElement(random, List.of("+", "once0")));
@@ -130,16 +132,19 @@ final class SensorWorkload {
         simulation.recover();
       }
       StreamAudit audit = auditStream();
+      Map<String, List<Integer>> promised =
+          history.listAcknowledgedBefore(
+              RestoredCluster.toSimulatedNanos(cluster, deletion.restoredTimeMillis));
       if (hasAllRecordsInBackups()) {
         simulation
             .getCoverage()
-            .add(
-                "sensors.restored_records_checked",
-                audit.requireSequences(listAcknowledgedBefore(deletion.restoredTimeMillis)));
+            .add("sensors.restored_records_checked", audit.requireSequences(promised));
       }
       history.endInterruption();
       transactions.markAllOptional();
-      checkRetainedMessages(audit);
+      audit.listMinRetainedSequences(false, promised).forEach(history::requireRetained);
+      clients.reconnectReceivers();
+      simulation.waitWhileProgressing(CHECKER_NAME, clients::findObligation);
     }
     streamId = getStream().id();
     consumer =
@@ -177,6 +182,9 @@ final class SensorWorkload {
       history.startInterruption();
       clients.removeConsumer();
       consumer = null;
+      if (producer != null) {
+        producer.expectLostBatches();
+      }
       operator.deleteStream(stream);
     } else if (Draws.drawChance(random, 45) && clients.hasAcknowledgment()) {
       operator.splitStream(stream);
@@ -197,14 +205,18 @@ final class SensorWorkload {
       if (stream != null) {
         StreamAudit audit = new StreamAudit("restore", restored.kafka, stream);
         audit.requireNoAbortedRead(transactions);
-        sensors.requireRetained(audit.listLastSequences());
+        long endNanos = restored.getCompleteNanos(stream);
+        Map<String, List<Integer>> promised =
+            copiedStreamId == stream.id()
+                ? copiedHistory.listAcknowledgedBefore(endNanos)
+                : Map.of();
+        sensors.requireRetained(
+            audit.listMinRetainedSequences(
+                restored.isCut() && stream.gaps().size() == 1, promised));
         if (copiedStreamId == stream.id() && hasAllRecordsInBackups()) {
-          long endNanos = restored.getCompleteNanos(stream);
           simulation
               .getCoverage()
-              .add(
-                  "restore.sequences_checked",
-                  audit.requireSequences(copiedHistory.listAcknowledgedBefore(endNanos)));
+              .add("restore.sequences_checked", audit.requireSequences(promised));
           if (restored.isCut()) {
             audit.requireWholeTransactions(transactions, endNanos);
           }
@@ -242,12 +254,6 @@ final class SensorWorkload {
     simulation.waitWhileProgressing(CHECKER_NAME, clients::findUnfinishedPublish);
   }
 
-  private void checkRetainedMessages(StreamAudit audit) {
-    audit.listLastSequences().forEach(history::requireRetained);
-    clients.reconnectReceivers();
-    simulation.waitWhileProgressing(CHECKER_NAME, clients::findObligation);
-  }
-
   private StreamAudit auditStream() {
     StreamAudit audit =
         new StreamAudit(
@@ -256,10 +262,6 @@ final class SensorWorkload {
             getStream());
     audit.requireNoAbortedRead(transactions);
     return audit;
-  }
-
-  private Map<String, List<Integer>> listAcknowledgedBefore(long timeMillis) {
-    return history.listAcknowledgedBefore(RestoredCluster.toSimulatedNanos(cluster, timeMillis));
   }
 
   private boolean hasAllRecordsInBackups() {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads all committed records of a stream through Kafka, and checks them against the history. */
 final class StreamAudit {
   private final String name;
+  private final boolean isSplit;
   private final Map<String, NavigableSet<Integer>> sequencesByKey = new TreeMap<>();
   private final List<String> transactionalValues = new ArrayList<>();
 
@@ -27,6 +28,7 @@ final class StreamAudit {
    */
   StreamAudit(String name, ScriptedKafkaClient kafka, StreamInfo stream) {
     this.name = name;
+    isSplit = stream.getRouting().isParent(0);
     for (int index = 0; index < stream.getShardCount(); index++) {
       TopicPartition partition = new TopicPartition(stream.name(), index);
       kafka.readCommittedRecords(partition, (key, value) -> addRecord(partition, key, value));
@@ -34,10 +36,22 @@ final class StreamAudit {
     kafka.closeConnections();
   }
 
-  /** Returns the greatest sequence of each key. */
-  Map<String, Integer> listLastSequences() {
+  /**
+   * Returns the least sequence that each key's retained message may have, which is its last
+   * record's. A restore without a cut may repeat the hand-off of a child whose backup began before
+   * it. That takes back later messages, so only the {@code promised} sequences count after a split.
+   */
+  Map<String, Integer> listMinRetainedSequences(
+      boolean isCut, Map<String, List<Integer>> promised) {
     Map<String, Integer> sequences = new TreeMap<>();
-    sequencesByKey.forEach((key, stored) -> sequences.put(key, stored.last()));
+    sequencesByKey.forEach(
+        (key, stored) ->
+            stored.descendingSet().stream()
+                .filter(
+                    each ->
+                        isCut || !isSplit || promised.getOrDefault(key, List.of()).contains(each))
+                .findFirst()
+                .ifPresent(last -> sequences.put(key, last)));
     return sequences;
   }
 

@@ -72,6 +72,7 @@ public final class TransactionalProducer implements Client {
   private boolean isTopicCreated;
   private boolean isFindingCoordinator;
   private boolean isBusy;
+  private boolean mayHaveLostBatches;
   private long callStartNanos = Long.MAX_VALUE;
   private int remainingTransactionCount;
   private int transactionCount;
@@ -131,6 +132,11 @@ public final class TransactionalProducer implements Client {
   @Override
   public @Nullable String findPendingWork(long sinceNanos) {
     return callStartNanos < sinceNanos ? "awaits a response in " + getTransactionName() : null;
+  }
+
+  /** Its topic is being deleted, and may return without batches that were acknowledged. */
+  public void expectLostBatches() {
+    mayHaveLostBatches = true;
   }
 
   private String getTransactionName() {
@@ -377,7 +383,9 @@ public final class TransactionalProducer implements Client {
     if (error == Errors.NONE) {
       callStartNanos = Long.MAX_VALUE;
       call.onSuccess().accept(response);
-    } else if (FENCING_ERRORS.contains(error) && identity != null) {
+    } else if (identity != null
+        && (FENCING_ERRORS.contains(error)
+            || (mayHaveLostBatches && error == Errors.OUT_OF_ORDER_SEQUENCE_NUMBER))) {
       callStartNanos = Long.MAX_VALUE;
       context.coverage().increment("transaction.fenced");
       stopIncarnation();
