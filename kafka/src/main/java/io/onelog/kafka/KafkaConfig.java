@@ -38,6 +38,11 @@ public record KafkaConfig(
         limits, produce, fetch, groups, timeoutCheckInterval, isolationTimeout, topics);
   }
 
+  public KafkaConfig withProduce(ProduceConfig newProduce) {
+    return new KafkaConfig(
+        connections, newProduce, fetch, groups, timeoutCheckInterval, isolationTimeout, topics);
+  }
+
   public KafkaConfig withFetch(FetchConfig newFetch) {
     return new KafkaConfig(
         connections, produce, newFetch, groups, timeoutCheckInterval, isolationTimeout, topics);

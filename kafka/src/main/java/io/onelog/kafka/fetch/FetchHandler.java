@@ -20,14 +20,18 @@ public final class FetchHandler {
   private final ColdFetchQueue coldFetches;
   private final ErrorCounter errors;
 
-  /** {@code maxBufferedBytes} bounds the direct memory that is kept for records read from disk. */
+  /**
+   * {@code maxBufferedBytes} bounds the direct memory that is kept for records read from disk, and
+   * the records on their way from each shard loop.
+   */
   public FetchHandler(
       FetchConfig config,
       long maxBufferedBytes,
       ShardLoops<ShardResolver> shards,
       ErrorCounter errors) {
     this.config = config;
-    this.readers = shards.mapComponents(resolver -> ShardReader.create(resolver, config));
+    this.readers =
+        shards.mapComponents(resolver -> ShardReader.create(resolver, config, maxBufferedBytes));
     this.coldFetches = new ColdFetchQueue(config, maxBufferedBytes);
     this.errors = errors;
   }

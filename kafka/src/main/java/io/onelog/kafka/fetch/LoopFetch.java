@@ -13,9 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The partitions of one Fetch that belong to one shard loop. Confined to that loop. */
 final class LoopFetch {
-  /** Above this {@link ShardReader#queuedBytes}, reads wait for the I/O loops. */
-  private static final int MAX_QUEUED_BYTES = 16 << 20;
-
   private static final Duration QUEUE_POLL_INTERVAL = Duration.ofMillis(1);
 
   private final ShardReader reader;
@@ -75,7 +72,7 @@ final class LoopFetch {
       settleReads(
           PartitionRead::needsDiskRead,
           (read, onDone) -> read.readFromDisk(reader, operation.getColdBuffers(), onDone));
-    } else if (sizeBytes > 0 && reader.queuedBytes().get() > MAX_QUEUED_BYTES) {
+    } else if (sizeBytes > 0 && reader.queuedBytes().get() > reader.maxQueuedBytes()) {
       reader.loop().schedule(QUEUE_POLL_INTERVAL, this::continueRead);
     } else {
       completeRead();

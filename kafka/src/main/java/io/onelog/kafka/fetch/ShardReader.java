@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * What the fetches of one shard loop share.
  *
  * @param queuedBytes the size of the copied records that their I/O loops have yet to take
+ * @param maxQueuedBytes above it, reads wait for the I/O loops
  */
 record ShardReader(
     EventLoop loop,
@@ -16,8 +17,11 @@ record ShardReader(
     FetchWaiters waiters,
     SharedReads sharedReads,
     ParentWaits parentWaits,
-    AtomicLong queuedBytes) {
-  static ShardReader create(ShardResolver shards, FetchConfig config) {
+    AtomicLong queuedBytes,
+    long maxQueuedBytes) {
+  private static final int MAX_QUEUED_BYTES = 16 << 20;
+
+  static ShardReader create(ShardResolver shards, FetchConfig config, long maxBufferedBytes) {
     EventLoop loop = shards.getEnvironment().loop();
     FetchWaiters waiters = new FetchWaiters();
     shards.getReplicas().addCommitListener(waiters::wakeCommitted);
@@ -31,6 +35,7 @@ record ShardReader(
         waiters,
         new SharedReads(loop),
         new ParentWaits(shards.getCluster(), leaderQueries, waiters, config.parentCommitTimeout()),
-        new AtomicLong());
+        new AtomicLong(),
+        Math.min(MAX_QUEUED_BYTES, maxBufferedBytes));
   }
 }

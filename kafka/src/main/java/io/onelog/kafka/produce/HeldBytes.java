@@ -54,6 +54,15 @@ final class HeldBytes {
         shardId, (_, bytes) -> bytes == removedBytes ? null : bytes - removedBytes);
   }
 
+  /** Returns the size of waiting batches above which their connections stop reading. */
+  long getPressureBytes() {
+    return maxBytes / 4;
+  }
+
+  long getUsedBytes() {
+    return usedBytes.get();
+  }
+
   ProduceResult createRefusal() {
     return ProduceResult.createFailure(
         ProduceError.NOT_ENOUGH_REPLICAS,
@@ -61,7 +70,7 @@ final class HeldBytes {
   }
 
   /** A converted batch keeps its original too. */
-  private static long measureBatch(ProducedBatch batch) {
+  static long measureBatch(ProducedBatch batch) {
     int sentBytes = batch.sent().remaining();
     int convertedBytes = batch.converted().remaining();
     return (long) batch.measureIdBytes()

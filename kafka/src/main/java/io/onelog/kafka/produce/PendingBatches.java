@@ -22,9 +22,6 @@ import org.jspecify.annotations.Nullable;
  * of its connection's turns as they need. No later request starts before the last has been passed.
  */
 final class PendingBatches {
-  /** Above this {@link ProduceContext#queuedBytes}, a connection waits for the shard loops. */
-  private static final int MAX_QUEUED_BYTES = 16 << 20;
-
   private final ProduceContext context;
   private final KafkaRequest request;
   private final boolean expectsResponse;
@@ -42,6 +39,9 @@ final class PendingBatches {
   private int unforwardedBytes;
   private int validatedBytes;
   private int chargedBytes;
+
+  /** The memory of the batches in {@link #tasks}, which a conversion may have enlarged. */
+  private long taskBytes;
 
   PendingBatches(
       ProduceContext context,
@@ -119,11 +119,13 @@ final class PendingBatches {
       return;
     }
     validatedBytes += sizeBytes;
+    long memoryBytes = HeldBytes.measureBatch(batch);
+    taskBytes += memoryBytes;
     Principal principal = request.getPermissions().getPrincipal();
     tasks.addTask(
         write.getShardId(),
         (writer, onDone) -> {
-          context.queuedBytes().addAndGet(-sizeBytes);
+          context.queuedBytes().addAndGet(-memoryBytes);
           write.appendBatch(writer, batch, principal, request, expectsResponse, onDone);
         });
   }
@@ -142,7 +144,11 @@ final class PendingBatches {
 
   /** Runs {@code continuation} at once, or when overloaded shard loops have taken the batches. */
   private void forwardBatches(Runnable continuation) {
-    boolean isOverloaded = context.queuedBytes().addAndGet(validatedBytes) > MAX_QUEUED_BYTES;
+    long queuedBytes = context.queuedBytes().addAndGet(taskBytes);
+    taskBytes = 0;
+    boolean isOverloaded = queuedBytes > context.heldBytes().getPressureBytes();
+    Runnable outcomeListener =
+        mustAwaitOutcomes(queuedBytes) ? request.suspendConnection() : () -> {};
     completion.startOperation();
     long accessVersion = context.openBatches().addGroup();
     tasks.runTasks(
@@ -150,6 +156,7 @@ final class PendingBatches {
         () -> {
           context.openBatches().removeGroup(accessVersion);
           completion.completeOperation();
+          outcomeListener.run();
         });
     tasks = new ShardTasks<>(context.writers());
     if (!isOverloaded) {
@@ -168,6 +175,18 @@ final class PendingBatches {
           completeForwarding(continuation);
           suspensionEnd.run();
         });
+  }
+
+  /**
+   * A site port holds each batch until its outcome, and a producer with {@code acks=0} would not
+   * repeat one that {@link HeldBytes} refuses.
+   */
+  private boolean mustAwaitOutcomes(long queuedBytes) {
+    HeldBytes heldBytes = context.heldBytes();
+    return !expectsResponse
+        && validatedBytes > 0
+        && request.getClientState().getSite() != null
+        && queuedBytes + heldBytes.getUsedBytes() > heldBytes.getPressureBytes();
   }
 
   private void completeForwarding(Runnable continuation) {

@@ -16,4 +16,5 @@ record ProduceContext(
     BatchValidation validation,
     ShardLoops<ShardWriter> writers,
     AtomicLong queuedBytes,
+    HeldBytes heldBytes,
     OpenBatchCounter openBatches) {}

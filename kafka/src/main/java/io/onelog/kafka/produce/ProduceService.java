@@ -25,6 +25,7 @@ public final class ProduceService {
   private final Executor workers;
   private final ExpensiveBatches expensiveBatches;
   private final ErrorCounter errors;
+  private final HeldBytes heldBytes;
   private final AtomicLong queuedBytes = new AtomicLong();
 
   public ProduceService(
@@ -38,11 +39,11 @@ public final class ProduceService {
     this.workers = workers;
     this.expensiveBatches = new ExpensiveBatches(main, workers, validatorSource);
     this.errors = errors;
-    HeldBytes heldBytes = new HeldBytes(config.maxHeldBytes());
-    this.writers = targets.mapComponents(target -> createWriter(config, target, heldBytes));
+    this.heldBytes = new HeldBytes(config.maxHeldBytes());
+    this.writers = targets.mapComponents(target -> createWriter(config, target));
   }
 
-  private ShardWriter createWriter(ProduceConfig config, Target target, HeldBytes heldBytes) {
+  private ShardWriter createWriter(ProduceConfig config, Target target) {
     BatchDispatcher dispatcher =
         new BatchDispatcher(config, target.shards(), target.producer(), heldBytes);
     EventLoop loop = target.shards().getEnvironment().loop();
@@ -75,7 +76,7 @@ public final class ProduceService {
     OpenBatchCounter openBatches = new OpenBatchCounter(directory);
     ProduceContext context =
         new ProduceContext(
-            loop, directory, createValidation(loop), writers, queuedBytes, openBatches);
+            loop, directory, createValidation(loop), writers, queuedBytes, heldBytes, openBatches);
     new ProduceHandler(environment, context, affinity, errors).registerApis(registry);
     return openBatches::hasBatchesUnderOlderAccess;
   }

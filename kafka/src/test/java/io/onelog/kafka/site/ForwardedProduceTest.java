@@ -10,6 +10,8 @@ import static io.onelog.kafka.testing.Requests.getValues;
 import static io.onelog.kafka.testing.Requests.produce;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.onelog.kafka.KafkaConfig;
+import io.onelog.kafka.produce.ProduceConfig;
 import io.onelog.kafka.testing.KafkaCluster;
 import io.onelog.kafka.testing.Requests;
 import io.onelog.kafka.testing.WireClient;
@@ -52,6 +54,35 @@ class ForwardedProduceTest {
     cluster.runFor(Duration.ofSeconds(3));
 
     assertStoredInOrder(calls);
+  }
+
+  @Test
+  void shouldSlowProducerWithoutAcknowledgmentsInsteadOfRefusingItsBatches() {
+    ProduceConfig defaults = ProduceConfig.DEFAULT;
+    KafkaConfig config =
+        KafkaConfig.DEFAULT.withProduce(
+            new ProduceConfig(
+                defaults.maxHoldTime(),
+                100_000,
+                defaults.holdRetryInterval(),
+                defaults.producerIdBlockSize()));
+    KafkaCluster small = KafkaCluster.createWithSites(config, false);
+    int smallLeaderId = small.getShard(0).leaderId();
+    WireClient producer = small.connectInSite((smallLeaderId + 1) % KafkaCluster.NODE_COUNT);
+    small.getProcess(smallLeaderId).pause();
+
+    for (int count = 0; count < 40; count++) {
+      var _ =
+          producer.send(
+              createProduce(0, createBatch("x".repeat(10_000))).setAcks((short) 0),
+              PRODUCE_VERSION);
+    }
+    small.runFor(Duration.ofMillis(100));
+    small.getProcess(smallLeaderId).resume();
+    small.runFor(Duration.ofSeconds(2));
+
+    assertThat(Requests.listOffset(small.connectToLeader(0), Requests.LATEST).offset())
+        .isEqualTo(40);
   }
 
   @Test

@@ -28,6 +28,9 @@ public record ResourceBudget(NodeResources resources, boolean hasStorageRole, lo
   /** The largest stored record, and room for the messages around it. */
   private static final long MIN_PEER_QUEUE_BYTES = 20 * MIB;
 
+  /** A converted batch of the least size limit and its original, on their way to a local shard. */
+  private static final long MIN_HELD_BATCH_BYTES = 8 * MIB;
+
   /** A gateway thread holds a large record in several buffers, which double when they grow. */
   private static final long THREAD_HEAP_BYTES_PER_RECORD_BYTE = 48;
 
@@ -169,6 +172,9 @@ public record ResourceBudget(NodeResources resources, boolean hasStorageRole, lo
           "tuning.replication.limits.peer_window_bytes",
           Math.min(peerQueueBytes, directShareBytes) / 4);
 
+      maxDefaults.put(
+          "tuning.kafka.produce.max_held_bytes",
+          Math.max(MIN_HELD_BATCH_BYTES, getShareBytes(HeapShare.KAFKA_BUFFERS)));
       maxDefaults.put(
           "tuning.kafka.groups.max_unsaved_bytes", getShareBytes(HeapShare.GROUP_MEMBERS));
       // Only a node with an object store has these. They apply to each shard loop.

@@ -40,6 +40,12 @@ class ResourceBudgetTest {
   }
 
   @Test
+  void shouldFitHeldBatchesIntoASmallHeap() {
+    assertThat((long) parseConfig(SMALL, "").modules().kafka().produce().maxHeldBytes())
+        .isLessThanOrEqualTo(SMALL.heapBytes() / 16);
+  }
+
+  @Test
   void shouldFitTheQueuesOfTwoStalledPeersIntoASmallHeap() {
     ModuleConfigs modules = parseConfig(SMALL, "").modules();
 
