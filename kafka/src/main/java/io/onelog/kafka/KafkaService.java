@@ -163,7 +163,8 @@ public final class KafkaService {
     ClusterAdminApis.registerApis(registry, cluster, node, errors);
     guards.registerGuards(registry, quotas, cluster, config.topics());
     Authorizer authorizer = new Authorizer(view);
-    mainLoopApis = new MainLoopApis(loop, registry, metadata, authorizer);
+    mainLoopApis =
+        new MainLoopApis(loop, registry, metadata, authorizer, cluster::synchronizeMetadata);
 
     ApiRegistry forwardedFetches = new ApiRegistry();
     fetchHandler.registerApis(environment, cluster, forwardedFetches);

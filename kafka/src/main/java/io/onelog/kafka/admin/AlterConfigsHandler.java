@@ -38,6 +38,7 @@ public final class AlterConfigsHandler {
 
   /** The changes to one resource, and the receiver of their outcome. */
   private record Alteration(
+      KafkaRequest request,
       byte resourceType,
       String name,
       List<AlterableConfig> changes,
@@ -70,6 +71,7 @@ public final class AlterConfigsHandler {
       response.responses().add(result);
       alterations.add(
           new Alteration(
+              request,
               resource.resourceType(),
               resource.resourceName(),
               resource.configs().stream()
@@ -116,6 +118,7 @@ public final class AlterConfigsHandler {
                   changes.add(new AlterableConfig().setName(entry.name()).setValue(entry.value())));
       alterations.add(
           new Alteration(
+              request,
               resource.resourceType(),
               resource.resourceName(),
               changes,
@@ -160,6 +163,12 @@ public final class AlterConfigsHandler {
       boolean validateOnly,
       int attemptCount,
       Consumer<AdminResult> callback) {
+    if (alteration.request().isClosed()) {
+      // The conflicting change may be a later one of this client.
+      callback.accept(
+          new AdminResult(Errors.REQUEST_TIMED_OUT, "the client has closed its connection"));
+      return;
+    }
     StreamInfo stream = cluster.findStream(alteration.name());
     if (stream == null) {
       callback.accept(AdminResult.createUnknownTopic());

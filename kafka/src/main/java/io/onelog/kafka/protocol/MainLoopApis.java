@@ -3,6 +3,8 @@ package io.onelog.kafka.protocol;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.security.Authorizer;
+import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 
 /** The APIs that are served on the main loop, as the I/O loops see them. */
@@ -11,10 +13,21 @@ public final class MainLoopApis {
   private final ApiRegistry registry;
   private final MetadataClient metadata;
   private final Authorizer authorizer;
+  private final Consumer<Consumer<Boolean>> barrier;
 
-  /** All arguments are confined to {@code mainLoop}. {@code registry} must be complete. */
+  /**
+   * All arguments are confined to {@code mainLoop}.
+   *
+   * @param registry must be complete
+   * @param barrier runs its callback after a round trip to the controller, or once that has failed
+   */
   public MainLoopApis(
-      EventLoop mainLoop, ApiRegistry registry, MetadataClient metadata, Authorizer authorizer) {
+      EventLoop mainLoop,
+      ApiRegistry registry,
+      MetadataClient metadata,
+      Authorizer authorizer,
+      Consumer<Consumer<Boolean>> barrier) {
+    this.barrier = barrier;
     this.mainLoop = mainLoop;
     this.registry = registry;
     this.metadata = metadata;
@@ -41,6 +54,25 @@ public final class MainLoopApis {
           request.moveToLoop(mainLoop, authorizer);
           registry.dispatchAdmittedRequest(api, request, body);
         };
-    mainLoop.execute(() -> mainLoop.executeInNextCycle(dispatcher));
+    Runnable starter = () -> mainLoop.executeInNextCycle(dispatcher);
+    // A join is saved by a compare-and-set.
+    if (AbandonedRequestCheck.isDestructive(body) && api.key() != ApiKeys.JOIN_GROUP) {
+      mainLoop.execute(() -> barrier.accept(_ -> startUnlessClosed(api, request, starter)));
+    } else {
+      mainLoop.execute(starter);
+    }
+  }
+
+  /** A link that is cut would hold the request's command beyond its client's timeout. */
+  private void startUnlessClosed(ApiRegistry.Api<?> api, KafkaRequest request, Runnable starter) {
+    request.checkClosed(
+        mainLoop,
+        isClosed -> {
+          if (isClosed) {
+            request.closeFromAnyLoop(KafkaCloseReason.ABANDONED_REQUEST, "api=" + api.key());
+          } else {
+            starter.run();
+          }
+        });
   }
 }

@@ -8,10 +8,12 @@ import static io.onelog.kafka.testing.Requests.getValues;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.kafka.testing.KafkaCluster;
+import io.onelog.kafka.testing.Requests;
 import io.onelog.kafka.testing.WireClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
@@ -43,6 +45,59 @@ class AbandonedRequestTest {
 
     assertThat(cluster.getNodes().getMetadata().getStreamByName(TOPIC) != null)
         .isEqualTo(isAbandoned);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300, 1_500})
+  void shouldNotApplySettingThatCutLinkHasDelayedAfterNewerOne(int cutMs) {
+    int entryId = findControllerFollowerId();
+    WireClient abandoned = cluster.connect(entryId);
+    cutFromPeers(entryId);
+
+    abandoned.send(Requests.createAlteration(TOPIC, OpType.SET, "retention.ms", "1000000"), 1);
+    cluster.runFor(Duration.ofMillis(cutMs));
+    abandoned.closeGracefully();
+    cluster
+        .connect((entryId + 1) % KafkaCluster.NODE_COUNT)
+        .call(Requests.createAlteration(TOPIC, OpType.SET, "retention.ms", "2000000"), 1);
+    cluster.getSimulator().getNetwork().heal();
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(TopicSetting.fromKey("retention.ms").getValue(cluster.getStream().config()))
+        .isEqualTo("2000000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldDeleteTopicBehindCutLinkOnlyIfClientStillWaits(boolean isAbandoned) {
+    int entryId = findControllerFollowerId();
+    WireClient client = cluster.connect(entryId);
+    cutFromPeers(entryId);
+
+    client.send(createDeletion(), 5);
+    cluster.runFor(Duration.ofMillis(700));
+    if (isAbandoned) {
+      client.closeGracefully();
+    }
+    cluster.getSimulator().getNetwork().heal();
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.getNodes().getMetadata().getStreamByName(TOPIC) != null)
+        .isEqualTo(isAbandoned);
+  }
+
+  private int findControllerFollowerId() {
+    return (cluster.getNodes().getMetadataCluster().getControllerLeaderId() + 1)
+        % KafkaCluster.NODE_COUNT;
+  }
+
+  private void cutFromPeers(int nodeId) {
+    List<String> peers =
+        IntStream.range(0, KafkaCluster.NODE_COUNT)
+            .filter(id -> id != nodeId)
+            .mapToObj(id -> "node" + id)
+            .toList();
+    cluster.getSimulator().getNetwork().partition(List.of("node" + nodeId), peers);
   }
 
   @Test

@@ -80,9 +80,6 @@ class RecreatedTopicOffsetsTest {
 
     OffsetDeleteResponseData response = callWithStaleImage(deletion, 0);
 
-    assertThat(client.fetchOffset(0).committedOffset()).isEqualTo(42);
-    assertError(response.errorCode(), Errors.COORDINATOR_LOAD_IN_PROGRESS);
-    response = client.getConnection().call(deletion, 0);
     assertError(response.errorCode(), Errors.NONE);
     assertThat(client.fetchOffset(0).committedOffset()).isEqualTo(-1);
   }
