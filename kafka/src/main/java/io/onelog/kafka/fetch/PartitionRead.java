@@ -217,7 +217,6 @@ final class PartitionRead implements StreamedRecords {
   void inspectLog(ShardReader reader, int remainingBytes, boolean isResponseEmpty) {
     if (isFromDisk()) {
       status = Status.AVAILABLE;
-
       return;
     }
     discardRecords();
@@ -386,6 +385,9 @@ final class PartitionRead implements StreamedRecords {
    */
   void captureResult(ShardReader reader) {
     diskBytes = NO_DISK_READ;
+    if (error == Errors.NOT_LEADER_OR_FOLLOWER) {
+      preferredReplicaId = preference.findRedirectTargetId(reader.shards(), shardId, query, access);
+    }
     if (access == null) {
       return;
     }
@@ -416,8 +418,8 @@ final class PartitionRead implements StreamedRecords {
             .setErrorCode(errors.recordError(error))
             .setHighWatermark(-1)
             .setRecords(this);
-    if (status == Status.REDIRECTED) {
-      result.setPreferredReadReplica(preferredReplicaId);
+    if (preferredReplicaId != ShardInfo.NO_NODE) {
+      result.setErrorCode(Errors.NONE.code()).setPreferredReadReplica(preferredReplicaId);
     } else if (error == Errors.NONE) {
       boolean isConfirmed = isResponseEmpty ? isConfirmedSinceReceived : isConfirmedSinceAccepted;
       result

@@ -85,6 +85,10 @@ final class MembershipHandler {
       return Errors.MESSAGE_TOO_LARGE;
     }
     Errors error = coordinator.checkWritable(body.groupId());
+    if (error == Errors.COORDINATOR_NOT_AVAILABLE) {
+      // Sarama looks for another coordinator only after this error.
+      return Errors.NOT_COORDINATOR;
+    }
     return error == Errors.NONE && !coordinator.hasCapacityFor(body.groupId())
         ? Errors.GROUP_MAX_SIZE_REACHED
         : error;

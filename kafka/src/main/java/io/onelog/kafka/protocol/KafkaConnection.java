@@ -361,6 +361,10 @@ final class KafkaConnection implements ConnectionHandler, RequestOrigin {
     acceptor.recordClose(socket, KafkaCloseReason.ABANDONED_REQUEST, detail);
   }
 
+  boolean hasStartedRequests() {
+    return !startedRequests.isEmpty();
+  }
+
   boolean hasOneStartedRequest() {
     return startedRequests.size() == 1;
   }

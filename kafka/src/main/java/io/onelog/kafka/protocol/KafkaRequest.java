@@ -249,6 +249,17 @@ public final class KafkaRequest {
     origin.getLoop().execute(() -> origin.close(reason, detail));
   }
 
+  /** As {@link #closeFromAnyLoop}, after the response, unless a later request is in progress. */
+  public void closeIdleConnection(KafkaCloseReason reason, String detail) {
+    Runnable closer =
+        () -> {
+          if (!getConnection().hasStartedRequests()) {
+            origin.close(reason, detail);
+          }
+        };
+    origin.getLoop().execute(closer);
+  }
+
   /**
    * Tells {@code callback}, on {@code callerLoop}, whether the client's close has reached this
    * host.

@@ -49,6 +49,7 @@ public final class TransactionHandler {
   private final ProducerIdHandler producerIds;
   private final ErrorCounter errors;
   private final EndConfirmation endConfirmation;
+  private final OffsetsWatchdog offsetsWatchdog;
 
   public TransactionHandler(
       EventLoop loop,
@@ -64,6 +65,7 @@ public final class TransactionHandler {
     this.producerIds = producerIds;
     this.errors = errors;
     endConfirmation = new EndConfirmation(loop, cluster);
+    offsetsWatchdog = new OffsetsWatchdog(cluster);
   }
 
   public void registerApis(ApiRegistry registry) {
@@ -212,6 +214,10 @@ public final class TransactionHandler {
                 .setObservedTransaction(
                     new ObservedTransaction(
                         add.producer().producerId(), result.transactionNumber(), 0));
+            add.groupIds()
+                .forEach(
+                    groupId ->
+                        offsetsWatchdog.watchRequest(request, add.transactionalId(), groupId));
           }
           request.respond(responseFactory.apply(recordError(request, api, result)));
         });

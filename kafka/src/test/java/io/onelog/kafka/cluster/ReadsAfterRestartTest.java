@@ -88,7 +88,7 @@ class ReadsAfterRestartTest {
     assertError(member.fetchOffset(0).errorCode(), Errors.COORDINATOR_NOT_AVAILABLE);
     assertThat(member.heartbeat()).isEqualTo(Errors.NONE);
     assertThat(member.commitOffset(2)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
-    assertError(member.join().errorCode(), Errors.COORDINATOR_NOT_AVAILABLE);
+    assertError(member.join().errorCode(), Errors.NOT_COORDINATOR);
     ListGroupsResponseData groups = survivor.call(new ListGroupsRequestData(), 4);
     assertError(groups.errorCode(), Errors.COORDINATOR_NOT_AVAILABLE);
   }

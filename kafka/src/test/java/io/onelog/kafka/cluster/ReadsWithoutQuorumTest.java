@@ -166,7 +166,7 @@ class ReadsWithoutQuorumTest {
         .isEqualTo(Errors.NONE);
     assertError(member.fetchOffset(0).errorCode(), Errors.COORDINATOR_NOT_AVAILABLE);
     assertThat(member.commitOffset(2)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
-    assertError(member.join().errorCode(), Errors.COORDINATOR_NOT_AVAILABLE);
+    assertError(member.join().errorCode(), Errors.NOT_COORDINATOR);
     member.setGeneration(member.getGeneration() + 1);
     assertThat(member.heartbeat()).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
   }

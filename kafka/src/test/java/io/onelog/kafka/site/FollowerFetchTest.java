@@ -168,6 +168,50 @@ class FollowerFetchTest {
     assertThat(getValues(fetch(cluster.connect(followerId), request))).containsExactly("a", "b");
   }
 
+  /** Such a consumer keeps its preferred replica after an error. */
+  @Test
+  void shouldNameLeaderToConsumerWithoutEpochsOnNodeWithoutReplica() {
+    int nodeId = cluster.addNodeWithoutReplicas();
+    FetchRequestData request = createFetch(0, 100).setRackId(getSite(followerId));
+
+    PartitionData result = fetch(cluster.connect(nodeId), request);
+
+    assertError(result.errorCode(), Errors.NONE);
+    assertThat(result.preferredReadReplica()).isEqualTo(leaderId);
+    assertThat(result.highWatermark()).isEqualTo(-1);
+    Requests.getQuery(request).setCurrentLeaderEpoch(cluster.getShard(0).leaderEpoch());
+    assertError(fetch(cluster.connect(nodeId), request).errorCode(), Errors.NOT_LEADER_OR_FOLLOWER);
+  }
+
+  @Test
+  void shouldNameLeaderToConsumerWithoutEpochsThatHasReadCutOffReplica() {
+    int otherId = 3 - leaderId - followerId;
+    cluster
+        .getSimulator()
+        .getNetwork()
+        .partition(List.of("node" + followerId), List.of("node" + leaderId, "node" + otherId));
+    cluster.runFor(Duration.ofSeconds(5));
+    WireClient consumer = cluster.connect(followerId);
+
+    PartitionData backlog = fetch(consumer, createFetch(0, 100).setRackId(getSite(followerId)));
+    PartitionData end = fetch(consumer, createFetch(2, 100).setRackId(getSite(followerId)));
+
+    assertThat(getValues(backlog)).containsExactly("a", "b");
+    assertThat(end.preferredReadReplica()).isEqualTo(leaderId);
+    assertThat(end.highWatermark()).isEqualTo(-1);
+  }
+
+  @Test
+  void shouldNotNameStoppedLeaderAsPreferredReplica() {
+    cluster.crashAllExcept(followerId);
+    cluster.runFor(Duration.ofSeconds(5));
+
+    PartitionData result =
+        fetch(cluster.connect(followerId), createFetch(2, 100).setRackId(getSite(followerId)));
+
+    assertError(result.errorCode(), Errors.NOT_LEADER_OR_FOLLOWER);
+  }
+
   @Test
   void shouldKeepConsumerAtLeaderWithoutSuitableFollower() {
     assertThat(getValues(fetch(leader, createFetch(0, 0).setRackId(getSite(leaderId))))).hasSize(2);

@@ -231,7 +231,7 @@ class SameEpochTransactionTest {
     List<WireClient> clients = List.of(cluster.connect(0), cluster.connect(1), cluster.connect(2));
     for (WireClient client : clients) {
       producer.setConnection(client);
-      assertThat(producer.addGroup()).isEqualTo(Errors.NONE);
+      assertThat(producer.addPartitions(TOPIC, 0)).containsExactly(Errors.NONE);
       if (hasEndedThere) {
         assertThat(producer.endTransaction(true)).isEqualTo(Errors.NONE);
       }

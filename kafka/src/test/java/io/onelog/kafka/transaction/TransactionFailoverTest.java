@@ -61,6 +61,17 @@ class TransactionFailoverTest {
     assertThat(producer.fetchOffset(true).committedOffset()).isEqualTo(5);
   }
 
+  /** librdkafka aborts after an AddPartitionsToTxn that may have been lost. */
+  @Test
+  void shouldAcceptAbortWithoutTransactionUnlessItMayReferToCommittedOne() {
+    TransactionalProducer producer = TransactionalProducer.start(new KafkaCluster(), 0, false);
+
+    assertThat(producer.endTransaction(false)).isEqualTo(Errors.NONE);
+    producer.sendValue(0, "value");
+    assertThat(producer.endTransaction(true)).isEqualTo(Errors.NONE);
+    assertThat(producer.endTransaction(false)).isEqualTo(Errors.INVALID_TXN_STATE);
+  }
+
   @Test
   void shouldCommitAfterRestartOfProducerAndOfAllNodes() {
     KafkaCluster cluster = new KafkaCluster();
@@ -158,6 +169,65 @@ class TransactionFailoverTest {
     assertThat(producer.addPartitions(TOPIC, 0)).containsExactly(Errors.NONE);
   }
 
+  /** It would begin a transaction that nobody ends, and whose timeout fences the producer. */
+  @ParameterizedTest
+  @ValueSource(ints = {100, 700, 2_500})
+  void shouldNotBeginTransactionByAddThatCutLinkHasDelayed(int cutMs) {
+    KafkaCluster cluster = KafkaCluster.createWithSites(false);
+    TransactionalProducer producer = TransactionalProducer.start(cluster, 0, false);
+    int coordinatorId = producer.findCoordinatorId();
+    int entryId = findThirdNode(coordinatorId, coordinatorId);
+    WireClient abandoned = cluster.connectInSite(entryId);
+    blockLink(cluster, entryId, coordinatorId);
+
+    var _ = abandoned.send(producer.createAddPartitions(TOPIC, 0), 3);
+    cluster.runFor(Duration.ofMillis(cutMs));
+    abandoned.closeGracefully();
+    producer.setConnection(cluster.connect(findThirdNode(coordinatorId, entryId)));
+    assertThat(producer.addPartitions(TOPIC, 0)).containsExactly(Errors.NONE);
+    assertThat(producer.endTransaction(true)).isEqualTo(Errors.NONE);
+    cluster.getSimulator().getNetwork().heal();
+    cluster.runFor(Duration.ofMillis(TIMEOUT_MS).plusSeconds(5));
+
+    assertThat(producer.addPartitions(TOPIC, 0)).containsExactly(Errors.NONE);
+  }
+
+  /** librdkafka 2.14 looks for a dead group coordinator's successor only after such an event. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldCloseConnectionOnlyIfNoOffsetsFollowAddedGroup(boolean sendsOffsets) {
+    KafkaCluster cluster = new KafkaCluster();
+    TransactionalProducer producer = TransactionalProducer.start(cluster, 0, false);
+    int coordinatorId = GroupClient.findCoordinator(cluster, 0);
+    WireClient client = cluster.connect((coordinatorId + 1) % KafkaCluster.NODE_COUNT);
+    producer.setConnection(client);
+
+    assertThat(producer.addGroup()).isEqualTo(Errors.NONE);
+    if (sendsOffsets) {
+      assertThat(
+              producer.commitOffsets(
+                  cluster.connect(coordinatorId), producer.createOffsetCommit(1)))
+          .isEqualTo(Errors.NONE);
+    }
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(client.isClosed()).isEqualTo(!sendsOffsets);
+  }
+
+  @Test
+  void shouldKeepConnectionThatHasEndedTransactionWithoutOffsets() {
+    KafkaCluster cluster = new KafkaCluster();
+    TransactionalProducer producer = TransactionalProducer.start(cluster, 0, false);
+    WireClient client = cluster.connect(0);
+    producer.setConnection(client);
+
+    assertThat(producer.addGroup()).isEqualTo(Errors.NONE);
+    assertThat(producer.endTransaction(false)).isEqualTo(Errors.NONE);
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(client.isClosed()).isFalse();
+  }
+
   @Test
   void shouldRepeatLateRequestWhileItsClientWaits() {
     KafkaCluster cluster = KafkaCluster.createWithSites(false);
@@ -234,6 +304,8 @@ class TransactionFailoverTest {
 
     cluster.getProcess(pausedId).resume();
     cluster.runFor(Duration.ofSeconds(3));
+    // The node has closed the connection, because no offsets have followed the group.
+    producer.setConnection(cluster.connectInSite((pausedId + 1) % KafkaCluster.NODE_COUNT));
     assertThat(producer.endTransaction(true)).isEqualTo(Errors.NONE);
     cluster.runFor(Duration.ofSeconds(1));
 

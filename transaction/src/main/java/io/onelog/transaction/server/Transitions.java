@@ -155,8 +155,8 @@ record Transitions(int leaderEpoch, long nowMs) {
               begun, end.isCommit(), successor, id.producer(), id.producer().raiseEpoch()));
     }
     if (state != TransactionState.ONGOING) {
-      return new Outcome(
-          isDecided && state.isCommit() == end.isCommit() ? Status.OK : Status.INVALID_STATE, id);
+      // An abort without a transaction follows an AddParticipants that was lost.
+      return new Outcome(state.isCommit() == end.isCommit() ? Status.OK : Status.INVALID_STATE, id);
     }
     // An earlier transaction has ended in this epoch, and the request may be a late copy of its
     // end.
