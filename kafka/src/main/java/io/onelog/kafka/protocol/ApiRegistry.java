@@ -127,7 +127,6 @@ public final class ApiRegistry {
     }
     if (request.isPending()) {
       AdminAudit.auditRequest(request, body);
-      StaleEpochCheck.watchRequest(request, body);
       if (request.getClientState().getSite() == null) {
         api.handleRequest(request, body);
       } else {

@@ -13,8 +13,6 @@ public enum KafkaCloseReason {
   STALE_GROUP_LEADER,
   /** A transaction has added a group, and its client has sent no offsets. */
   MISSING_OFFSETS,
-  /** The client repeats offset queries with an old leader epoch. */
-  STALE_LEADER_EPOCH,
   ABANDONED_REQUEST,
   /** A request other than ApiVersions and SASL came before authentication. */
   UNAUTHENTICATED_REQUEST,

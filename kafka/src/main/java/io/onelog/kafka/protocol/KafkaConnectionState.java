@@ -27,9 +27,6 @@ public final class KafkaConnectionState {
   /** Confined to the main loop. */
   private long connectionId;
 
-  /** Confined to the main loop. */
-  private int fencedQueryCount;
-
   private int redirectNodeId;
   private long redirectEndNanos;
 
@@ -102,11 +99,6 @@ public final class KafkaConnectionState {
     T created = factory.get();
     attachments.add(created);
     return created;
-  }
-
-  /** Counts a ListOffsets with an old leader epoch, and returns the count. */
-  int countFencedQuery() {
-    return ++fencedQueryCount;
   }
 
   long getMemoryBytes() {

@@ -16,7 +16,6 @@ import io.onelog.kafka.testing.KafkaCluster;
 import io.onelog.kafka.testing.Requests;
 import io.onelog.kafka.testing.WireClient;
 import io.onelog.metadata.Command;
-import io.onelog.metadata.ShardInfo;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collections;
@@ -53,32 +52,6 @@ class ForwardedRequestTest {
   private static final List<Integer> PARTITIONS = List.of(0, 1, 2);
 
   private final KafkaCluster cluster = KafkaCluster.createWithSites(false);
-
-  /** librdkafka's admin client refreshes its metadata only after a disconnect. */
-  @Test
-  void shouldCloseConnectionAfterSecondOffsetQueryWithOldEpoch() {
-    ShardInfo before = cluster.getShard(0);
-    cluster.crashNode(before.leaderId());
-    cluster.waitUntilWritable();
-    int newLeaderId = cluster.getShard(0).leaderId();
-    ListOffsetsRequestData query = Requests.createListOffsets(Requests.LATEST);
-    query.topics().getFirst().partitions().getFirst().setCurrentLeaderEpoch(before.leaderEpoch());
-
-    for (WireClient admin :
-        List.of(
-            cluster.connect(newLeaderId),
-            cluster.connectInSite(3 - newLeaderId - before.leaderId()))) {
-      for (int count = 1; count <= 2; count++) {
-        ListOffsetsResponseData response = admin.call(query, 7);
-        cluster.runFor(Duration.ofMillis(100));
-
-        assertError(
-            response.topics().getFirst().partitions().getFirst().errorCode(),
-            Errors.FENCED_LEADER_EPOCH);
-        assertThat(admin.isClosed()).isEqualTo(count == 2);
-      }
-    }
-  }
 
   @Test
   void shouldFetchFromAllLeadersThroughNodeWithoutReplicas() {
