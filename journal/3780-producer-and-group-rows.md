@@ -13,7 +13,7 @@ A model checked each row against the code. Unless a test or a measurement is nam
 | KafkaJS's EndTxn after its coordinator has moved | [3006](3006-kafkajs-commit-refused.md) |
 | `FirstSequenceGate` takes a forwarder's resend for a retry | [3064](3064-forwarded-resend-is-no-retry.md) |
 | One unavailable shard fills `HeldBytes` | `HeldBytesTest.shouldLeaveSpaceBesideUnavailableShards` |
-| `unsettled-group-leads` | [2060](2060-coordinator-saves-before-answering.md) omits the nameless topic id that made a pattern consumer throw (`shouldNotGiveJavaClientEmptyNameForDeletedTopicId`), and saves a silent member's deadline. What remains of the stalls, and of a static member's wait for its lost leave, is `failover-extends-member-timeout`. |
+| `unsettled-group-leads` | [2060](2060-save-before-answering.md) omits the nameless topic id that made a pattern consumer throw (`shouldNotGiveJavaClientEmptyNameForDeletedTopicId`), and saves a silent member's deadline. What remains of the stalls, and of a static member's wait for its lost leave, is `failover-extends-member-timeout`. |
 
 ## No bug, or none that a broker can prevent
 
@@ -32,7 +32,7 @@ A model checked each row against the code. Unless a test or a measurement is nam
 ## A producer's clock that is ahead
 
 Counting retention from the append alone is a change of two lines, and was built. It was dropped, because it deletes a record before its timestamp is `retention.ms` old, which
-[1720](1720-size-limit-expires-compacted-records.md) fixed as a loss. A clock that is ahead equals a deliberate future timestamp, which `CreateTime` asks to honor. P8 had promised more, and now states this.
+[1720](1720-size-limit-expires-compacted-records.md) fixed as a loss. A clock that is ahead equals a deliberate future timestamp, which `CreateTime` asks to honor. P8 promises more, so it stays an open bug, with an expected failure in `EntryTest`.
 
 ## `deleted-original-lacks-offset`
 

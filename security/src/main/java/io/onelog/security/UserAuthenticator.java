@@ -11,6 +11,7 @@ import io.onelog.metadata.access.ScramCredential.Mechanism;
 import io.onelog.metadata.access.User;
 import io.onelog.security.AuthenticationResult.Accepted;
 import io.onelog.security.AuthenticationResult.Refused;
+import io.onelog.security.PasswordCheckQueue.Check;
 import io.onelog.security.StoredKeyVerifier.Verdict;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -100,13 +101,14 @@ public final class UserAuthenticator {
    *
    * @param host the client's address, whose guesses must not lock out other addresses
    * @param callback runs once on the loop, never inside this call
+   * @return whether the result waits for a hash, which a flood of guesses can delay by seconds
    */
-  public void authenticatePassword(
+  public boolean authenticatePassword(
       String name, String password, String host, Consumer<AuthenticationResult> callback) {
     if (!isAvailable() || password.isEmpty() || password.length() > Scram.MAX_PASSWORD_LENGTH) {
       Refused refusal = isAvailable() ? Refused.BAD_CREDENTIALS : Refused.UNAVAILABLE;
       loop.execute(() -> callback.accept(refusal));
-      return;
+      return false;
     }
     User user = findUser(name);
     long loginVersion = user == null ? 0 : user.loginVersion();
@@ -117,42 +119,48 @@ public final class UserAuthenticator {
     // The digests have a secret key, so the time that comparing them takes reveals nothing.
     if (attempt.equals(acceptedPasswords.get(name))) {
       loop.execute(() -> callback.accept(createResult(name, loginVersion)));
-      return;
+      return false;
     }
     List<Consumer<AuthenticationResult>> waiters = waitersByDigest.get(attempt.digest());
     if (waiters != null && waiters.size() < MAX_WAITERS_PER_HASH) {
       waiters.add(callback);
-    } else if (waiters == null && tryQueueCheck(name, password, host, attempt)) {
+    } else if (waiters == null) {
       waitersByDigest.put(attempt.digest(), new ArrayList<>(List.of(callback)));
+      queueCheck(name, password, host, attempt);
       startNextHash();
     } else {
       loop.execute(() -> callback.accept(Refused.UNAVAILABLE));
+      return false;
     }
+    return true;
   }
 
-  private boolean tryQueueCheck(
-      String name, String password, String host, AcceptedPassword attempt) {
+  private void queueCheck(String name, String password, String host, AcceptedPassword attempt) {
     ScramCredential credential = selectPasswordCredential(name, findUser(name));
     StoredKeyVerifier verifier = selectVerifier(credential);
-    return checks.tryAddCheck(
-        host,
-        name,
+    Consumer<Verdict> callback = verdict -> loop.execute(() -> finishHash(name, attempt, verdict));
+    Runnable hash =
         () ->
             verifier.verifyKey(
                 name,
                 attempt.loginVersion(),
                 Scram.deriveStoredKey(credential, password),
-                verdict -> loop.execute(() -> finishHash(name, host, attempt, verdict))));
+                callback);
+    Check refused =
+        checks.addCheck(host, name, new Check(hash, () -> callback.accept(Verdict.UNKNOWN)));
+    if (refused != null) {
+      refused.refusal().run();
+    }
   }
 
   /** With one hash at a time, the loops that share the workers take turns too. */
   private void startNextHash() {
-    Runnable check = isHashing ? null : checks.pollCheck();
+    Check check = isHashing ? null : checks.pollCheck();
     if (check != null) {
       isHashing = true;
       workers.execute(
           () -> {
-            check.run();
+            check.hash().run();
             loop.execute(
                 () -> {
                   isHashing = false;
@@ -220,8 +228,7 @@ public final class UserAuthenticator {
         : user.login().credentials().getFirst();
   }
 
-  private void finishHash(String name, String host, AcceptedPassword attempt, Verdict verdict) {
-    checks.finishCheck(host, name);
+  private void finishHash(String name, AcceptedPassword attempt, Verdict verdict) {
     AuthenticationResult result =
         switch (verdict) {
           case VALID -> createResult(name, attempt.loginVersion());

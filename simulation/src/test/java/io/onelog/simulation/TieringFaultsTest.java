@@ -5,6 +5,7 @@ import static io.onelog.simulation.fault.Fault.POWER_LOSS_EVERYWHERE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.ShardInfo;
 import io.onelog.simulation.client.kafka.StandaloneConsumer;
 import io.onelog.simulation.cluster.ClusterShape;
 import io.onelog.simulation.cluster.SimulatedNode;
@@ -12,6 +13,7 @@ import io.onelog.testkit.SimulatedDisk;
 import io.onelog.testkit.SimulatedObjectStore.Fault;
 import io.onelog.tiering.layout.ObjectName;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -110,8 +112,48 @@ class TieringFaultsTest extends TieringFixture {
 
     store.clearFaults();
 
-    runUntil(() -> getLeader().isAvailableForWrites() && getLeader().getLocalStartOffset() > 0);
+    runUntil(
+        () ->
+            cluster.getMetadata().getLeaderId(shardId) != ShardInfo.NO_NODE
+                && getLeader().isAvailableForWrites()
+                && getLeader().getLocalStartOffset() > 0);
     finishWithNewGroup();
+  }
+
+  @Test
+  void shouldFreeFullFollowerThatHasLeftIsrBeforeUploads() {
+    store.setFaultProbability(Fault.REFUSED, 1);
+    SimulatedNode follower = listFollowers().getFirst();
+    limitFreeBytes(follower, 512 << 10);
+    for (int count = 0; count < 60 && isInIsr(follower); count++) {
+      scenario.runLoad(Duration.ofSeconds(1));
+    }
+    assertThat(isInIsr(follower)).isFalse();
+    scenario.runLoad(Duration.ofSeconds(1));
+
+    store.clearFaults();
+
+    runUntil(() -> isInIsr(follower));
+    assertThat(follower.getReplica(shardId).getLocalStartOffset()).isPositive();
+    follower.getHost().getDisk().setCapacityBytes(Long.MAX_VALUE);
+    finishWithNewGroup();
+  }
+
+  @Test
+  void shouldEvictOpenSegmentsOfFullFollowers() {
+    scenario.runLoad(LOAD_DURATION);
+    waitForUploads();
+    List<SimulatedNode> followers = listFollowers();
+
+    // Other shards take the space that an eviction frees.
+    for (int count = 0; count < 60; count++) {
+      followers.forEach(follower -> limitFreeBytes(follower, 48 << 10));
+      scenario.simulator.runFor(Duration.ofMillis(250));
+    }
+
+    assertThat(followers)
+        .map(follower -> follower.getReplica(shardId).getLocalStartOffset())
+        .containsOnly(getLeader().getCommitOffset());
   }
 
   @Test
@@ -172,5 +214,20 @@ class TieringFaultsTest extends TieringFixture {
 
     finishWithNewGroup();
     assertThat(scenario.getCount("onelog.replication.repairs")).isPositive();
+  }
+
+  private List<SimulatedNode> listFollowers() {
+    return cluster.getNodes(NodeRole.STORAGE).stream()
+        .filter(node -> node.getId() != cluster.getMetadata().getLeaderId(shardId))
+        .toList();
+  }
+
+  private boolean isInIsr(SimulatedNode node) {
+    return cluster.getMetadata().getShard(shardId).isr().contains(node.getId());
+  }
+
+  private static void limitFreeBytes(SimulatedNode node, long freeBytes) {
+    SimulatedDisk disk = node.getHost().getDisk();
+    disk.setCapacityBytes(disk.getUsedBytes() + freeBytes);
   }
 }

@@ -95,7 +95,7 @@ final class ControllerState {
   private @Nullable GroupDirectory groupImage;
 
   /** The sum of {@link #measureGroup}, or null after a change of the streams that it depends on. */
-  private @Nullable GroupSize totalGroupSize;
+  private @Nullable GroupUsage groupUsage;
 
   record Snapshot(
       long version,
@@ -347,7 +347,7 @@ final class ControllerState {
     if (previous == null
         || previous.isSealed() != stream.isSealed()
         || previous.getShardCount() != stream.getShardCount()) {
-      totalGroupSize = null;
+      groupUsage = null;
     }
     if (!StreamKind.isReservedId(stream.id())) {
       nextStreamId = Math.max(nextStreamId, stream.id() + 1);
@@ -357,17 +357,33 @@ final class ControllerState {
 
   void removeStream(int streamId) {
     streams.removeStream(streamId);
-    totalGroupSize = null;
+    groupUsage = null;
     invalidateMetadata();
   }
 
   /** Adds {@code stream}, which has just been removed or sealed, to the recent deletions. */
   void recordDeletion(StreamInfo stream) {
     int number = nextStreamId - streams.countUnsealedSequentialStreams();
+    StreamDeletion deletion =
+        new StreamDeletion(
+            number,
+            stream.id(),
+            stream.config().template(),
+            DeletedOffsetRanges.createRanges(this, stream));
     recentDeletions =
         Stream.concat(
-                recentDeletions.stream().skip(recentDeletions.size() / MAX_RECENT_DELETIONS),
-                Stream.of(new StreamDeletion(number, stream.id(), stream.config().template())))
+                DeletedOffsetRanges.trimRanges(recentDeletions).stream()
+                    .skip(recentDeletions.size() / MAX_RECENT_DELETIONS),
+                Stream.of(deletion))
+            .toList();
+    invalidateMetadata();
+  }
+
+  /** Replaces the recent deletion of {@code streamId}, if there is one. */
+  void updateDeletion(int streamId, UnaryOperator<StreamDeletion> update) {
+    recentDeletions =
+        recentDeletions.stream()
+            .map(deletion -> deletion.streamId() == streamId ? update.apply(deletion) : deletion)
             .toList();
     invalidateMetadata();
   }
@@ -431,18 +447,23 @@ final class ControllerState {
     return group == null ? GroupSize.ZERO : ControllerSizes.measureGroup(group, getMetadata());
   }
 
-  GroupSize getTotalGroupSize() {
-    if (totalGroupSize == null) {
-      totalGroupSize =
-          groups.values().stream().map(this::measureGroup).reduce(GroupSize.ZERO, GroupSize::plus);
+  GroupUsage getGroupUsage() {
+    if (groupUsage == null) {
+      groupUsage = new GroupUsage();
+      for (GroupInfo group : groups.values()) {
+        groupUsage.addGroup(group, measureGroup(group));
+      }
     }
-    return totalGroupSize;
+    return groupUsage;
   }
 
   private void onGroupReplaced(@Nullable GroupInfo previous, @Nullable GroupInfo current) {
     groupImage = null;
-    if (totalGroupSize != null) {
-      totalGroupSize = totalGroupSize.plus(measureGroup(current)).minus(measureGroup(previous));
+    if (groupUsage != null && previous != null) {
+      groupUsage.removeGroup(previous, measureGroup(previous));
+    }
+    if (groupUsage != null && current != null) {
+      groupUsage.addGroup(current, measureGroup(current));
     }
   }
 

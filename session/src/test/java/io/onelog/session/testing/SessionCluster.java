@@ -8,12 +8,15 @@ import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.time.ClusterClock;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.EventSetting;
+import io.onelog.metadata.GrowthStep;
 import io.onelog.metadata.MutableMetadataView;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.StreamDeletion.OffsetRange;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.StreamKind;
+import io.onelog.metadata.StreamSeal;
 import io.onelog.metadata.VoterSet;
 import io.onelog.metadata.access.AccessChange;
 import io.onelog.metadata.capacity.HeapShare;
@@ -31,11 +34,14 @@ import io.onelog.testkit.Simulator;
 import io.onelog.transport.Endpoint;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -336,7 +342,31 @@ public final class SessionCluster {
     publishMetadata();
   }
 
+  /** Deletes a stream whose leaders report their ends at once. */
   public void deleteStream(int streamId) {
+    deleteStream(streamId, _ -> true);
+  }
+
+  /** Deletes a stream, of which only the shards that {@code hasReported} have a known end. */
+  public void deleteStream(int streamId, IntPredicate hasReported) {
+    boolean hasOutcomes = hasEvents && getMetadata().getStream(streamId).requestsOutcomes();
+    removeStream(streamId);
+    if (hasOutcomes) {
+      reportEndOffsets(streamId, hasReported);
+    } else {
+      publishMetadata();
+    }
+  }
+
+  /** As {@link #deleteStream(int)} for a stream with outcomes, but its shards remain. */
+  public void sealStream(int streamId) {
+    removeStream(streamId);
+    metadata.putStream(
+        getMetadata().getStream(streamId).withSeal(new StreamSeal(Set.of(), Set.of())));
+    reportEndOffsets(streamId, _ -> true);
+  }
+
+  private void removeStream(int streamId) {
     shards
         .values()
         .forEach(
@@ -346,12 +376,47 @@ public final class SessionCluster {
     shards.values().stream()
         .filter(shard -> shard.writable)
         .forEach(shard -> shard.deletionNumber = deletionNumber);
+  }
+
+  /** Publishes the ends of those shards of a deleted stream that {@code hasReported}. */
+  public void reportEndOffsets(int streamId, IntPredicate hasReported) {
+    metadata.setOffsetRanges(
+        streamId,
+        shards.values().stream()
+            .filter(shard -> shard.shardId.streamId() == streamId)
+            .map(
+                shard ->
+                    new OffsetRange(
+                        0,
+                        hasReported.test(shard.shardId.index())
+                            ? shard.getEndOffset(shard.entries.size())
+                            : OffsetRange.PENDING))
+            .toList());
     publishMetadata();
   }
 
   public void skipStreamId() {
     metadata.skipStreamId();
     publishMetadata();
+  }
+
+  /** Doubles the shard count of a stream with MQTT topics, without a split's hand-offs. */
+  public void growStream(int streamId, String template) {
+    StreamInfo stream = getMetadata().getStream(streamId);
+    int shardCount = 2 * stream.getShardCount();
+    List<ShardInfo> grown =
+        new ArrayList<>(
+            metadata
+                .addStream(streamId, stream.name(), template, shardCount)
+                .build()
+                .getStream(streamId)
+                .shards());
+    Collections.copy(grown, stream.shards());
+    List<GrowthStep> steps = new ArrayList<>(stream.growthSteps());
+    steps.add(new GrowthStep(stream.getShardCount(), shardCount, List.of(), Map.of(), Set.of()));
+    metadata.putStream(stream.withShards(grown).withGrowth(steps, null));
+    publishMetadata();
+    createShards(getMetadata().getStream(streamId));
   }
 
   /** Doubles the shard count of a stream without MQTT topics. */
