@@ -9,10 +9,10 @@
 **Fix.** The default is now the size of `kafka_buffers`, from 8 to 64 MiB. The module had two more fixed bounds of 16 MiB, for batches on their way to the shard loops and for fetched records on their way back.
 They are now a quarter of `max_held_bytes` and of `max_memory_bytes`. The first also omitted the size of converted batches.
 
-A lower bound refuses more batches, which a producer with `acks=0` does not repeat. So above a quarter of it, such a connection on a site port stops reading until its batches have outcomes.
+A lower bound refuses more batches, which a producer with `acks=0` loses, and one without idempotence repeats after later ones. So above a quarter of it, a site port starts no further request of such a producer until its batches have outcomes.
 
-**Cost.** Below a heap of 1.6 GiB, bursts on site ports get the retriable `NOT_ENOUGH_REPLICAS` sooner. While a shard is unavailable and the bound is a quarter full, a producer with `acks=0` waits up to 5 s for each request to it.
+**Cost.** Below a heap of 1.6 GiB, bursts on site ports get the retriable `NOT_ENOUGH_REPLICAS` sooner. While a shard is unavailable and the bound is a quarter full, a producer without idempotence waits up to 5 s for each request to it.
 Many such connections together can still exceed the bound.
 
-**Tests.** `ResourceBudgetTest.shouldFitHeldBatchesIntoASmallHeap` failed before the fix, and `ForwardedProduceTest.shouldSlowProducerWithoutAcknowledgmentsInsteadOfRefusingItsBatches` stored 7 of 40 batches.
-The two queues have no test of their own. The tester's script then stored all 1,080 batches once, and no node exited.
+**Tests.** `ResourceBudgetTest.shouldFitHeldBatchesIntoASmallHeap` failed before the fix, and `ForwardedProduceTest.shouldSlowProducerWithoutSequencesInsteadOfRefusingItsBatches` stored 7 of 40 batches.
+The two queues have no test of their own. The tester's script then stored all 1,080 batches once, and no node exited, in three runs.

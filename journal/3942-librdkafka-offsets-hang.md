@@ -11,5 +11,5 @@ This ends `librdkafka-offsets-hang-after-kill` ([3782](3782-two-defects-of-librd
 **Cost.** Such a producer pauses for 2 s. Another client whose TxnOffsetCommit takes that long reconnects once. Each AddOffsetsToTxn sets a timer.
 A client without any other open connection might ask too early and hang again; that was not seen.
 
-**Tests.** `TransactionFailoverTest.shouldCloseConnectionOnlyIfNoOffsetsFollowAddedGroup` failed before the fix. With the tester's script, 0 of 24 producers hung.
+**Tests.** `TransactionFailoverTest.shouldCloseConnectionOnlyIfNoOffsetsFollowAddedGroup` failed before the fix. With the tester's script, 0 of 24 producers hung, in one run each with 0.3 and 4 s between transactions.
 Two tests added a group and sent no offsets. `shouldEndTransactionAtNextCoordinatorThatHasServedProducer` now adds a partition there, and `shouldNotStageForwardedOffsetsThatOutlastPauseOfGroupCoordinator` reconnects. Their assertions are unchanged.

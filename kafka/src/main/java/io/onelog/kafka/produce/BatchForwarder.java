@@ -20,6 +20,7 @@ import io.onelog.stream.server.shard.ProduceCallback;
 import io.onelog.stream.server.shard.ProduceResult;
 import io.onelog.stream.server.shard.ProducedBatch;
 import io.onelog.transport.Endpoint;
+import io.onelog.transport.Lane;
 import io.onelog.transport.Messenger;
 import io.onelog.transport.PeerListener;
 import java.time.Duration;
@@ -302,9 +303,15 @@ final class BatchForwarder implements PeerListener {
     ShardQueue queue = queuesByAttemptId.get(query.attemptId());
     boolean isAbandoned =
         queue == null || requireNonNull(queue.sentByAttemptId.get(query.attemptId())).isAbandoned();
-    cluster
-        .getMessenger()
-        .send(leader, new ForwardedBatch.ClientStatus(query.attemptId(), isAbandoned));
+    var status =
+        new ForwardedBatch.ClientStatus(
+            query.attemptId(),
+            isAbandoned,
+            TransitTime.getSendTimeMs(loop.getClock(), versionGate));
+    // The batches that have delayed this one may fill one lane, and a replica's catch-up the other.
+    for (Lane lane : Lane.values()) {
+      cluster.getMessenger().send(leader, lane, status);
+    }
   }
 
   private void handleResult(long attemptId, ProduceResult result) {

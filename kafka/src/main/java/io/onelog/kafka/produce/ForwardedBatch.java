@@ -42,10 +42,10 @@ record ForwardedBatch(
   @TypeId(3100)
   record ClientQuery(long attemptId) implements Message {}
 
-  /** The answer to {@link ClientQuery}. */
+  /** The answer to {@link ClientQuery}, which is sent at {@code sendTimeMs}. */
   @Since(ClusterVersion.V6)
   @TypeId(3101)
-  record ClientStatus(long attemptId, boolean isAbandoned) implements Message {}
+  record ClientStatus(long attemptId, boolean isAbandoned, long sendTimeMs) implements Message {}
 
   /** The leader's {@link ProduceResult}, whose {@code error} is given by its Kafka code. */
   @Since(ClusterVersion.V3)

@@ -17,7 +17,10 @@ import org.jspecify.annotations.Nullable;
  * for a backlog overlap, so a slow link costs one round trip, and not one for each batch.
  */
 final class LateBatchCheck {
-  /** A batch without an answer counts as abandoned, and a client that still waits repeats it. */
+  /**
+   * An older answer is void. If the sender has been silent for this long, the batch counts as
+   * abandoned, and a client that still waits repeats it.
+   */
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(3);
 
   /** The default retry backoff of clients, which follows the error for a recalled batch. */
@@ -52,26 +55,50 @@ final class LateBatchCheck {
   /** Each has a batch that {@link HeldBytes} counts. */
   private final Map<AttemptKey, Query> queries = new HashMap<>();
 
+  /** By node, when its last batch or answer arrived. */
+  private final Map<Integer, Long> arrivalNanosByNode = new HashMap<>();
+
   LateBatchCheck(Environment environment, Messenger messenger) {
     this.loop = environment.loop();
     this.versionGate = environment.getVersionGate();
     this.messenger = messenger;
-    messenger.register(
-        ForwardedBatch.ClientStatus.class,
-        (sender, status) ->
-            endQuery(new AttemptKey(sender.nodeId(), status.attemptId()), status.isAbandoned()));
+    messenger.register(ForwardedBatch.ClientStatus.class, this::handleStatus);
   }
 
   /** Returns null unless {@code message} is late. */
   @Nullable Query startQuery(Endpoint sender, ForwardedBatch message) {
+    arrivalNanosByNode.put(sender.nodeId(), loop.getCycleNanos());
     if (!TransitTime.isLate(message.sendTimeMs(), MAX_TRANSIT_MS, loop.getClock())
         || !versionGate.isActive(ClusterVersion.V6)) {
       return null;
     }
     AttemptKey key = new AttemptKey(sender.nodeId(), message.attemptId());
-    messenger.send(sender, new ForwardedBatch.ClientQuery(message.attemptId()));
-    loop.schedule(QUERY_TIMEOUT, () -> endQuery(key, true));
+    sendQuery(sender, key);
     return queries.computeIfAbsent(key, _ -> new Query());
+  }
+
+  /** A refusal on a link that is only slow would add the client's retry to its backlog. */
+  private void sendQuery(Endpoint sender, AttemptKey key) {
+    long queryNanos = loop.getMonotonicNanos();
+    messenger.send(sender, new ForwardedBatch.ClientQuery(key.attemptId()));
+    loop.schedule(
+        QUERY_TIMEOUT,
+        () -> {
+          if (queries.containsKey(key)
+              && arrivalNanosByNode.getOrDefault(key.nodeId(), queryNanos) > queryNanos) {
+            sendQuery(sender, key);
+          } else {
+            endQuery(key, true);
+          }
+        });
+  }
+
+  private void handleStatus(Endpoint sender, ForwardedBatch.ClientStatus status) {
+    arrivalNanosByNode.put(sender.nodeId(), loop.getCycleNanos());
+    if (status.isAbandoned()
+        || !TransitTime.isLate(status.sendTimeMs(), QUERY_TIMEOUT.toMillis(), loop.getClock())) {
+      endQuery(new AttemptKey(sender.nodeId(), status.attemptId()), status.isAbandoned());
+    }
   }
 
   private void endQuery(AttemptKey key, boolean isAbandoned) {

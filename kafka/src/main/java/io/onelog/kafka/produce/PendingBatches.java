@@ -11,6 +11,7 @@ import io.onelog.metadata.access.AccessOperation;
 import io.onelog.metadata.access.Resource;
 import io.onelog.security.Principal;
 import io.onelog.stream.protocol.TransactionalWrite;
+import io.onelog.stream.record.RecordBatch;
 import io.onelog.stream.server.shard.ProducedBatch;
 import java.util.List;
 import java.util.function.Consumer;
@@ -39,6 +40,7 @@ final class PendingBatches {
   private int unforwardedBytes;
   private int validatedBytes;
   private int chargedBytes;
+  private boolean lacksSequence;
 
   /** The memory of the batches in {@link #tasks}, which a conversion may have enlarged. */
   private long taskBytes;
@@ -112,6 +114,8 @@ final class PendingBatches {
         (writes.size() == 1 ? validated.asOnlyBatch() : validated).withTransaction(transaction);
     PartitionWrite write = writes.get(validatedCount++);
     int sizeBytes = batch.sent().remaining();
+    RecordBatch header = write.findHeader();
+    lacksSequence |= header != null && header.getProducerId() == RecordBatch.NO_PRODUCER_ID;
     write.releaseBytes();
     if (hasLostAccess(write)) {
       unforwardedBytes -= sizeBytes;
@@ -147,8 +151,7 @@ final class PendingBatches {
     long queuedBytes = context.queuedBytes().addAndGet(taskBytes);
     taskBytes = 0;
     boolean isOverloaded = queuedBytes > context.heldBytes().getPressureBytes();
-    Runnable outcomeListener =
-        mustAwaitOutcomes(queuedBytes) ? request.suspendConnection() : () -> {};
+    Runnable outcomeListener = applyBackpressure(queuedBytes);
     completion.startOperation();
     long accessVersion = context.openBatches().addGroup();
     tasks.runTasks(
@@ -178,15 +181,22 @@ final class PendingBatches {
   }
 
   /**
-   * A site port holds each batch until its outcome, and a producer with {@code acks=0} would not
-   * repeat one that {@link HeldBytes} refuses.
+   * A site port holds each batch until its outcome. If {@link HeldBytes} refused one without a
+   * sequence, its producer would lose it or repeat it after later ones. Returns the task to run at
+   * the outcomes.
    */
-  private boolean mustAwaitOutcomes(long queuedBytes) {
+  private Runnable applyBackpressure(long queuedBytes) {
     HeldBytes heldBytes = context.heldBytes();
-    return !expectsResponse
-        && validatedBytes > 0
+    if (lacksSequence
         && request.getClientState().getSite() != null
-        && queuedBytes + heldBytes.getUsedBytes() > heldBytes.getPressureBytes();
+        && queuedBytes + heldBytes.getUsedBytes() > heldBytes.getPressureBytes()) {
+      if (!expectsResponse) {
+        return request.suspendConnection();
+      }
+      // A suspension would hide the close of a client that gives the request up.
+      request.blockPipeline();
+    }
+    return () -> {};
   }
 
   private void completeForwarding(Runnable continuation) {

@@ -421,7 +421,7 @@ final class KafkaConnection implements ConnectionHandler, RequestOrigin {
     }
     return startedRequests.isEmpty()
         || (nextIsProduce
-            && startedRequests.getLast().isProduce()
+            && startedRequests.getLast().allowsPipelining()
             && startedRequests.size() < limits.maxPipelinedProduces()
             && pipelinedFrameBytes < limits.maxRequestBytes());
   }

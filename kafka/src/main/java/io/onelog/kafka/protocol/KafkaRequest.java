@@ -45,6 +45,7 @@ public final class KafkaRequest {
   private @Nullable ApiMessage response;
   private @Nullable Runnable closeListener;
 
+  private boolean blocksPipeline;
   private boolean completed;
 
   public KafkaRequest(
@@ -128,6 +129,15 @@ public final class KafkaRequest {
   /** Reads and starts none of the connection's later requests until the result has been run. */
   public Runnable suspendConnection() {
     return getConnection().suspendReading();
+  }
+
+  /** Starts no later Produce before this one is completed. The connection is still read. */
+  public void blockPipeline() {
+    blocksPipeline = true;
+  }
+
+  boolean allowsPipelining() {
+    return header.requestApiKey() == ApiKeys.PRODUCE.id && !blocksPipeline;
   }
 
   /** Returns whether the client is connected to another node. */
@@ -335,10 +345,6 @@ public final class KafkaRequest {
 
   ClientAuthentication getAuthentication() {
     return getConnection().getAuthentication();
-  }
-
-  boolean isProduce() {
-    return header.requestApiKey() == ApiKeys.PRODUCE.id;
   }
 
   /** Returns the size of the response without its records. */

@@ -56,8 +56,10 @@ class ForwardedProduceTest {
     assertStoredInOrder(calls);
   }
 
-  @Test
-  void shouldSlowProducerWithoutAcknowledgmentsInsteadOfRefusingItsBatches() {
+  /** A refused batch would be lost, or repeated after later ones. */
+  @ParameterizedTest
+  @ValueSource(shorts = {0, 1})
+  void shouldSlowProducerWithoutSequencesInsteadOfRefusingItsBatches(short acks) {
     ProduceConfig defaults = ProduceConfig.DEFAULT;
     KafkaConfig config =
         KafkaConfig.DEFAULT.withProduce(
@@ -74,8 +76,7 @@ class ForwardedProduceTest {
     for (int count = 0; count < 40; count++) {
       var _ =
           producer.send(
-              createProduce(0, createBatch("x".repeat(10_000))).setAcks((short) 0),
-              PRODUCE_VERSION);
+              createProduce(0, createBatch("x".repeat(10_000))).setAcks(acks), PRODUCE_VERSION);
     }
     small.runFor(Duration.ofMillis(100));
     small.getProcess(smallLeaderId).resume();
@@ -271,6 +272,34 @@ class ForwardedProduceTest {
 
     assertThat(getValues(fetch(cluster.connectToLeader(0), 0)))
         .containsExactly(expectedValues.split(""));
+  }
+
+  /** The controller is on the third node, so that the backlog delays no heartbeat. */
+  @Test
+  void shouldStoreBacklogThatOutlastsTimeoutOfClientQuery() {
+    int controllerId = cluster.getNodes().getMetadataCluster().getControllerLeaderId();
+    int partition = leaderId == controllerId ? 1 : 0;
+    int senderId = 3 - controllerId - cluster.getShard(partition).leaderId();
+    WireClient producer = cluster.connectInSite(senderId);
+    var network = cluster.getSimulator().getNetwork();
+    network.setWindowBytes(16 << 10);
+    String senderHost = cluster.getProcess(senderId).getHost().getName();
+    network.blockLink(senderHost, "node" + cluster.getShard(partition).leaderId());
+    ProduceRequestData request =
+        createProduce(partition, createBatch("x".repeat(16_000))).setTimeoutMs(30_000);
+
+    List<WireClient.Call<ProduceResponseData>> calls =
+        IntStream.range(0, 200)
+            .mapToObj(_ -> producer.<ProduceResponseData>send(request, PRODUCE_VERSION))
+            .toList();
+    cluster.runFor(Duration.ofMillis(200));
+    network.setHostDelay(senderHost, Duration.ofMillis(40));
+    network.heal();
+
+    for (int index = 0; index < calls.size(); index++) {
+      PartitionProduceResponse result = getResult(calls.get(index).awaitResponse());
+      assertThat(result.baseOffset()).as("%s", result).isEqualTo(index);
+    }
   }
 
   @Test
