@@ -12,3 +12,4 @@ An answer carries its send time, and one that has taken over 3 s admits no batch
 **Cost.** One more small message for each late batch, and a component of `ClientStatus` in cluster version 6.
 
 **Test.** `ForwardedProduceTest.shouldStoreBacklogThatOutlastsTimeoutOfClientQuery` failed before the fix. No test fills both lanes.
+The tester's script then had all 5,000 records acknowledged in 21 s and in order, as before the regression, in one run.

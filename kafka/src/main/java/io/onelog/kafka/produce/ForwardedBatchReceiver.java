@@ -22,8 +22,9 @@ import org.apache.kafka.common.message.ProduceResponseData;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Appends the batches that other nodes forward to one shard loop, each shard's in arrival order. It
- * validates them again, because the sender may have judged them by older settings or rules.
+ * Appends the batches that other nodes forward to one shard loop, those of each sender and shard in
+ * arrival order. It validates them again, because the sender may have judged them by older settings
+ * or rules.
  */
 final class ForwardedBatchReceiver {
   /** The bytes of {@code message} were borrowed, and {@code write} holds their copy. */
@@ -34,6 +35,9 @@ final class ForwardedBatchReceiver {
       int sizeBytes,
       LateBatchCheck.@Nullable Query query) {}
 
+  /** A late batch delays only the later ones of its own sender. */
+  private record QueueKey(int senderId, ShardId shardId) {}
+
   private final EventLoop loop;
   private final ClusterView cluster;
   private final BatchDispatcher dispatcher;
@@ -43,7 +47,7 @@ final class ForwardedBatchReceiver {
   private final LateBatchCheck lateBatches;
 
   /** The first batch of each queue is being validated, or waits for its query or the next cycle. */
-  private final Map<ShardId, Queue<Arrival>> arrivalsByShard = new HashMap<>();
+  private final Map<QueueKey, Queue<Arrival>> arrivalsByKey = new HashMap<>();
 
   // Created by the first batch, which a cluster without sites never has.
   private @Nullable BatchValidation validation;
@@ -79,27 +83,28 @@ final class ForwardedBatchReceiver {
     PartitionWrite write =
         new PartitionWrite(
             message.shardId(), message.bytes(), new ProduceResponseData.PartitionProduceResponse());
-    Queue<Arrival> queue =
-        arrivalsByShard.computeIfAbsent(message.shardId(), _ -> new ArrayDeque<>());
+    QueueKey key = new QueueKey(sender.nodeId(), message.shardId());
+    Queue<Arrival> queue = arrivalsByKey.computeIfAbsent(key, _ -> new ArrayDeque<>());
     queue.add(
         new Arrival(sender, message, write, sizeBytes, lateBatches.startQuery(sender, message)));
     if (queue.size() == 1) {
-      validateBatches(message.shardId(), queue);
+      validateBatches(key, queue);
     }
   }
 
-  private void validateBatches(ShardId shardId, Queue<Arrival> queue) {
+  private void validateBatches(QueueKey key, Queue<Arrival> queue) {
+    ShardId shardId = key.shardId();
     if (validation == null) {
       validation = validationFactory.get();
     }
     while (!queue.isEmpty()) {
       if (loop.getWorkBudget().isExhausted()) {
-        loop.executeInNextCycle(() -> validateBatches(shardId, queue));
+        loop.executeInNextCycle(() -> validateBatches(key, queue));
         return;
       }
       LateBatchCheck.Query query = queue.element().query();
       if (query != null && query.isPending()) {
-        query.setListener(() -> validateBatches(shardId, queue));
+        query.setListener(() -> validateBatches(key, queue));
         return;
       }
       ClusterMetadata image = cluster.getMetadata();
@@ -116,13 +121,13 @@ final class ForwardedBatchReceiver {
                 write,
                 validated -> {
                   appendBatch(queue.remove(), validated);
-                  validateBatches(shardId, queue);
+                  validateBatches(key, queue);
                 }));
         return;
       }
       appendBatch(queue.remove(), batch);
     }
-    arrivalsByShard.remove(shardId);
+    arrivalsByKey.remove(key);
   }
 
   /** {@code batch} is null if this node does not know the shard. */

@@ -303,6 +303,25 @@ class ForwardedProduceTest {
   }
 
   @Test
+  void shouldStoreBatchOfOtherNodeWhileLateBatchAwaitsItsQuery() {
+    WireClient other = cluster.connectInSite(3 - leaderId - entryId);
+    var network = cluster.getSimulator().getNetwork();
+    network.blockLink("node" + entryId, "node" + leaderId);
+    client.send(createProduce(0, createBatch("late")), PRODUCE_VERSION);
+    cluster.runFor(Duration.ofMillis(200));
+    cluster.getProcess(entryId).pause();
+    network.heal();
+    cluster.runFor(Duration.ofMillis(20));
+
+    WireClient.Call<ProduceResponseData> call =
+        other.send(createProduce(0, createBatch("other")), PRODUCE_VERSION);
+    cluster.runFor(Duration.ofMillis(100));
+
+    assertThat(call.isDone()).isTrue();
+    assertThat(getResult(call.awaitResponse()).baseOffset()).isZero();
+  }
+
+  @Test
   void shouldKeepOrderWhenLeaderValidatesOnWorker() {
     String large = "x".repeat(300 << 10);
     client.send(
