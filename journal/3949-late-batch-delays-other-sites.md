@@ -7,3 +7,4 @@
 **Fix.** Each sender has its own queue for a shard. Batches through different nodes never had an order.
 
 **Test.** `ForwardedProduceTest.shouldStoreBatchOfOtherNodeWhileLateBatchAwaitsItsQuery` failed before the fix.
+The tester's script then showed 142 to 155 writes in each 8 s, where it had shown 12 to 19, in one run.
