@@ -68,6 +68,17 @@ public final class Quorums {
         && canCommit(metadata, shard, memberIds, cutLinks);
   }
 
+  /**
+   * Returns whether a move must not add {@code nodeId} to the ISR yet, because it and another
+   * replica hold stop leases. Each lease was granted for an ISR that has only one of the two.
+   */
+  public static boolean isJoinDeferred(ClusterMembership membership, ShardInfo shard, int nodeId) {
+    return shard.isJoining(nodeId)
+        && !shard.isr().contains(nodeId)
+        && membership.hasStopLease(nodeId)
+        && shard.replicas().stream().anyMatch(id -> id != nodeId && membership.hasStopLease(id));
+  }
+
   /** Returns the voters that satisfy {@code isAvailable} and reach a majority of such voters. */
   public static List<Integer> listControllerCandidates(
       VoterSet voters, IntPredicate isAvailable, Collection<NodeLink> cutLinks) {

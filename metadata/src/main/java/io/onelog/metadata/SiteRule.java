@@ -5,8 +5,10 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A shard that is placed in three sites commits only what two sites hold. A node without a {@code
@@ -42,6 +44,25 @@ public record SiteRule(Map<Integer, Integer> siteIds) {
         : rule;
   }
 
+  /**
+   * Returns why an operator's choice of {@code replicas} is refused, or null. In fewer than three
+   * sites a shard commits in one, so it may be placed there only while no third site is alive.
+   */
+  public static @Nullable String findPlacementRefusal(
+      ClusterMetadata metadata, List<Integer> replicas) {
+    List<Integer> availableIds =
+        metadata.getActiveNodes(NodeRole.STORAGE).stream()
+            .filter(NodeInfo::alive)
+            .map(NodeInfo::id)
+            .toList();
+    return Set.copyOf(replicas).size() >= MIN_SITE_COUNT
+            && countSites(metadata, replicas) < MIN_SITE_COUNT
+            && countSites(metadata, availableIds) >= MIN_SITE_COUNT
+        ? "nodes %s are in fewer than %d racks, so one rack could acknowledge alone; name nodes of different racks"
+            .formatted(replicas, MIN_SITE_COUNT)
+        : null;
+  }
+
   /** Returns whether the rule removes no quorum. */
   public boolean isEmpty() {
     return siteIds.isEmpty();
@@ -61,6 +82,13 @@ public record SiteRule(Map<Integer, Integer> siteIds) {
 
   int countSites(Collection<Integer> nodeIds) {
     return (int) nodeIds.stream().map(this::getSiteId).distinct().count();
+  }
+
+  private static int countSites(ClusterMetadata metadata, List<Integer> nodeIds) {
+    List<Integer> knownIds =
+        nodeIds.stream().distinct().filter(id -> metadata.getNode(id) != null).toList();
+    return groupNodes(knownIds, (firstId, secondId) -> sharesRack(metadata, firstId, secondId))
+        .countSites(nodeIds);
   }
 
   private int getSiteId(int nodeId) {

@@ -188,6 +188,22 @@ class ElectionTest {
   }
 
   @Test
+  void shouldHandOverThroughSlowLinkWhileStateMachineKeepsAppending() {
+    followerIds.forEach(
+        id -> cluster.getSimulator().getNetwork().setHostDelay("node" + id, Duration.ofMillis(10)));
+    cluster.getNode(oldLeaderId).replication().handOverLeaderships(() -> {});
+    long valueCount = 0;
+    while (oldLeader.isLeader() && valueCount < 900) {
+      cluster.getStateMachine(oldLeaderId).bufferValue(++valueCount);
+      cluster.runFor(Duration.ofMillis(1));
+    }
+
+    assertThat(oldLeader.isLeader()).isFalse();
+    assertThat(cluster.waitForWritableLeader().getCommitOffset()).isEqualTo(valueCount);
+    assertThat(cluster.getLeaderId()).isIn(followerIds);
+  }
+
+  @Test
   void shouldElectSuccessorIfResignedLeaderSendsNoFinalAppend() {
     cluster.getCluster().delayMetadata(oldLeaderId);
 

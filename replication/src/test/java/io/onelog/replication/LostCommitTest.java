@@ -146,6 +146,22 @@ class LostCommitTest {
     assertThat(cluster.tryWrite(cluster.waitForWritableLeader())).isTrue();
   }
 
+  @Test
+  void shouldKeepCommitDespiteLostSyncWithCommitQuorumOfThree() {
+    TestCluster strict = new TestCluster(TestCluster.createOptions(3).withSeparateController());
+    int leaderId = strict.getLeaderId();
+    int faultyId = strict.getFollowerIds().getFirst();
+    strict.runFor(SETTLE_DURATION);
+    SimulatedDisk.Image copy = strict.getHost(faultyId).getDisk().copyImage();
+    strict.writeBatches(1);
+    List.of(leaderId, faultyId).forEach(strict::crashNode);
+    strict.getHost(faultyId).getDisk().restoreImage(copy);
+
+    strict.getCluster().startNode(faultyId);
+
+    assertThat(strict.waitForWritableLeader().getEndOffset()).isEqualTo(10);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void shouldKeepEntriesOfHolderWhoseReplicaHasMovedAway(boolean isHolderRunning) {

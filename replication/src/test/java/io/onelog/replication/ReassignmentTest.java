@@ -91,6 +91,25 @@ class ReassignmentTest {
   }
 
   @Test
+  void shouldKeepWritingIfDestinationAndMemberStopWithLeases() {
+    startCluster(2);
+    executeCommand(Command.AcquireStopLease.createForced(stayingId));
+    executeCommand(Command.AcquireStopLease.createForced(SPARE_ID));
+    startMove(leaderId, stayingId, SPARE_ID);
+    cluster.runFor(Duration.ofSeconds(20));
+
+    cluster.crashNode(stayingId);
+    cluster.crashNode(SPARE_ID);
+    cluster.runFor(Duration.ofSeconds(2));
+
+    assertThat(cluster.getShard().isr()).containsExactlyInAnyOrder(leaderId, leavingId);
+    cluster.writeBatches(1);
+    List.of(stayingId, SPARE_ID).forEach(cluster.getCluster()::startNode);
+    writeUntilMoveEnds();
+    cluster.verifyConvergence();
+  }
+
+  @Test
   void shouldDeleteLogOfNodeThatWasDeadDuringMove() {
     startCluster(2);
     cluster.crashNode(leavingId);

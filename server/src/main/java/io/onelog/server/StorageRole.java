@@ -146,7 +146,7 @@ final class StorageRole {
             loopFactory.getWorkers(),
             new KafkaLocalNode(node, fileSystem, this::sampleReplicas));
     identity.addDivergenceListener(kafka::close);
-    metadata.setReplicaSource(this::sampleReplicas);
+    metadata.setReplicaSource(this::sampleReplicas, store::isDiskFull);
     for (int number = 1; number <= config.kafkaThreadCount(); number++) {
       startKafkaLoop(config, environment, loopFactory.createKafkaLoop("kafka-" + number));
     }

@@ -9,6 +9,7 @@ import io.onelog.metadata.ShardInfo;
 import io.onelog.simulation.cluster.ClusterShape;
 import io.onelog.simulation.cluster.SimulatedNode;
 import io.onelog.simulation.fault.Fault;
+import io.onelog.testkit.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -107,6 +108,29 @@ class SiteTest {
 
     assertThat(getShard().isr()).containsExactlyInAnyOrder(1, 2);
     assertThat(getCommitOffset()).isGreaterThanOrEqualTo(commitOffset);
+    scenario.finishExactlyOnce();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void shouldRepairAtOnceIfOneOfTwoLiveReplicasHasFullDisk(int fullId) {
+    submitCommand(new Command.SetBalancing(false));
+    scenario
+        .cluster
+        .getMetadata()
+        .forEachShard((id, _) -> submitCommand(new Command.MoveShard(id, List.of(1, 2, 0))));
+    scenario.runLoad(Duration.ofSeconds(20));
+    scenario.faults.injectFault(Fault.CRASH, getNode(0));
+    scenario.runLoad(Duration.ofSeconds(10));
+    SimulatedDisk disk = getNode(fullId).getHost().getDisk();
+    disk.setCapacityBytes(disk.getUsedBytes() + 64 * 1024);
+
+    scenario.runLoad(Duration.ofSeconds(30));
+    long commitOffset = getCommitOffset();
+    scenario.runLoad(Duration.ofSeconds(2));
+
+    assertThat(getShard().isr()).contains(3);
+    assertThat(getCommitOffset()).isGreaterThan(commitOffset);
     scenario.finishExactlyOnce();
   }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends messages to other endpoints. For each peer and lane they arrive in order and at most once.
@@ -123,6 +124,13 @@ public interface Messenger {
    */
   default Map<Integer, String> getIncompatibleNodes() {
     return Map.of();
+  }
+
+  /** Returns why {@code nodeId} is refused at an address that no operator has declared. */
+  static String describeAddressChange(
+      int nodeId, HostPort address, @Nullable HostPort knownAddress) {
+    return "it advertises %2$s instead of %3$s; if it has moved and is no copy, run `onelog node set-address %1$d %2$s`"
+        .formatted(nodeId, address, knownAddress);
   }
 
   void addListener(PeerListener listener);

@@ -386,8 +386,7 @@ final class PeerConnection implements ConnectionHandler {
       messenger.recordIncompatibility(
           connection,
           nodeId,
-          "it advertises %2$s instead of %3$s; if it has moved and is no copy, run `onelog node set-address %1$d %2$s`"
-              .formatted(nodeId, advertisedAddress, knownAddress));
+          Messenger.describeAddressChange(nodeId, advertisedAddress, knownAddress));
     }
     return false;
   }

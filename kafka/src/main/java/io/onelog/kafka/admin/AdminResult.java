@@ -1,7 +1,10 @@
 package io.onelog.kafka.admin;
 
 import io.onelog.kafka.protocol.ErrorMessages;
+import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.CommandResult;
+import io.onelog.metadata.SiteRule;
+import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +46,17 @@ record AdminResult(Errors error, @Nullable String message) {
 
   static AdminResult createUnknownPartition() {
     return new AdminResult(Errors.UNKNOWN_TOPIC_OR_PARTITION, "the partition does not exist");
+  }
+
+  /** Checks the replicas that a client has assigned to each of some partitions. */
+  static AdminResult validateSites(ClusterMetadata metadata, List<List<Integer>> assignments) {
+    for (List<Integer> replicas : assignments) {
+      String refusal = SiteRule.findPlacementRefusal(metadata, replicas);
+      if (refusal != null) {
+        return new AdminResult(Errors.INVALID_REPLICA_ASSIGNMENT, refusal);
+      }
+    }
+    return OK;
   }
 
   static AdminResult createUnknownTopic() {

@@ -76,7 +76,15 @@ record ReassignmentHandler(ClusterView cluster, ErrorCounter errors) {
           setResult(result, new AdminResult(Errors.INVALID_REQUEST, "the partition is repeated"));
         } else {
           List<Integer> target = selectTarget(shard, partition);
-          setResult(result, validateTarget(shard, target, body.allowReplicationFactorChange()));
+          AdminResult validation =
+              partition.replicas() == null
+                  ? AdminResult.OK
+                  : AdminResult.validateSites(cluster.getMetadata(), List.of(partition.replicas()));
+          setResult(
+              result,
+              validation.isOk()
+                  ? validateTarget(shard, target, body.allowReplicationFactorChange())
+                  : validation);
           if (target != null && result.errorCode() == Errors.NONE.code()) {
             moves.add(new Move(new Command.MoveShard(shardId, target), result));
           }

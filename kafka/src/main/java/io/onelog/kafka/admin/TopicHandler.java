@@ -117,6 +117,11 @@ public final class TopicHandler {
         IntStream.range(0, topic.assignments().size())
             .mapToObj(index -> topic.assignments().find(index).brokerIds())
             .toList();
+    AdminResult validation = AdminResult.validateSites(cluster.getMetadata(), replicas);
+    if (!validation.isOk()) {
+      callback.accept(validation);
+      return;
+    }
     int defaultCount = replicas.isEmpty() ? defaults.shardCount() : replicas.size();
     int shardCount = topic.numPartitions() == USE_DEFAULT ? defaultCount : topic.numPartitions();
     Command.CreateStream create =
@@ -250,6 +255,11 @@ public final class TopicHandler {
           topic.assignments() == null
               ? List.of()
               : topic.assignments().stream().map(CreatePartitionsAssignment::brokerIds).toList();
+      AdminResult validation = AdminResult.validateSites(cluster.getMetadata(), replicas);
+      if (!validation.isOk()) {
+        callback.accept(validation);
+        continue;
+      }
       Command.AddShards command =
           new Command.AddShards(topic.name(), topic.count(), body.validateOnly(), replicas);
       Duration timeout =

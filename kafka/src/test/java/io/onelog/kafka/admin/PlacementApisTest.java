@@ -15,6 +15,14 @@ import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData.ReassignablePartition;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData.ReassignableTopic;
 import org.apache.kafka.common.message.AlterPartitionReassignmentsResponseData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsAssignment;
+import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
+import org.apache.kafka.common.message.CreatePartitionsResponseData;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableReplicaAssignment;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.ElectLeadersRequestData;
 import org.apache.kafka.common.message.ElectLeadersResponseData;
 import org.apache.kafka.common.message.ListPartitionReassignmentsRequestData;
@@ -85,6 +93,33 @@ class PlacementApisTest {
   }
 
   @Test
+  void shouldRefuseAssignmentWithTwoReplicasInOneSite() {
+    KafkaCluster sites = KafkaCluster.createWithSites(false);
+    List<Integer> twoSites = List.of(sites.addNodeWithoutReplicas(), 0, 1);
+    var creation = new CreateTopicsRequestData();
+    var topic =
+        new CreatableTopic().setName("new").setNumPartitions(-1).setReplicationFactor((short) -1);
+    topic.assignments().add(new CreatableReplicaAssignment().setBrokerIds(twoSites));
+    creation.topics().add(topic);
+    var growth = new CreatePartitionsRequestData();
+    growth
+        .topics()
+        .add(
+            new CreatePartitionsTopic()
+                .setName(TOPIC)
+                .setCount(KafkaCluster.PARTITION_COUNT + 1)
+                .setAssignments(List.of(new CreatePartitionsAssignment().setBrokerIds(twoSites))));
+
+    CreateTopicsResponseData created = sites.connect(0).call(creation, 7);
+    CreatePartitionsResponseData grown = sites.connect(0).call(growth, 3);
+
+    assertError(created.topics().find("new").errorCode(), Errors.INVALID_REPLICA_ASSIGNMENT);
+    assertError(grown.results().getFirst().errorCode(), Errors.INVALID_REPLICA_ASSIGNMENT);
+    assertThat(reassignPartition(sites, 0, twoSites)).isEqualTo(Errors.INVALID_REPLICA_ASSIGNMENT);
+    assertThat(reassignPartition(sites, 0, List.of(3, 1, 2))).isEqualTo(Errors.NONE);
+  }
+
+  @Test
   void shouldReportPreferredElectionOnlyOnceThePreferredReplicaLeads() {
     assertThat(electLeader(0, ElectionType.PREFERRED, 30_000))
         .isEqualTo(Errors.ELECTION_NOT_NEEDED);
@@ -134,6 +169,11 @@ class PlacementApisTest {
   }
 
   private Errors reassignPartition(int partition, @Nullable List<Integer> target) {
+    return reassignPartition(cluster, partition, target);
+  }
+
+  private static Errors reassignPartition(
+      KafkaCluster cluster, int partition, @Nullable List<Integer> target) {
     var topic =
         new ReassignableTopic()
             .setName(TOPIC)

@@ -93,7 +93,9 @@ final class NodeSupervisor {
     VoterReplacer.planStep(metadata).ifPresent(records::add);
     if (records.isEmpty()) {
       boolean dependsOnReports =
-          diskBudget.hasRefused() || !metadata.getMembership().replacements().isEmpty();
+          diskBudget.hasRefused()
+              || !metadata.getMembership().replacements().isEmpty()
+              || !metadata.getActiveNodes(NodeRole.STORAGE).stream().allMatch(NodeInfo::alive);
       settledVersion = metadata.getVersion();
       settledReportCount = dependsOnReports ? loadModel.getReportCount() : -1;
     }

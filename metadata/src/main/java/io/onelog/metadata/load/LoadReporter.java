@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +42,7 @@ public final class LoadReporter {
   private final FileSystem fileSystem;
   private final IoExecutor executor;
   private ReplicaSource source = callback -> callback.accept(List.of());
+  private BooleanSupplier isDiskFull = () -> false;
   private Map<ShardId, Long> previousAppendedBytes = Map.of();
   private long sampledAtNanos;
   private boolean isReporting;
@@ -60,8 +62,9 @@ public final class LoadReporter {
     this.executor = fileSystem.createExecutor("load-report");
   }
 
-  public void setSource(ReplicaSource newSource) {
+  public void setSource(ReplicaSource newSource, BooleanSupplier newIsDiskFull) {
     source = newSource;
+    isDiskFull = newIsDiskFull;
   }
 
   public void start(MetadataConfig config) {
@@ -108,10 +111,12 @@ public final class LoadReporter {
 
   /** The disk is measured after the replicas, so bytes that arrive in between count twice. */
   private void sendReport(List<Integer> voterIds, Map<ShardId, ShardLoad> loads) {
+    boolean reportsFullDisk = versionGate.isActive(ClusterVersion.V6) && isDiskFull.getAsBoolean();
     executor.submit(
         () -> {
           long usedBytes = fileSystem.getUsedBytes();
-          return new LoadReport(usedBytes, usedBytes + fileSystem.getFreeBytes(), loads);
+          return new LoadReport(
+              usedBytes, usedBytes + fileSystem.getFreeBytes(), loads, reportsFullDisk);
         },
         report -> {
           isReporting = false;

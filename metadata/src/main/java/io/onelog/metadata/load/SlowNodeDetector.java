@@ -91,7 +91,7 @@ public final class SlowNodeDetector {
                 node ->
                     outliers.containsKey(node.id())
                         && !membership.isDemoted(node.id())
-                        && isLeading(metadata, node.id())
+                        && isServing(metadata, node.id())
                         && !NodeRules.mayDemote(metadata, node));
     List<ControllerRecord> records = new ArrayList<>();
     for (NodeInfo node : metadata.getNodes()) {
@@ -102,7 +102,7 @@ public final class SlowNodeDetector {
           records.add(new ControllerRecord.SetDemotion(node.id(), node.incarnation(), null));
         }
       } else if (finding != null
-          && isLeading(metadata, node.id())
+          && isServing(metadata, node.id())
           && NodeRules.mayDemote(metadata, node)) {
         records.add(new ControllerRecord.SetDemotion(node.id(), node.incarnation(), finding));
       }
@@ -111,12 +111,17 @@ public final class SlowNodeDetector {
   }
 
   /**
-   * A node that leads nothing delays nobody, and one that has just started is slow for seconds.
-   * Only the decisions of the controller's leader count, so this voter assumes that it leads.
+   * An in-sync follower serves its site's Kafka clients, but a node that has just started is slow
+   * for seconds. Only the decisions of the controller's leader count, so this voter assumes that it
+   * leads.
    */
-  private boolean isLeading(ClusterMetadata metadata, int nodeId) {
+  private boolean isServing(ClusterMetadata metadata, int nodeId) {
+    boolean isWarm = history.countReports(nodeId) >= WARM_UP_REPORT_COUNT;
     return nodeId == localNodeId
-        || metadata.streamShards().anyMatch(shard -> shard.leaderId() == nodeId);
+        || metadata
+            .streamShards()
+            .anyMatch(
+                shard -> shard.leaderId() == nodeId || (isWarm && shard.isr().contains(nodeId)));
   }
 
   private void trackDemotions(ClusterMembership membership) {

@@ -88,6 +88,12 @@ public final class DiskBudget {
     return report != null && computeSpareBytes(report) < 0;
   }
 
+  /** Returns whether {@code nodeId} has reported that it refuses records for lack of space. */
+  boolean isFull(int nodeId) {
+    LoadReport report = reports == null ? null : reports.get(nodeId);
+    return report != null && report.isDiskFull();
+  }
+
   private void chargeBytes(int nodeId, long bytes) {
     spareBytes.computeIfPresent(nodeId, (_, spare) -> spare - bytes);
   }
@@ -97,6 +103,8 @@ public final class DiskBudget {
   }
 
   private static long computeSpareBytes(LoadReport report) {
-    return (long) (report.diskBytes() * MAX_USED_FRACTION) - report.usedBytes();
+    return report.isDiskFull()
+        ? -1
+        : (long) (report.diskBytes() * MAX_USED_FRACTION) - report.usedBytes();
   }
 }

@@ -23,7 +23,7 @@ import java.util.function.BiConsumer;
  * precedence, the pairs of a shard's replicas that share a rack, the cost in {@link
  * ProfileBalancer}, the spread of an unmeasured stream's replicas over the nodes, or the spread of
  * all replicas. So balancing ends. When no replica needs to move, preferred leaders are evened out
- * by the same rule. Balancing never moves a pinned stream.
+ * by the same rule. Balancing never moves a pinned stream, but that too gets its missing replicas.
  */
 public final class MovePlanner {
   private final ClusterMetadata metadata;
@@ -58,7 +58,9 @@ public final class MovePlanner {
       planner.forEachMovableShard(planner::planRackMove);
       metadata.forEachShard(planner::planDrain);
     } else {
-      planner.forEachMovableShard(planner::planGrowth);
+      metadata.getStoredStreams().stream()
+          .filter(stream -> !stream.isSealed())
+          .forEach(stream -> stream.forEachShard(planner::planGrowth));
       planner.planBalance();
     }
     return planner.plan.getMoves();

@@ -53,9 +53,7 @@ public final class RepairPlanner {
       planner.planCopies(
           planner::lacksCommitPartner,
           _ -> true,
-          shard ->
-              !Quorums.canCommit(
-                  metadata, shard, metadata.listLiveInSyncReplicas(shard), List.of()));
+          shard -> !planner.canCommit(shard, metadata.listLiveInSyncReplicas(shard)));
       if (planner.records.isEmpty()) {
         planner.planCopies(_ -> true, metadata.getMembership()::isReplacing, _ -> true);
       }
@@ -165,13 +163,17 @@ public final class RepairPlanner {
   }
 
   private boolean lacksCommitPartner(ShardInfo shard) {
-    return !Quorums.canCommit(
-        metadata,
+    return !canCommit(
         shard,
         shard.replicas().stream()
             .filter(id -> id == shard.leaderId() || metadata.isAlive(id))
-            .toList(),
-        List.of());
+            .toList());
+  }
+
+  /** A node with a full disk is alive, but takes part in no commit of records. */
+  private boolean canCommit(ShardInfo shard, List<Integer> nodeIds) {
+    return Quorums.canCommit(
+        metadata, shard, nodeIds.stream().filter(id -> !diskBudget.isFull(id)).toList(), List.of());
   }
 
   private int countLiveMembers(ShardInfo shard) {

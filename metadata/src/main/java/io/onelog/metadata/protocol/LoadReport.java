@@ -14,11 +14,21 @@ import java.util.Map;
  * @param usedBytes of the whole file system
  * @param diskBytes {@code usedBytes} and the space that is available to the node
  * @param replicas those that are not empty
+ * @param isDiskFull whether the node refuses records for lack of disk space
  */
 @Since(ClusterVersion.V3)
 @TypeId(1552)
-public record LoadReport(long usedBytes, long diskBytes, Map<ShardId, ShardLoad> replicas)
+public record LoadReport(
+    long usedBytes,
+    long diskBytes,
+    Map<ShardId, ShardLoad> replicas,
+    @Since(ClusterVersion.V6) boolean isDiskFull)
     implements Message {
+  /** Creates the report of a disk that is not full. */
+  public LoadReport(long usedBytes, long diskBytes, Map<ShardId, ShardLoad> replicas) {
+    this(usedBytes, diskBytes, replicas, false);
+  }
+
   public ShardLoad getLoad(ShardId shardId) {
     return replicas.getOrDefault(shardId, ShardLoad.ZERO);
   }

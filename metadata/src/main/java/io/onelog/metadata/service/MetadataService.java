@@ -12,6 +12,7 @@ import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.MetadataConfig;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.NodeDescriptor;
+import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.client.ControllerClient;
 import io.onelog.metadata.consensus.ConsensusLog;
@@ -30,6 +31,8 @@ import io.onelog.transport.Messenger;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A node's metadata client, with its disk identity and its controller voter if it has them. */
@@ -44,6 +47,9 @@ public final class MetadataService {
   private final @Nullable SavedImage savedImage;
   private final @Nullable ControllerHandover handover;
   private final @Nullable LoadReporter loadReporter;
+
+  /** Null unless this node has registered another cluster address in an earlier boot. */
+  private final @Nullable String addressChange;
 
   /**
    * Creates the components. The service keeps the addresses in {@code messenger} up to date.
@@ -100,8 +106,10 @@ public final class MetadataService {
                 identityManager::getUnrefutedDiskId,
                 this::createLogReplay)
             : null;
+    ClusterMetadata image = savedImage == null ? ClusterMetadata.EMPTY : savedImage.readImage();
+    this.addressChange = describeAddressChange(node, image.getNode(node.id()));
     new NodeKeyAuthorizer(environment, node, messenger, client, voters.keySet(), this::getClusterId)
-        .start(savedImage == null ? ClusterMetadata.EMPTY : savedImage.readImage());
+        .start(image);
     this.handover =
         controller == null
             ? null
@@ -158,9 +166,11 @@ public final class MetadataService {
     client.watchLoop(otherLoop);
   }
 
-  /** Sets where the load reports get the replicas. Requires the storage role. */
-  public void setReplicaSource(LoadReporter.ReplicaSource source) {
-    requireNonNull(loadReporter).setSource(source);
+  /**
+   * Sets where the load reports get the replicas and the disk's state. Requires the storage role.
+   */
+  public void setReplicaSource(LoadReporter.ReplicaSource source, BooleanSupplier isDiskFull) {
+    requireNonNull(loadReporter).setSource(source, isDiskFull);
   }
 
   /** Requires the storage or the controller role. */
@@ -185,9 +195,28 @@ public final class MetadataService {
         : savedImage.getSavedAccessVersion();
   }
 
-  /** See {@link Messenger#getIncompatibleNodes}. */
+  /**
+   * See {@link Messenger#getIncompatibleNodes}. Peers refuse a moved node without a reason, so that
+   * lists itself until one of the voters accepts it.
+   */
   public Map<Integer, String> getIncompatibleNodes() {
-    return messenger.getIncompatibleNodes();
+    Map<Integer, String> reasons = new TreeMap<>(messenger.getIncompatibleNodes());
+    int localId = client.getNodeId();
+    if (addressChange != null
+        && client.getIncarnation() == 0
+        && voterTracker.getVoters().getNodeIds().stream()
+            .noneMatch(id -> id != localId && messenger.isConnected(id))) {
+      reasons.put(localId, addressChange);
+    }
+    return reasons;
+  }
+
+  private static @Nullable String describeAddressChange(
+      NodeDescriptor node, @Nullable NodeInfo saved) {
+    return saved == null || saved.descriptor().clusterAddress().equals(node.clusterAddress())
+        ? null
+        : Messenger.describeAddressChange(
+            node.id(), node.clusterAddress(), saved.descriptor().clusterAddress());
   }
 
   /**

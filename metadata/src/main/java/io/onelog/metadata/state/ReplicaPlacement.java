@@ -34,9 +34,11 @@ final class ReplicaPlacement {
     int streamReplicaCount;
     final int otherLeaderCount;
     final int otherReplicaCount;
+    final boolean isAvoided;
 
-    Load(NodeInfo node, StreamTotals totals) {
+    Load(NodeInfo node, StreamTotals totals, boolean isAvoided) {
       this.node = node;
+      this.isAvoided = isAvoided;
       otherLeaderCount = totals.getPreferredLeaderCount(node.id());
       otherReplicaCount = totals.getTargetReplicaCount(node.id());
     }
@@ -62,8 +64,11 @@ final class ReplicaPlacement {
       ClusterVersion version) {
     SortedMap<Integer, Load> loads = new TreeMap<>();
     List<NodeInfo> candidates = getCandidates(metadata, replicationFactor);
-    (version.isAtLeast(ClusterVersion.V3) ? addDeadSites(metadata, candidates) : candidates)
-        .forEach(node -> loads.put(node.id(), new Load(node, totals)));
+    List<NodeInfo> nodes =
+        version.isAtLeast(ClusterVersion.V3) ? addDeadSites(metadata, candidates) : candidates;
+    List<NodeInfo> avoided =
+        version.isAtLeast(ClusterVersion.V6) ? listAvoidedNodes(metadata, nodes) : List.of();
+    nodes.forEach(node -> loads.put(node.id(), new Load(node, totals, avoided.contains(node))));
     List<ShardInfo> shards = new ArrayList<>();
     int alignedCount =
         version.isAtLeast(ClusterVersion.V4) ? shardCount - shardCount % loads.size() : 0;
@@ -109,6 +114,15 @@ final class ReplicaPlacement {
         : candidates;
   }
 
+  /** Returns the nodes that are dead or hold a stop lease, if one shard could get two of them. */
+  private static List<NodeInfo> listAvoidedNodes(ClusterMetadata metadata, List<NodeInfo> nodes) {
+    List<NodeInfo> absent =
+        nodes.stream()
+            .filter(node -> !node.alive() || metadata.getMembership().hasStopLease(node.id()))
+            .toList();
+    return absent.size() > 1 && absent.stream().anyMatch(NodeInfo::alive) ? absent : List.of();
+  }
+
   private static long countSites(List<NodeInfo> nodes) {
     return nodes.stream().map(node -> node.descriptor().rack()).distinct().count();
   }
@@ -118,11 +132,13 @@ final class ReplicaPlacement {
     List<Load> remaining = new ArrayList<>(loads);
     List<Load> chosen = new ArrayList<>();
     Comparator<Load> leaderOrder =
-        Comparator.<Load>comparingInt(load -> load.streamLeaderCount)
+        Comparator.<Load, Boolean>comparing(load -> load.isAvoided)
+            .thenComparingInt(load -> load.streamLeaderCount)
             .thenComparingInt(load -> isAligned ? load.node.id() : load.otherLeaderCount)
             .thenComparingInt(load -> load.streamReplicaCount);
     Comparator<Load> followerOrder =
         Comparator.<Load>comparingLong(load -> chosen.stream().filter(load::sharesRack).count())
+            .thenComparing(load -> load.isAvoided)
             .thenComparingInt(load -> load.streamReplicaCount)
             .thenComparingInt(load -> -load.streamLeaderCount)
             .thenComparingInt(load -> load.otherReplicaCount);

@@ -1,10 +1,9 @@
 package io.onelog.metadata.state;
 
-import static io.onelog.core.Invariants.checkInvariant;
 import static io.onelog.metadata.ShardInfo.NO_NODE;
-import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.Command.IsrChange;
 import io.onelog.metadata.Command.IsrMember;
@@ -29,12 +28,8 @@ final class ShardRules {
         && !shard.hasLeader()
         && shard.leaderEpoch() == record.leaderEpoch()
         && winner != null
-        && winner.alive()) {
-      checkInvariant(
-          shard.isIntactIsrMember(winner.id()),
-          "%s elects an ineligible replica of %s",
-          record,
-          shard);
+        && winner.alive()
+        && shard.isIntactIsrMember(winner.id())) {
       ShardInfo elected = shard.withLeader(winner.id());
       // After a loss, the other logs count only once they have caught up with the winner's.
       state.putShard(
@@ -200,8 +195,13 @@ final class ShardRules {
     for (IsrMember member : change.isr()) {
       boolean gainsVote =
           !shard.isr().contains(member.nodeId()) || change.repaired().contains(member.nodeId());
-      NodeInfo node = requireNonNull(state.getNode(member.nodeId()));
-      if (gainsVote && (!node.alive() || node.incarnation() != member.incarnation())) {
+      NodeInfo node = state.getNode(member.nodeId());
+      if (node == null
+          || (gainsVote && (!node.alive() || node.incarnation() != member.incarnation()))) {
+        return false;
+      }
+      if (state.getClusterVersion().isAtLeast(ClusterVersion.V6)
+          && Quorums.isJoinDeferred(state.getMembership(), shard, node.id())) {
         return false;
       }
     }

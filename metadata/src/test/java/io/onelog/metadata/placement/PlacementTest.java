@@ -7,6 +7,10 @@ import io.onelog.core.ShardId;
 import io.onelog.metadata.NodeDescriptor;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.ReplicationFactor;
+import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.StreamConfig;
+import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.VoterSet;
 import io.onelog.metadata.state.ControllerRecord.StartMove;
 import io.onelog.metadata.state.StopCheck;
@@ -14,6 +18,7 @@ import io.onelog.metadata.testing.ClusterMetadataBuilder;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.ToIntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,6 +61,19 @@ class PlacementTest {
     assertThat(MovePlanner.planMoves(builder.build(), MAX_MOVES_PER_NODE))
         .isNotEmpty()
         .allMatch(move -> move.target().containsAll(List.of(0, 1, 3)));
+  }
+
+  @Test
+  void shouldAddThirdReplicaToPinnedStream() {
+    List<Integer> replicas = List.of(1, 0);
+    StreamConfig config = StreamConfig.createDefault("pinned").withPinned(true);
+    ShardInfo shard = new ShardInfo(replicas, 1, 1, replicas, List.of(), 0);
+    builder.updateMembership(
+        membership -> membership.withReplicationFactor(new ReplicationFactor(3, 2)));
+    builder.putStream(new StreamInfo(9, new UUID(1, 9), "pinned", config, List.of(shard)));
+
+    assertThat(MovePlanner.planMoves(builder.build(), MAX_MOVES_PER_NODE))
+        .containsExactly(new StartMove(new ShardId(9, 0), replicas, List.of(1, 0, 2)));
   }
 
   @Test

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RepairPlannerTest {
   private static final ShardId SHARD = new ShardId(1, 0);
@@ -77,6 +78,34 @@ class RepairPlannerTest {
             move -> !move.shardId().equals(SHARD) && move.target().containsAll(List.of(0, 1)));
     startMoves(8);
     assertThat(planRepairs(8)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void shouldRepairAtOnceIfOneOfTwoLiveReplicasHasFullDisk(int fullId) {
+    reports.put(fullId, new LoadReport(950, 1000, Map.of(), false));
+    killNode(2);
+    assertThat(planRepairs(8)).isEmpty();
+
+    reports.put(fullId, new LoadReport(999, 1000, Map.of(), true));
+
+    assertThat(planMoves(8)).hasSize(16).noneMatch(move -> move.target().contains(2));
+    startMoves(8);
+    assertThat(planRepairs(8)).isEmpty();
+  }
+
+  @Test
+  void shouldRepairAtOnceIfOnlyLeaderAndItsSuccessorInOneSiteAreAlive() {
+    setRacks("a", "b", "c", "a", "c");
+    builder.updateShard(
+        SHARD,
+        _ ->
+            new ShardInfo(List.of(0, 1, 2), 0, 1, List.of(0, 1), List.of(), 0)
+                .withTarget(List.of(3, 1, 2)));
+    killNode(1);
+    killNode(2);
+
+    assertThat(planMoves(100)).contains(new StartMove(SHARD, List.of(3, 1, 2), List.of(3, 1, 4)));
   }
 
   @Test

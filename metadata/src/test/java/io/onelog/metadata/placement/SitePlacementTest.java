@@ -101,6 +101,17 @@ class SitePlacementTest {
         .noneMatch(changed -> Quorums.canElect(changed, Set.of(1, 2)::contains, 2));
   }
 
+  @Test
+  void shouldRefuseManualPlacementInTwoSitesOnlyWhileThirdIsAlive() {
+    assertThat(SiteRule.findPlacementRefusal(builder.build(), List.of(3, 1, 4))).isNull();
+    assertThat(SiteRule.findPlacementRefusal(builder.build(), List.of(0, 3, 2)))
+        .contains("fewer than 3 racks");
+
+    builder.updateNode(1, node -> node.withAlive(false));
+
+    assertThat(SiteRule.findPlacementRefusal(builder.build(), List.of(0, 3, 2))).isNull();
+  }
+
   private ShardInfo moveWithinSite(List<Integer> isr) {
     ShardInfo moving = requireNonNull(builder.build().getShard(SHARD)).withTarget(List.of(3, 1, 2));
     ShardInfo recorded =

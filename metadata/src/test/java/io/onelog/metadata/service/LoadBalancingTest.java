@@ -39,7 +39,8 @@ class LoadBalancingTest extends ClusterTestBase {
                         * BUSY_BYTES_PER_MILLISECOND;
                 callback.accept(
                     busyIds.stream().map(id -> new ReplicaSample(id, 1, appendedBytes)).toList());
-              });
+              },
+              () -> false);
     }
     Duration interval = PlacementConfig.DEFAULT.profileInterval();
     simulator.runFor(interval.minus(TIMEOUT));

@@ -170,6 +170,20 @@ class SlowNodeTest extends ClusterTestBase {
   }
 
   @Test
+  void shouldDemoteInSyncFollowerAfterItsWarmUp() {
+    int nodeId = (cluster.getControllerLeaderId() + 1) % 3;
+    crashNode(nodeId);
+    simulator.runUntil(() -> isEveryShardLedByAnotherNode(nodeId), TIMEOUT);
+    startAndRegister(nodeId);
+    simulator.runFor(Duration.ofSeconds(30));
+    assertThat(isEveryShardLedByAnotherNode(nodeId)).isTrue();
+
+    pauseRepeatedly(nodeId, Duration.ofSeconds(5));
+
+    assertThat(getDemotions()).containsOnlyKeys(nodeId);
+  }
+
+  @Test
   void shouldEndDemotionAtRestart() {
     pauseRepeatedly(1, Duration.ofSeconds(5));
     crashNode(1);

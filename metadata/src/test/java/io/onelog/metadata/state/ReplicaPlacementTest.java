@@ -9,6 +9,7 @@ import io.onelog.metadata.NodeDescriptor;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.StopLease;
 import io.onelog.metadata.StreamConfig;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.testing.ClusterMetadataBuilder;
@@ -114,6 +115,20 @@ class ReplicaPlacementTest {
               assertThat(shard.isr().stream().map(id -> id % 3)).containsExactlyInAnyOrder(0, 1);
               assertThat(shard.isr()).contains(shard.leaderId());
             });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "0, 4", "2, 3", "4, 5"})
+  void shouldNotPlaceShardOnTwoHoldersOfStopLeases(int firstId, int secondId) {
+    ClusterMetadataBuilder builder = new ClusterMetadataBuilder();
+    IntStream.range(0, 6).forEach(id -> builder.putNode(createNode(id, "rack" + id % 3, true)));
+    StopLease lease = new StopLease(1, false);
+    builder.updateMembership(
+        membership -> membership.withStopLease(firstId, lease).withStopLease(secondId, lease));
+
+    assertThat(placeShards(builder.build(), 50))
+        .noneMatch(shard -> shard.replicas().containsAll(List.of(firstId, secondId)))
+        .allMatch(shard -> shard.replicas().stream().map(id -> id % 3).distinct().count() == 3);
   }
 
   private static NodeInfo createNode(int nodeId, String rack, boolean isAlive) {

@@ -16,6 +16,16 @@ class ShardRulesTest extends StateMachineTestBase {
   private static final Command REPORT_DAMAGE = new Command.ReportDamagedReplicas(List.of(SHARD));
 
   @Test
+  void shouldIgnoreElectionOfIneligibleReplica() {
+    executeCommand(1, new Command.ReportDamagedReplicas(List.of(SHARD)));
+    setLiveness(0, false);
+
+    applyRecord(new ControllerRecord.ElectLeader(SHARD, getShard().leaderEpoch(), 1, false));
+
+    assertThat(getShard().hasLeader()).isFalse();
+  }
+
+  @Test
   void shouldApplyIsrChangeOnlyOnceAndOnlyFromLeader() {
     Command shrink = createChange(List.of(0, 1), List.of());
     assertThat(executeCommand(1, shrink).isOk()).isFalse();

@@ -6,6 +6,7 @@ import io.onelog.metadata.Command;
 import io.onelog.metadata.Command.IsrChange;
 import io.onelog.metadata.Command.IsrMember;
 import io.onelog.metadata.CommandResult;
+import io.onelog.metadata.Quorums;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.SiteRule;
 import io.onelog.replication.context.ReplicationContext;
@@ -238,7 +239,8 @@ final class InSyncSet {
           ? !link.isLagging() && (isAlive || link.isResponsive() || mayDeferRemoval(link))
           : isAlive
               && (link.hasDiskSpace() || link.isRequiredToFreeSpace())
-              && link.hasTrackedFor(admissionDelay)) {
+              && link.hasTrackedFor(admissionDelay)
+              && !Quorums.isJoinDeferred(metadata.getMembership(), shard, link.getNodeId())) {
         desired.add(link);
       }
     }

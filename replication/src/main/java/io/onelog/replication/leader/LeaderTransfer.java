@@ -36,6 +36,10 @@ final class LeaderTransfer {
   private @Nullable FollowerLink successor;
   private boolean handoverSubmitted;
   private long handoverChangedAtNanos;
+
+  /** The log's last entry when the current handover paused the writes. */
+  private long handoverStartIndex;
+
   private long healthyAtNanos;
 
   /**
@@ -84,10 +88,11 @@ final class LeaderTransfer {
 
   /** Submits the handover once no request waits for a commit and the successor has every entry. */
   void onProgress() {
-    if (successor != null
-        && !handoverSubmitted
-        && (Math.min(successor.getDurableIndex(), log.getCommitIndex()) == log.getLastIndex()
-            || isHandoverUrgent())) {
+    if (successor == null || handoverSubmitted) {
+      return;
+    }
+    long heldIndex = Math.min(successor.getDurableIndex(), log.getCommitIndex());
+    if (heldIndex == log.getLastIndex() || mayLeaveTail(heldIndex)) {
       handoverSubmitted = true;
       submitResignation(successor.getNodeId(), ReplicationEvent.HANDOVERS);
     }
@@ -95,12 +100,14 @@ final class LeaderTransfer {
 
   /**
    * A session shard appends some entries even while it refuses writes, so a follower behind a slow
-   * link may never hold the whole log. The election is safe without that, as after a crash.
+   * link may never hold the whole log. The election is safe without that, as after a crash, and the
+   * successor takes the tail before it votes. Only a demoted leader leaves it entries from before
+   * the pause.
    */
-  private boolean isHandoverUrgent() {
+  private boolean mayLeaveTail(long heldIndex) {
     return context.hasElapsed(
             handoverChangedAtNanos, context.getTimeouts().responseTimeout().dividedBy(2))
-        && isDemoted(context.getNodeId());
+        && (heldIndex > handoverStartIndex || isDemoted(context.getNodeId()));
   }
 
   void onTick(boolean hasDiskSpace, boolean isReplaying) {
@@ -217,6 +224,7 @@ final class LeaderTransfer {
         && context.getMetadataClient().isControllerReachable()) {
       successor = candidate;
       handoverSubmitted = false;
+      handoverStartIndex = log.getLastIndex();
       handoverChangedAtNanos = context.getTickNanos();
     }
   }

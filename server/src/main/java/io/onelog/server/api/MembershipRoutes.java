@@ -3,6 +3,7 @@ package io.onelog.server.api;
 import io.onelog.core.ShardId;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.Command;
+import io.onelog.metadata.SiteRule;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.placement.ClusterProgress;
 import io.onelog.server.http.ApiException;
@@ -122,9 +123,12 @@ final class MembershipRoutes {
                     new ApiException(
                         ApiException.Code.NOT_FOUND,
                         "shard " + name + "/" + index + " does not exist"));
-    return new Command.MoveShard(
-        new ShardId(stream.id(), index),
-        request.readBody(MembershipStatus.Placement.class).replicas());
+    List<Integer> replicas = request.readBody(MembershipStatus.Placement.class).replicas();
+    String refusal = SiteRule.findPlacementRefusal(metadata, replicas);
+    if (refusal != null) {
+      throw new ApiException(ApiException.Code.CONFLICT, refusal);
+    }
+    return new Command.MoveShard(new ShardId(stream.id(), index), replicas);
   }
 
   private static int getNodeId(ApiRequest request) {

@@ -229,6 +229,11 @@ public final class SharedStore implements AutoCloseable {
     return freeBytes < reserveBytes ? WriteCapacity.RESERVE_LOW : diskCapacity;
   }
 
+  /** Returns whether the disk's free space, and not the write buffer, limits the writes. */
+  public boolean isDiskFull() {
+    return disk.getCapacity() != WriteCapacity.NORMAL;
+  }
+
   /** See {@link LogStore#close}. */
   @Override
   public void close() {

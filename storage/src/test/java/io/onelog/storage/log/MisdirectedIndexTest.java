@@ -2,6 +2,7 @@ package io.onelog.storage.log;
 
 import static io.onelog.storage.TestCallbacks.adaptRead;
 import static io.onelog.storage.TestCallbacks.adaptWrite;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
@@ -13,7 +14,12 @@ import io.onelog.storage.StorageConfig;
 import io.onelog.storage.TestCallbacks.Entries;
 import io.onelog.storage.TestCallbacks.ReadResult;
 import io.onelog.storage.TestEntry;
+import io.onelog.testkit.SimulatedDisk;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -49,6 +55,50 @@ class MisdirectedIndexTest {
                   TestEntry.encodeAll(
                       List.of(createEntry(offset / RECORDS_PER_ENTRY, RECORDS_PER_ENTRY)))));
     }
+  }
+
+  @Test
+  void shouldScanSegmentWithUnusableIndexOnlyOnce() {
+    writeEntries(fixture.start(StorageConfig.SMALL).openLog(SHARD), RECORDS_PER_ENTRY);
+    fixture.getProcess().crash();
+    int indexedSectorCount = countSectorsOfColdRead();
+    Map<String, byte[]> files = new TreeMap<>(fixture.getDisk().copyImage().files());
+    byte[] records =
+        new byte[fixture.getDisk().getFileSize(fixture.listFiles(".index").getFirst())];
+    files.put(fixture.listFiles(".index").getFirst(), records);
+    fixture
+        .getDisk()
+        .restoreImage(new SimulatedDisk.Image(files, fixture.getDisk().copyImage().directories()));
+    assertThat(countSectorsOfColdRead()).isGreaterThan(indexedSectorCount);
+
+    int sectorCount = countSectorsOfColdRead();
+
+    expectFailure(
+        "unusable-index-scanned-repeatedly",
+        () -> assertThat(sectorCount).isEqualTo(indexedSectorCount));
+  }
+
+  /** Returns the sectors of the segment that a new process reads for its first entry. */
+  private int countSectorsOfColdRead() {
+    Set<Long> positions = new HashSet<>();
+    String indexPath = fixture.listFiles(".index").getFirst();
+    String prefix = indexPath.substring(0, indexPath.lastIndexOf('.'));
+    fixture
+        .getDisk()
+        .failReads(
+            (path, position) -> {
+              if (path.startsWith(prefix) && !path.equals(indexPath)) {
+                positions.add(position);
+              }
+              return false;
+            });
+    ShardLog log = fixture.start(StorageConfig.SMALL).openLog(SHARD);
+    ReadResult result =
+        fixture.awaitResult(done -> log.readByOffset(0, 0, IoClass.HISTORICAL, adaptRead(done)));
+    assertThat(result).isInstanceOf(Entries.class);
+    fixture.runUntilIdle();
+    fixture.getProcess().crash();
+    return positions.size();
   }
 
   private void writeEntries(ShardLog log, int recordsPerEntry) {

@@ -253,8 +253,10 @@ final class ShardGrowth {
     appender.flush();
     if (part.isNextChunk(chunk)) {
       ByteBuffer changes = GrowthPart.encodeChunk(replica.getVersionGate(), chunk);
-      replica.appendState(changes.duplicate());
-      state.apply(changes);
+      // A chunk that cannot be applied must stop only this leader, and not reach the other
+      // replicas.
+      state.apply(changes.duplicate());
+      replica.appendState(changes);
       context.loop().getWorkBudget().chargeBytes(chunk.changes().length);
     } else if (!part.hasChunk(chunk)) {
       return;
