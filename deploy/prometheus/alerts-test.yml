@@ -26,6 +26,39 @@ tests:
           - exp_labels: {job: onelog, severity: critical, source: peer}
             exp_annotations: {summary: "1 nodes may hold commits that the cluster has lost; `onelog health` names them"}
 
+  - name: A hung read, an old transaction, a removed group and lost events are reported
+    interval: 1m
+    input_series:
+      - {series: 'onelog_storage_read_stalled{job="onelog",instance="a"}', values: 0 0 1x3}
+      - {series: 'onelog_transaction_oldest_open_seconds{job="onelog",instance="a"}', values: 1 1 1+60x3}
+      - {series: 'onelog_group_removed_unread_records_total{job="onelog",instance="a"}', values: 0 0 4x3}
+      - {series: 'onelog_session_events_lost_total{job="onelog",instance="a"}', values: 0 0 9x3}
+    alert_rule_test:
+      - {alertname: OnelogDiskStalled, eval_time: 1m}
+      - {alertname: OnelogTransactionOpen, eval_time: 2m}
+      - {alertname: OnelogGroupRemoved, eval_time: 1m}
+      - {alertname: OnelogEventsLost, eval_time: 1m}
+      - alertname: OnelogDiskStalled
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: onelog, instance: a, severity: critical}
+            exp_annotations: {summary: A read from the disk of a hangs}
+      - alertname: OnelogTransactionOpen
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: onelog, severity: warning}
+            exp_annotations: {summary: "An open transaction holds back read_committed consumers; `onelog health` names it"}
+      - alertname: OnelogGroupRemoved
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: onelog, severity: warning}
+            exp_annotations: {summary: "A group with unread records expired or was deleted; `onelog health` names it"}
+      - alertname: OnelogEventsLost
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: onelog, severity: warning}
+            exp_annotations: {summary: Outcomes or presence events were replaced by a gap}
+
   - name: A clock that stays behind is reported
     interval: 1m
     input_series:

@@ -46,6 +46,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The disk of {{ $labels.instance }} accepts no writes"
+      - alert: OnelogDiskStalled
+        expr: onelog_storage_read_stalled > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "A read from the disk of {{ $labels.instance }} hangs"
       - alert: OnelogDiskFilling
         expr: >-
           disk_free_bytes{job="onelog"} / disk_total_bytes{job="onelog"} < 0.1
@@ -90,6 +96,16 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} deleted records that a consumer group or a session had not read"
+      - alert: OnelogGroupRemoved
+        expr: sum by (job) (increase(onelog_group_removed_unread_records_total[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A group with unread records expired or was deleted; `onelog health` names it
+      - alert: OnelogEventsLost
+        expr: sum by (job) (increase(onelog_session_events_lost_total[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Outcomes or presence events were replaced by a gap
       - alert: OnelogNodeUnverified
         expr: onelog_metadata_disk_unverified > 0
         for: 2m
@@ -142,6 +158,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Group {{ $labels.group }} is over a million records behind, and its lag is growing"
+      - alert: OnelogTransactionOpen
+        expr: max by (job) (onelog_transaction_oldest_open_seconds) > 30
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: An open transaction holds back read_committed consumers; `onelog health` names it
       - alert: OnelogDevicesDisconnectedByOverload
         expr: >-
           sum by (instance) (rate(onelog_mqtt_connections_closed_total{cause=~"hold_timeout|buffer_overload|connect_overload|connection_limit"}[5m])) > 0

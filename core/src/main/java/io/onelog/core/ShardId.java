@@ -27,9 +27,14 @@ public record ShardId(int streamId, int index) implements Comparable<ShardId> {
     return new ShardId(streamId, generation << Short.SIZE | index);
   }
 
+  /** Returns the generation in this result of {@link #toLogId}. */
+  public int getLogGeneration() {
+    return index >>> Short.SIZE;
+  }
+
   /** Returns the shard to which this result of {@link #toLogId} belongs. */
   public ShardId withoutLogGeneration() {
-    return index >>> Short.SIZE == 0 ? this : new ShardId(streamId, index & 0xFFFF);
+    return getLogGeneration() == 0 ? this : new ShardId(streamId, index & 0xFFFF);
   }
 
   @Override

@@ -125,7 +125,7 @@ final class ExportLogCommand extends LogCommand.OfflineCommand {
               reader.getHeaderName().toString(), LogCommand.encodeField(reader.getHeaderValue())));
     }
     return new ExportedRecord(
-        log.shardId().toString(),
+        LogCommand.formatName(log.shardId()),
         reader.getOffset(),
         reader.getTimestamp(),
         LogCommand.encodeField(reader.getKey()),

@@ -2,11 +2,14 @@ package io.onelog.cli.admin;
 
 import static io.onelog.cli.client.Quantities.formatBytes;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.onelog.cli.client.CommandException;
 import io.onelog.cli.client.ExitCodes;
 import io.onelog.cli.client.Output;
 import io.onelog.cli.client.Quantities;
 import io.onelog.cli.client.Table;
+import io.onelog.core.ShardId;
 import io.onelog.kafka.compression.KafkaDecompressor;
 import io.onelog.metadata.identity.IdentityFile;
 import io.onelog.server.api.Bytes;
@@ -66,7 +69,8 @@ public final class LogCommand {
     @Option(
         names = "--shard",
         paramLabel = "STREAM_ID-INDEX",
-        description = "Only this shard, such as 1-0.")
+        description =
+            "Only this shard, such as 1-0. If it has several logs, add the generation, as in 1-0@0.")
     private @Nullable String shardName;
 
     @Mixin private Output output = new Output();
@@ -119,8 +123,15 @@ public final class LogCommand {
         OfflineStore store = OfflineStore.load(files, IdentityFile.readWalPosition(files));
         List<OfflineStore.LogSummary> logs =
             store.listLogs().stream()
-                .filter(log -> shardName == null || log.shardId().toString().equals(shardName))
+                .filter(log -> shardName == null || isNamed(log.shardId(), shardName))
                 .toList();
+        if (logs.size() > 1 && shardName != null) {
+          throw new CommandException(
+              ExitCodes.USAGE,
+              "shard %s has several logs; select one of %s"
+                  .formatted(
+                      shardName, logs.stream().map(log -> formatFullName(log.shardId())).toList()));
+        }
         if (logs.isEmpty() && shardName != null) {
           throw new CommandException(
               ExitCodes.NOT_FOUND, directory + " has no log of shard " + shardName);
@@ -132,7 +143,16 @@ public final class LogCommand {
 
   @Command(name = "inspect", description = "Lists the logs, or one log's segments or entries.")
   static final class InspectLog extends OfflineCommand {
-    private record Listing(List<String> problems, List<OfflineStore.LogSummary> logs) {}
+    private record Listing(List<String> problems, List<LogView> logs) {}
+
+    private record LogView(
+        ShardId shardId,
+        int logGeneration,
+        @JsonUnwrapped @JsonIgnoreProperties("shard_id") OfflineStore.LogSummary summary) {
+      LogView(OfflineStore.LogSummary log) {
+        this(log.shardId().withoutLogGeneration(), log.shardId().getLogGeneration(), log);
+      }
+    }
 
     private record EntryView(
         long index,
@@ -161,7 +181,8 @@ public final class LogCommand {
         throws IOException {
       if (!showsEntries) {
         output.printResult(
-            new Listing(store.listStoreProblems(), logs), () -> printLogs(logs, output));
+            new Listing(store.listStoreProblems(), logs.stream().map(LogView::new).toList()),
+            () -> printLogs(logs, output));
       } else if (!hasShardOption()) {
         throw new CommandException(ExitCodes.USAGE, "--entries needs --shard");
       }
@@ -190,7 +211,7 @@ public final class LogCommand {
       Table segments = new Table("FIRST INDEX", "LAST INDEX", "START", "END", "SIZE", "FILE");
       for (OfflineStore.LogSummary log : logs) {
         table.addRow(
-            log.shardId(),
+            formatName(log.shardId()),
             log.lastEpoch(),
             log.firstIndex(),
             log.lastIndex(),
@@ -316,6 +337,22 @@ public final class LogCommand {
       recordCount += entry.getRecordCount();
       sizeBytes += entry.getLength();
     }
+  }
+
+  /** Returns the shard's name, with the log's generation if the shard was added after a loss. */
+  static String formatName(ShardId logId) {
+    return logId.getLogGeneration() == 0 ? logId.toString() : formatFullName(logId);
+  }
+
+  private static String formatFullName(ShardId logId) {
+    return logId.withoutLogGeneration() + "@" + logId.getLogGeneration();
+  }
+
+  /** Also accepts the stored id, which file names and reports of damage contain. */
+  private static boolean isNamed(ShardId logId, String name) {
+    return name.equals(logId.withoutLogGeneration().toString())
+        || name.equals(formatFullName(logId))
+        || name.equals(logId.toString());
   }
 
   /** Prints {@code problems} as diagnostics, and returns the exit code. */

@@ -2,16 +2,19 @@ package io.onelog.cli.membership;
 
 import io.onelog.cli.client.ApiClient;
 import io.onelog.cli.client.ApiCommand;
+import io.onelog.cli.client.CommandException;
 import io.onelog.cli.client.ExitCodes;
 import io.onelog.cli.client.Output;
 import io.onelog.metadata.identity.Declaration;
 import io.onelog.metadata.identity.IdentityFile;
 import io.onelog.server.api.DeclarationReport;
+import io.onelog.server.config.NodeConfig;
 import io.onelog.storage.disk.ReadOnlyFileSystem;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -58,6 +61,13 @@ public final class ClusterCommand {
 
     @Override
     public Integer call() throws IOException {
+      NodeConfig config = options.readConfig();
+      if (config != null && !config.voters().containsKey(config.nodeId())) {
+        throw new CommandException(
+            ExitCodes.USAGE,
+            "node %d is not in cluster.controllers; run this command for one of nodes %s"
+                .formatted(config.nodeId(), new TreeSet<>(config.voters().keySet())));
+      }
       Path directory = options.resolveDirectory();
       spec.commandLine()
           .getOut()

@@ -3,6 +3,7 @@ package io.onelog.cli.membership;
 import io.onelog.cli.client.CommandException;
 import io.onelog.cli.client.ExitCodes;
 import io.onelog.metadata.identity.Declaration;
+import io.onelog.server.config.NodeConfig;
 import io.onelog.server.config.NodeConfigReader;
 import io.onelog.server.config.NodeResources;
 import java.io.IOException;
@@ -23,12 +24,16 @@ final class DataDirectoryOptions {
   @Option(names = "--data-dir", paramLabel = "DIR", description = "The node's data_dir.")
   private @Nullable Path dataDirectory;
 
+  /** Returns null without {@code --config}. */
+  @Nullable NodeConfig readConfig() {
+    return configFile == null
+        ? null
+        : NodeConfigReader.readConfig(configFile, System.getenv(), NodeResources.UNLIMITED);
+  }
+
   Path resolveDirectory() {
-    Path directory =
-        configFile == null
-            ? dataDirectory
-            : NodeConfigReader.readConfig(configFile, System.getenv(), NodeResources.UNLIMITED)
-                .dataDirectory();
+    NodeConfig config = readConfig();
+    Path directory = config == null ? dataDirectory : config.dataDirectory();
     if (directory == null || (configFile != null && dataDirectory != null)) {
       throw new CommandException(
           ExitCodes.USAGE,

@@ -7,6 +7,7 @@ import io.onelog.core.codec.TypeId;
 import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.DiskStatus;
 import io.onelog.metadata.GroupProtection;
+import io.onelog.metadata.SkippedRange;
 import io.onelog.metadata.clock.ClockReport;
 import io.onelog.replication.EntrySpan;
 import io.onelog.session.server.shard.leader.SessionAdministration;
@@ -61,6 +62,7 @@ public sealed interface QueryResult {
    *
    * @param remoteEndOffset the offset after the last uploaded record, or 0
    * @param remoteOnlyCount the records from {@code startOffset} on that only the object store holds
+   * @param skippedRanges the offsets in this log that are no records; empty below cluster version 6
    */
   record ReplicaReport(
       ShardId shardId,
@@ -76,7 +78,8 @@ public sealed interface QueryResult {
       List<EntrySpan> unreadableSpans,
       @Since(ClusterVersion.V3) long remoteEndOffset,
       @Since(ClusterVersion.V3) long remoteOnlyCount,
-      @Since(ClusterVersion.V3) @Nullable TransactionReport oldestTransaction) {}
+      @Since(ClusterVersion.V3) @Nullable TransactionReport oldestTransaction,
+      @Since(ClusterVersion.V6) List<SkippedRange> skippedRanges) {}
 
   /** The open transaction at a shard's last stable offset. */
   @Since(ClusterVersion.V3)

@@ -48,6 +48,8 @@ public final class RetentionMonitor {
   private int rateSampleCount;
   private boolean isSampling;
   private volatile double writtenBytesPerSecond;
+  private volatile boolean hasStalledRead;
+  private volatile long oldestTransactionAgeMillis;
 
   /** Creates the monitor and starts its timer. {@code tiering} is null without an object store. */
   public RetentionMonitor(
@@ -66,6 +68,11 @@ public final class RetentionMonitor {
     heldRecords = new SeriesGauge(environment, "onelog.retention.holder.records", "holder");
     heldBytes = new SeriesGauge(environment, "onelog.retention.holder.bytes", "holder");
     Gauge.builder("onelog.retention.written.bytes.per.second", () -> writtenBytesPerSecond)
+        .register(environment.metrics());
+    Gauge.builder("onelog.storage.read.stalled", () -> hasStalledRead ? 1 : 0)
+        .register(environment.metrics());
+    Gauge.builder(
+            "onelog.transaction.oldest.open.seconds", () -> oldestTransactionAgeMillis / 1000.0)
         .register(environment.metrics());
     registerTieringGauge(environment, "pending.bytes", TieringReport::pendingBytes);
     registerTieringGauge(environment, "overdue.seconds", report -> report.overdueMillis() / 1000.0);
@@ -120,6 +127,8 @@ public final class RetentionMonitor {
     heldRecords.setValues(sumHolds(sample, RetentionHold::getHeldRecordCount));
     heldBytes.setValues(sumHolds(sample, RetentionHold::heldBytes));
     sampleWriteRate(sample);
+    hasStalledRead = sample.hasStalledRead();
+    oldestTransactionAgeMillis = sample.getOldestTransactionAgeMillis();
   }
 
   private Map<SeriesGauge.Series, Long> sumHolds(

@@ -1,6 +1,7 @@
 package io.onelog.server.admin;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.replication.Replica;
 import io.onelog.replication.VisibleRecords;
@@ -88,7 +89,10 @@ public record ShardLoopAccess(
             0,
             Math.min(replica.getLocalStartOffset(), replica.getRemoteIndex().getEndOffset())
                 - replica.getLogStartOffset()),
-        describeOldestTransaction(replica));
+        describeOldestTransaction(replica),
+        replica.getVersionGate().isActive(ClusterVersion.V6)
+            ? replica.getSkippedOffsets().listRanges()
+            : List.of());
   }
 
   private QueryResult.@Nullable TransactionReport describeOldestTransaction(Replica replica) {

@@ -32,6 +32,17 @@ record StorageSample(
         skippedOffsets);
   }
 
+  /** Returns the age of the oldest open transaction in a shard that this node leads, or 0. */
+  long getOldestTransactionAgeMillis() {
+    long ageMillis = 0;
+    for (QueryResult.ReplicaReport replica : replicas) {
+      if (replica.isLeader() && replica.oldestTransaction() != null) {
+        ageMillis = Math.max(ageMillis, replica.oldestTransaction().ageMs());
+      }
+    }
+    return ageMillis;
+  }
+
   SkippedOffsets getSkippedOffsets(ShardId shardId) {
     return skippedOffsets.getOrDefault(shardId, SkippedOffsets.NONE);
   }

@@ -80,8 +80,14 @@ public record ApiContext(
     };
   }
 
-  /** Refuses a request for {@code feature} until {@code version} is active. */
+  /**
+   * Refuses a request for {@code feature} until {@code version} is active. A restarted node learns
+   * the version from the controller, so only current metadata justifies the final refusal.
+   */
   void requireVersion(ClusterVersion version, String feature) {
+    if (!node.getVersionGate().isActive(version)) {
+      fetchCurrentMetadata();
+    }
     try {
       node.getVersionGate().requireActive(version, feature);
     } catch (InactiveVersionException e) {

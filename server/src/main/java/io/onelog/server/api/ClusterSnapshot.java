@@ -8,6 +8,7 @@ import io.onelog.metadata.DiskStatus;
 import io.onelog.metadata.NodeInfo;
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
+import io.onelog.metadata.SkippedRange;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.UnreadRecords;
 import io.onelog.replication.RetentionHold;
@@ -114,7 +115,7 @@ final class ClusterSnapshot {
   /**
    * Returns the records of {@code leader} from {@code fromOffset} to below {@code endOffset}. Only
    * a replica knows where the gap of a restore or a loss begins, so the result is null if the range
-   * may include a gap that no local replica has passed.
+   * may include a gap that {@code leader} does not report, and no local replica has passed.
    */
   @Nullable Long countRecords(QueryResult.ReplicaReport leader, long fromOffset, long endOffset) {
     long startOffset = Math.max(fromOffset, leader.startOffset());
@@ -126,6 +127,11 @@ final class ClusterSnapshot {
                 stream.getGapEndOffset(), stream.findLostEndOffset(leader.shardId().index()));
     if (startOffset >= Math.min(endOffset, gapEndOffset)) {
       return SkippedOffsets.NONE.countRecords(startOffset, endOffset);
+    }
+    if (!leader.skippedRanges().isEmpty() && leader.endOffset() >= gapEndOffset) {
+      return endOffset
+          - startOffset
+          - SkippedRange.countOffsets(leader.skippedRanges(), startOffset, endOffset);
     }
     QueryResult.ReplicaReport local = findReplica(leader.shardId(), localNodeId);
     SkippedOffsets skippedOffsets = localSkippedOffsets.get(leader.shardId());

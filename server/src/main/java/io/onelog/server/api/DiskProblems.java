@@ -19,14 +19,16 @@ import java.util.stream.Collectors;
 final class DiskProblems {
   private static final String ADVICE =
       ", which may hold commits that the running nodes lack; start them, or see `onelog node accept-loss --help`";
+  private static final String START_ADVICE =
+      "; if no data directory is a restored copy, `onelog cluster start-without` loses nothing";
 
   private DiskProblems() {}
 
   static List<Problem> listProblems(ClusterSnapshot snapshot) {
+    boolean isCompatible = UpgradeFindings.listProblems(snapshot).isEmpty();
     String advice =
-        UpgradeFindings.listProblems(snapshot).isEmpty()
-            ? ADVICE
-            : "; first make the nodes' builds and settings compatible";
+        isCompatible ? ADVICE : "; first make the nodes' builds, settings and addresses compatible";
+    String startAdvice = isCompatible ? START_ADVICE : "";
     DiskStatus disks = snapshot.getDiskStatus();
     ClusterMetadata metadata = snapshot.getMetadata();
     List<Problem> problems = new ArrayList<>();
@@ -51,7 +53,7 @@ final class DiskProblems {
                             + " waits for nodes "
                             + awaitedIds
                             + advice
-                            + "; if no data directory is a restored copy, `onelog cluster start-without` loses nothing")));
+                            + startAdvice)));
     if (!snapshot.isControllerReachable() && !disks.silentVoterIds().isEmpty()) {
       problems.add(
           new Problem(

@@ -25,8 +25,10 @@ final class UpgradeFindings {
                     .forEach(
                         (nodeId, reason) -> {
                           String message =
-                              "node %d cannot work with node %d: %s"
-                                  .formatted(reporterId, nodeId, reason);
+                              reporterId.equals(nodeId)
+                                  ? "no voter accepts node %d: %s".formatted(nodeId, reason)
+                                  : "node %d cannot work with node %d: %s"
+                                      .formatted(reporterId, nodeId, reason);
                           problems.putIfAbsent(
                               nodeId, new Problem(severity, "node_incompatible", message));
                         }));

@@ -7,6 +7,7 @@ import io.onelog.core.ShardId;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.DiskStatus;
 import io.onelog.metadata.OffsetGap;
+import io.onelog.metadata.SkippedRange;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.testing.ClusterMetadataBuilder;
 import io.onelog.server.admin.QueryResult.NodeReport;
@@ -18,7 +19,7 @@ import org.junit.jupiter.api.Test;
 
 class ClusterSnapshotTest {
   @Test
-  void shouldNotCountAcrossGapWithoutLocalReplica() {
+  void shouldCountAcrossGapWithoutLocalReplicaOnlyIfLeaderReportsIt() {
     ClusterMetadataBuilder builder = new ClusterMetadataBuilder().addNodes(3).addInitialStreams(1);
     StreamInfo stream = requireNonNull(builder.build().getStream(1));
     ClusterMetadata restored =
@@ -26,11 +27,44 @@ class ClusterSnapshotTest {
     ClusterSnapshot snapshot = new ClusterSnapshot(0, true, DiskStatus.EMPTY, restored, Map.of());
     ReplicaReport leader =
         new ReplicaReport(
-            new ShardId(1, 0), true, true, 2, 0, 105, 105, 1, 9, 0, List.of(), 0, 0, null);
+            new ShardId(1, 0),
+            true,
+            true,
+            2,
+            0,
+            105,
+            105,
+            1,
+            9,
+            0,
+            List.of(),
+            0,
+            0,
+            null,
+            List.of());
 
     assertThat(snapshot.countRecords(leader, 3, 105)).isNull();
     assertThat(snapshot.countRecords(leader, 100, 105)).isEqualTo(5);
     assertThat(snapshot.countRecords(leader, 200, 105)).isZero();
+
+    ReplicaReport reporting =
+        new ReplicaReport(
+            new ShardId(1, 0),
+            true,
+            true,
+            2,
+            0,
+            105,
+            105,
+            1,
+            9,
+            0,
+            List.of(),
+            0,
+            0,
+            null,
+            List.of(new SkippedRange(10, 100)));
+    assertThat(snapshot.countRecords(reporting, 3, 105)).isEqualTo(12);
   }
 
   @Test
@@ -75,7 +109,8 @@ class ClusterSnapshotTest {
                     List.of(),
                     0,
                     0,
-                    null)));
+                    null,
+                    List.of())));
     NodeReport report = NodeReports.createReportWithReplicas(replicas);
     return new ClusterSnapshot(
         0, true, DiskStatus.EMPTY, metadata, Map.of(0, report, 1, report, 2, report));

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.onelog.systemtests.cluster.LocalCluster;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -39,6 +40,17 @@ class DeclarationIT {
       assertSuccess(cluster.runOnNode(2, "node restore"));
       cluster.startNode(2);
       waitForHealth(cluster, "onelog node set-address 2 " + address);
+      await("the moved node's own advice")
+          .atMost(LocalCluster.TIMEOUT)
+          .ignoreExceptionsInstanceOf(IOException.class)
+          .untilAsserted(
+              () ->
+                  assertThat(cluster.fetchPath(2, "/v1/health").body())
+                      .contains("onelog node set-address 2 " + address, "disk_unverified")
+                      .doesNotContain("accept-loss", "start-without"));
+      // The node has not learned the cluster version, which is no reason for a final refusal.
+      assertThat(cluster.fetchPath(2, "/v1/sessions/d0?pending_start_index=1").statusCode())
+          .isEqualTo(HttpURLConnection.HTTP_UNAVAILABLE);
       assertSuccess(cluster.runCommand("node set-address 2 " + address));
       assertSuccess(cluster.runCommand("node wait 0 1 2"));
     }

@@ -55,6 +55,7 @@ public final class StoreMonitor {
   private boolean isChecking;
   private boolean isOwned;
   private boolean wasExclusive;
+  private boolean hasWrittenMarker;
   private int unchangedCheckCount;
   private int failedCheckCount;
   private int skippedCheckCount;
@@ -236,17 +237,23 @@ public final class StoreMonitor {
             wasExclusive |= unchangedCheckCount == STABLE_CHECK_COUNT;
             verifyNodes(listUnverifiedNodeIds().iterator());
           } else {
+            // An earlier process, or this one in an earlier incarnation, is no copy.
+            boolean isOverwritten = hasWrittenMarker && !marker.endsWith(" " + processToken);
             unchangedCheckCount = 0;
             updatePermissions();
             store.putObject(
                 key,
                 List.of(expected.getBytes(UTF_8)),
                 loop::execute,
-                () ->
-                    endCheck(
-                        true,
-                        key
-                            + " keeps changing; a copy of this cluster needs object_store.read_only"),
+                () -> {
+                  hasWrittenMarker = true;
+                  endCheck(
+                      true,
+                      isOverwritten
+                          ? key
+                              + " keeps changing; a copy of this cluster needs object_store.read_only"
+                          : null);
+                },
                 this::failCheck);
           }
         });

@@ -62,6 +62,26 @@ class StoreMonitorTest {
   }
 
   @Test
+  void shouldNotTakeMarkerOfEarlierProcessForCopy() {
+    peer.crash();
+    peer = simulator.getHost("node1").startProcess();
+    MutableMetadataView peerView = new MutableMetadataView();
+    StoreMonitor restarted = startMonitor(peer, store, peerView, 1);
+    store.setFaultProbability(SimulatedObjectStore.Fault.REFUSED, 1);
+    peerView.publish(metadata.build());
+    simulator.runUntil(() -> restarted.getProblem() != null, CHECK_INTERVAL.multipliedBy(6));
+
+    store.clearFaults();
+
+    simulator.runUntil(
+        () -> {
+          assertThat(String.valueOf(restarted.getProblem())).doesNotContain("keeps changing");
+          return restarted.mayDelete();
+        },
+        CHECK_INTERVAL.multipliedBy(10));
+  }
+
+  @Test
   void shouldWriteNoObjectBetweenFenceAndNextCheck() {
     StoreClient client =
         new StoreClient(
