@@ -3,10 +3,12 @@ package io.onelog.session;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.onelog.core.ShardId;
+import io.onelog.metadata.EventSetting;
+import io.onelog.session.server.shard.leader.SessionAdministration.Action;
+import io.onelog.session.server.shard.leader.SessionShard;
+import io.onelog.session.server.state.SessionDescription;
+import io.onelog.session.server.state.SessionOperation;
 import io.onelog.session.testing.Device;
-import io.onelog.session.testing.InMemoryEvents;
-import io.onelog.session.testing.InMemoryShard;
 import io.onelog.session.testing.SessionCluster;
 import io.onelog.stream.mapping.MessageProperties;
 import io.onelog.stream.mapping.MqttMessage;
@@ -15,45 +17,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A command's inbox entry commits together with its record, which may be truncated. */
-class EntryReservationTest {
-  private static final String TOPIC = "devices/d1/commands";
-  private static final long NO_EXPIRY = MessageProperties.NO_EXPIRY;
-
+class EntryReservationTest extends ReservationTestBase {
   private static final Subscription NO_LOCAL_SUBSCRIPTION =
       new Subscription("devices/+/commands", 2, true, false, 0, 0);
-
-  private SessionCluster cluster;
-  private InMemoryEvents events;
-  private Device device;
-  private InMemoryShard sessions;
-  private InMemoryShard commands;
-  private ShardId source;
-  private ShardId otherSource;
-
-  @BeforeEach
-  void startCluster() {
-    startCluster(1);
-  }
-
-  private void startCluster(long seed) {
-    cluster = new SessionCluster(seed, SessionConfig.DEFAULT);
-    events = cluster.enableEvents();
-    device = new Device(cluster, "d1").connect(0).subscribe(TOPIC, 2);
-    // Only a live poll gets notices, and the first one after a subscription is eager.
-    cluster.runForSeconds(2);
-    sessions = cluster.getSessionShard("d1");
-    source = cluster.getStreams().resolveShard(createCommand("", 1, NO_EXPIRY));
-    otherSource = new ShardId(source.streamId(), (source.index() + 1) % SessionCluster.SHARD_COUNT);
-    commands = cluster.getShard(source);
-  }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
@@ -286,10 +258,75 @@ class EntryReservationTest {
   }
 
   @Test
+  void shouldNotSendRetainedMessageOfCatchAllStreamAfterReservedOne() {
+    String topic = "configs/d1";
+    cluster.publishRetained(topic, 1, "old");
+    cluster.settle();
+    cluster.createStream(10, "configs", "configs/{key}");
+    cluster.setEvents(10, EventSetting.ON);
+    device.subscribe(topic, 1);
+    cluster.publish(topic, 1, "live");
+    cluster.runForSeconds(3);
+    MqttMessage command =
+        new MqttMessage(topic, 1, true, "new".getBytes(UTF_8), MessageProperties.NONE);
+    commands = cluster.getShard(cluster.getStreams().resolveShard(command));
+    reserveEntry(command, true);
+    device.subscribe(topic, 1);
+    cluster.settle();
+
+    commands.setCommitsHeld(false);
+    cluster.runForSeconds(3);
+
+    assertThat(device.payloads).containsExactly("old", "live", "new");
+  }
+
+  @Test
+  void shouldKeepShardCountOfRetainedScanThatConfirmationRestarts() {
+    cluster.publishRetained(TOPIC, 1, "old");
+    cluster.growStream(SessionCluster.COMMANDS, "devices/{key}/commands/#");
+    cluster.runForSeconds(3);
+    commands.setCommitsHeld(true);
+    cluster.produce(source, List.of(createCommand("a", 1, NO_EXPIRY)));
+    runForMillis(20);
+    cluster.failOver(sessions, 0);
+    cluster.settle();
+    device.subscribe(TOPIC, 2);
+    cluster.growStream(SessionCluster.COMMANDS, "devices/{key}/commands/#");
+    cluster.runForSeconds(2);
+
+    commands.setCommitsHeld(false);
+    cluster.runForSeconds(2);
+
+    assertThat(sessions.listOperations())
+        .filteredOn(SessionOperation.StartRetainedScan.class::isInstance)
+        .last()
+        .hasFieldOrPropertyWithValue("shardCount", 2 * SessionCluster.SHARD_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldDescribeNoEntryWhoseRecordMayBeUncommitted(boolean isInherited) {
+    reserveEntry(createCommand("a", 1, NO_EXPIRY), isInherited);
+    List<SessionDescription> descriptions = new ArrayList<>();
+
+    ((SessionShard) sessions.getLeaderStateMachine())
+        .getAdministration()
+        .applyAction(
+            "d1", Action.DESCRIBE, 0, report -> descriptions.add(report.session()), () -> {});
+    cluster.runForSeconds(1);
+
+    assertThat(descriptions)
+        .singleElement()
+        .extracting(SessionDescription::pendingCount)
+        .isEqualTo(0);
+    assertThat(countCanceledReservations()).isEqualTo(isInherited ? 0 : 1);
+  }
+
+  @Test
   void shouldCountGapIfStreamOfInheritedReservationIsDeleted() {
     reserveEntry(createCommand("a", 1, NO_EXPIRY), true);
 
-    cluster.deleteStream(SessionCluster.COMMANDS);
+    cluster.deleteStream(SessionCluster.COMMANDS, _ -> false);
     cluster.runForSeconds(2);
 
     assertThat(device.payloads).isEmpty();
@@ -415,10 +452,6 @@ class EntryReservationTest {
     assertDelivered("first", "a");
   }
 
-  static LongStream streamSeeds() {
-    return LongStream.range(0, 40);
-  }
-
   @ParameterizedTest
   @MethodSource("streamSeeds")
   void shouldDeliverExactlyCommittedCommandsThroughFailovers(long seed) {
@@ -531,61 +564,5 @@ class EntryReservationTest {
     MessageProperties properties =
         MessageProperties.NONE.withPublisherId(device.session.sessionId());
     cluster.produce(source, List.of(new MqttMessage(topic, 1, false, new byte[1], properties)));
-  }
-
-  /** Appends {@code command} and commits only its reservation. */
-  private void reserveEntry(MqttMessage command) {
-    commands.setCommitsHeld(true);
-    cluster.publish(command);
-    runForMillis(20);
-  }
-
-  private void reserveEntry(MqttMessage command, boolean isInherited) {
-    reserveEntry(command);
-    if (isInherited) {
-      cluster.failOver(sessions, 0);
-      cluster.settle();
-    }
-  }
-
-  private void commitOnlyRecord() {
-    sessions.setCommitsHeld(true);
-    commands.setCommitsHeld(false);
-    runForMillis(50);
-  }
-
-  private void loseLeaderAndGatewayWithoutRouting() {
-    commands.setAvailable(false, false);
-    cluster.restartGateway(0);
-    cluster.failOver(sessions, 0);
-  }
-
-  private long countCanceledReservations() {
-    return cluster.getCount("onelog.session.inbox.reservations", "result", "canceled");
-  }
-
-  private void runForMillis(long millis) {
-    cluster.getSimulator().runFor(Duration.ofMillis(millis));
-  }
-
-  private void assertDelivered(String... names) {
-    cluster.runForSeconds(3);
-    assertThat(device.closeReason).isNull();
-    assertThat(device.deliveries).hasSameSizeAs(names);
-    assertThat(device.payloads).containsExactly(names);
-    assertThat(events.formatOutcomes())
-        .isEqualTo(List.of(names).stream().map(name -> "d1 " + name + " delivered").toList());
-  }
-
-  /** Returns a message with {@code name} as its payload and its correlation data. */
-  private static MqttMessage createCommand(String name, int qos, long expirySeconds) {
-    byte[] bytes = name.getBytes(UTF_8);
-    return new MqttMessage(
-        TOPIC,
-        qos,
-        false,
-        bytes,
-        new MessageProperties(
-            false, expirySeconds, null, null, bytes, List.of(), MessageProperties.NO_PUBLISHER));
   }
 }

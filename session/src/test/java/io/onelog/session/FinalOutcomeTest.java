@@ -1,6 +1,5 @@
 package io.onelog.session;
 
-import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -208,11 +207,176 @@ class FinalOutcomeTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void shouldReportGapForUnroutedCommandsOfDeletedStream(boolean hasFailover) {
-    deleteStreamWithUnroutedCommands(1, hasFailover);
+    deleteStreamWithUnroutedCommands(3, hasFailover);
 
-    expectFailure(
-        "deleted-stream-lacks-outcomes",
-        () -> assertThat(events.formatOutcomes()).isNotEmpty().containsOnly("gap"));
+    assertThat(events.formatOutcomes()).containsExactly("gap");
+    assertThat(sumGapCounts()).isEqualTo(3);
+  }
+
+  @Test
+  void shouldReportNoGapForDeletedStreamThatWasRouted() {
+    new Device(cluster, "d1").connect(0).subscribe(TOPIC, 1);
+    sendCommand("a", 1, NO_EXPIRY);
+    cluster.deleteStream(SessionCluster.COMMANDS);
+    cluster.runForSeconds(20);
+    failOverSessionShards();
+
+    assertThat(events.formatOutcomes()).containsExactly("d1 a delivered");
+  }
+
+  @Test
+  void shouldCountCommandInFlightAtDeletionOnlyInItsSessionShard() {
+    Device device = new Device(cluster, "d1").connect(0).subscribe(TOPIC, 1);
+    cluster.runForSeconds(2);
+    MqttMessage command = SessionCluster.createMessage(TOPIC, 1, "a");
+    InMemoryShard source = cluster.getShard(cluster.getStreams().resolveShard(command));
+    source.setCommitsHeld(true);
+    cluster.publish(command);
+    cluster.settle();
+    cluster.sealStream(SessionCluster.COMMANDS);
+    cluster.settle();
+    source.setCommitsHeld(false);
+    cluster.runForSeconds(20);
+
+    assertThat(device.payloads).isEmpty();
+    assertThat(sumGapCounts()).isOne();
+  }
+
+  @Test
+  void shouldCountUnroutedCommandsOnceTheirShardHasReported() {
+    new Device(cluster, "d1").connect(0).subscribe(TOPIC, 1);
+    cluster.getSessionShard("d1").setWritable(false);
+    for (int index = 0; index < 2; index++) {
+      cluster.produce(
+          new ShardId(SessionCluster.COMMANDS, index),
+          List.of(SessionCluster.createMessage(TOPIC, 1, "a")));
+    }
+    cluster.runForSeconds(2);
+    cluster.deleteStream(SessionCluster.COMMANDS, index -> index == 0);
+    cluster.getSessionShard("d1").setWritable(true);
+    cluster.runForSeconds(20);
+    assertThat(sumGapCounts()).isOne();
+
+    failOverSessionShards();
+    cluster.reportEndOffsets(SessionCluster.COMMANDS, _ -> true);
+    cluster.runForSeconds(2);
+    assertThat(sumGapCounts()).isEqualTo(2);
+  }
+
+  @Test
+  void shouldCountCommandsOfStreamThatSessionShardHasNeverRead() {
+    InMemoryShard sessionShard = cluster.getSessionShard("x");
+    cluster.deleteStream(SessionCluster.COMMANDS);
+    cluster.runForSeconds(3);
+    sessionShard.setCommitsHeld(true);
+    cluster.createStream(10, "commands", "sites/{key}");
+    cluster.publish("sites/x", 1, "");
+    cluster.runForSeconds(3);
+    cluster.deleteStream(10);
+    cluster.failOver(sessionShard, 0);
+    sessionShard.setCommitsHeld(false);
+    cluster.runForSeconds(10);
+
+    assertThat(sumGapCounts()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldDelayOnlyOutcomesOfClientWhoseCommandIsUnreadable(boolean hasFailover) {
+    Device device =
+        new Device(cluster, "d1").connect(0).subscribe(TOPIC, 1).subscribe("devices/x/commands", 1);
+    String otherId =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "other" + index)
+            .filter(id -> cluster.getSessionShard(id).equals(cluster.getSessionShard("d1")))
+            .findFirst()
+            .orElseThrow();
+    new Device(cluster, otherId).connect(0).subscribe("devices/x/commands", 1);
+    device.acknowledging = false;
+    sendCommand("a", 1, NO_EXPIRY);
+    ShardId source = cluster.getStreams().resolveShard(SessionCluster.createMessage(TOPIC, 1, ""));
+    cluster.runForSeconds(2);
+    cluster.getShard(source).setAvailable(false, false);
+    failOverSessionShards();
+    device.acknowledging = true;
+    device.handle.acknowledge(device.deliveries.getFirst().packetId());
+    cluster.runForSeconds(2);
+    if (hasFailover) {
+      failOverSessionShards();
+    }
+
+    cluster.produce(
+        new ShardId(source.streamId(), (source.index() + 1) % SessionCluster.SHARD_COUNT),
+        List.of(SessionCluster.createMessage("devices/x/commands", 1, "b")));
+    cluster.runForSeconds(10);
+    assertThat(events.formatOutcomes()).containsExactly(otherId + " delivered");
+
+    cluster.getShard(source).setAvailable(true, true);
+    cluster.runForSeconds(10);
+    assertThat(events.formatOutcomes())
+        .containsExactly(otherId + " delivered", "d1 a delivered", "d1 delivered");
+  }
+
+  @Test
+  void shouldForwardOutcomeThatNeedsLookupAfterEarlierOnesOfItsClient() {
+    Device device = new Device(cluster, "d1").connect(0).subscribe(TOPIC, 1);
+    events.dropNextBatch();
+    sendCommand("a", 1, NO_EXPIRY);
+    String largeName = "b".repeat(300);
+    sendCommand(largeName, 1, NO_EXPIRY);
+    cluster.runForSeconds(3);
+
+    assertThat(device.payloads).hasSize(2);
+    assertThat(events.formatOutcomes())
+        .containsExactly("d1 a delivered", "d1 " + largeName + " delivered");
+  }
+
+  @Test
+  void shouldReportNoSubscriberBehindCommandOfUnavailableShard() {
+    cluster.runForSeconds(2);
+    InMemoryShard laggingShard = cluster.getSessionShard(findIdInOtherShard("d1"));
+    laggingShard.setWritable(false);
+    sendCommand("a", 1, NO_EXPIRY);
+    ShardId source = cluster.getStreams().resolveShard(SessionCluster.createMessage(TOPIC, 1, ""));
+    cluster.getShard(source).setAvailable(false, false);
+    cluster.startElection(cluster.getShard(source));
+    cluster.settle();
+    laggingShard.setWritable(true);
+    cluster.runForSeconds(3);
+    cluster.produce(
+        new ShardId(source.streamId(), (source.index() + 1) % SessionCluster.SHARD_COUNT),
+        List.of(SessionCluster.createMessage(TOPIC, 1, "b")));
+    cluster.runForSeconds(5);
+    assertThat(events.formatOutcomes()).containsExactly("d1 no_subscriber");
+
+    cluster.getShard(source).setAvailable(true, true);
+    cluster.failOver(cluster.getShard(source), 0);
+    cluster.runForSeconds(10);
+    assertThat(events.formatOutcomes()).containsExactly("d1 no_subscriber", "d1 a no_subscriber");
+  }
+
+  @Test
+  void shouldReportWholeInboxOfEndedSessionDespiteCorrelationData() {
+    SessionCluster large = new SessionCluster();
+    InMemoryEvents largeEvents = large.enableEvents();
+    Device device = new Device(large, "d1").connect(0).subscribe(TOPIC, 1);
+    device.disconnect();
+    MessageProperties properties =
+        new MessageProperties(
+            false, NO_EXPIRY, null, null, new byte[256], List.of(), MessageProperties.NO_PUBLISHER);
+    int commandCount = 4_000;
+    for (int index = 0; index < commandCount; index++) {
+      large.publish(new MqttMessage(TOPIC, 1, false, new byte[1], properties));
+      large.getSimulator().runFor(Duration.ofNanos(100_000));
+    }
+    large.runForSeconds(2);
+    device.cleanStart = true;
+    device.connect(0);
+    large.runForSeconds(10);
+
+    assertThat(
+            largeEvents.getDeliveries().stream().filter(event -> event.containsKey("text")).count())
+        .isEqualTo(commandCount);
   }
 
   @Test
@@ -273,6 +437,7 @@ class FinalOutcomeTest {
     InMemoryShard sessionShard = cluster.getSessionShard("d1");
     sessionShard.setWritable(false);
     IntStream.range(0, commandCount).forEach(index -> sendCommand("c" + index, 1, NO_EXPIRY));
+    cluster.runForSeconds(2);
     sessionShard.setCommitsHeld(hasFailover);
     cluster.deleteStream(SessionCluster.COMMANDS);
     cluster.settle();
@@ -286,6 +451,12 @@ class FinalOutcomeTest {
     failOverSessionShards();
     cluster.runForSeconds(20);
     assertThat(device.payloads).isEmpty();
+  }
+
+  private long sumGapCounts() {
+    return events.getDeliveries().stream()
+        .mapToLong(event -> Long.parseLong(event.getOrDefault("count", "0")))
+        .sum();
   }
 
   private String findIdInOtherShard(String clientId) {

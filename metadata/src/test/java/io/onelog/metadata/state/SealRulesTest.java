@@ -12,6 +12,8 @@ import io.onelog.metadata.CommittedOffset;
 import io.onelog.metadata.EventSetting;
 import io.onelog.metadata.NodeBuild;
 import io.onelog.metadata.StreamConfig;
+import io.onelog.metadata.StreamDeletion;
+import io.onelog.metadata.StreamDeletion.OffsetRange;
 import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.metadata.protocol.MetadataDelta;
@@ -19,6 +21,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -120,12 +123,7 @@ class SealRulesTest extends StateMachineTestBase {
         List.of(new Command.FinalizeUpgrade(4), new Command.ReportVersionPrepared(4))) {
       List.of(0, 1, 2).forEach(nodeId -> executeCommand(nodeId, command));
     }
-    StreamConfig silent =
-        new StreamConfig(
-            TopicTemplate.parse("orders/{key}"),
-            StreamConfig.UNLIMITED,
-            StreamConfig.UNLIMITED,
-            false);
+    StreamConfig silent = createConfig(EventSetting.DEFAULT);
     StreamConfig reported = silent.withEvents(EventSetting.ON);
     executeCommand(0, new Command.CreateStream(NAME, 1, reported, false));
     int streamId = getStream().id();
@@ -140,8 +138,38 @@ class SealRulesTest extends StateMachineTestBase {
   }
 
   @Test
+  void shouldPublishOffsetRangesOfDeletedStreamWithOutcomes() {
+    NodeBuild build = new NodeBuild("new", 6, 5000);
+    List.of(0, 1, 2).forEach(nodeId -> applyRecord(createRegistration(nodeId, 1, build)));
+    for (Command command :
+        List.of(new Command.FinalizeUpgrade(6), new Command.ReportVersionPrepared(6))) {
+      List.of(0, 1, 2).forEach(nodeId -> executeCommand(nodeId, command));
+    }
+    executeCommand(0, new Command.CreateStream(NAME, 2, createConfig(EventSetting.ON), false));
+    int streamId = getStream().id();
+    deleteStream(streamId);
+    reportShard(streamId, 1, 70, false);
+
+    assertThat(stateMachine.getMetadata().getRecentDeletions().getLast().offsetRanges())
+        .containsExactly(new OffsetRange(0, OffsetRange.PENDING), new OffsetRange(0, 70));
+  }
+
+  @Test
+  void shouldTrimOldestOffsetRanges() {
+    StreamDeletion deletion =
+        new StreamDeletion(
+            1,
+            1,
+            TopicTemplate.NONE,
+            Collections.nCopies(DeletedOffsetRanges.MAX_RANGE_COUNT, new OffsetRange(0, 1)));
+
+    assertThat(DeletedOffsetRanges.trimRanges(List.of(deletion, deletion)))
+        .containsExactly(deletion.withOffsetRanges(List.of()), deletion);
+  }
+
+  @Test
   void shouldForgetOldestNamesBeyondTheLimit() {
-    DeletedTopics topics = new DeletedTopics();
+    DeletedTopics topics = new DeletedTopics(_ -> {});
     List<BaseOffset> endOffsets =
         Collections.nCopies(DeletedTopics.MAX_ITEM_COUNT / 3, BaseOffset.ZERO);
 
@@ -152,8 +180,43 @@ class SealRulesTest extends StateMachineTestBase {
     assertThat(topics.listTopics()).extracting(DeletedTopics.Topic::name).containsExactly("a", "c");
   }
 
+  @Test
+  void shouldContinueOffsetsOfNameThatLaterDeletionsHaveEvicted() {
+    NodeBuild build = new NodeBuild("new", 6, 5000);
+    List.of(0, 1, 2).forEach(nodeId -> applyRecord(createRegistration(nodeId, 1, build)));
+    for (Command command :
+        List.of(new Command.FinalizeUpgrade(6), new Command.ReportVersionPrepared(6))) {
+      List.of(0, 1, 2).forEach(nodeId -> executeCommand(nodeId, command));
+    }
+    int streamId = createAndDeleteReadStream(2);
+    reportShard(streamId, 0, 70, false);
+    reportShard(streamId, 1, 20, false);
+    int shardCount = 100;
+    for (int number = 0; number < DeletedTopics.MAX_ITEM_COUNT / shardCount; number++) {
+      int otherId = createAndDeleteReadStream("other" + number, shardCount);
+      assertThat(stateMachine.getMetadata().getSealedStreams().getFirst().baseOffsets()).isEmpty();
+      executeCommand(
+          0,
+          new Command.ReportSealedShards(
+              IntStream.range(0, shardCount)
+                  .mapToObj(
+                      index ->
+                          new Command.SealedShard(new ShardId(otherId, index), 9, false, false))
+                  .toList()));
+    }
+    stateMachine.restoreSnapshot(stateMachine.captureSnapshot().get());
+
+    createStream(2);
+
+    assertThat(getStream().baseOffsets()).containsExactly(createResolved(70), createResolved(70));
+  }
+
   private int createAndDeleteReadStream(int shardCount) {
-    int streamId = createStream(shardCount);
+    return createAndDeleteReadStream(NAME, shardCount);
+  }
+
+  private int createAndDeleteReadStream(String name, int shardCount) {
+    int streamId = createStream(name, shardCount);
     var offsets = Map.of(new ShardId(streamId, 0), new CommittedOffset(5, -1, ""));
     assertThat(executeCommand(0, new Command.CommitOffsets(GROUP_ID, -1, offsets)).isOk()).isTrue();
     deleteStream(streamId);
@@ -161,11 +224,15 @@ class SealRulesTest extends StateMachineTestBase {
   }
 
   private int createStream(int shardCount) {
+    return createStream(NAME, shardCount);
+  }
+
+  private int createStream(String name, int shardCount) {
     var config =
         new StreamConfig(TopicTemplate.NONE, StreamConfig.UNLIMITED, StreamConfig.UNLIMITED, false);
-    assertThat(executeCommand(0, new Command.CreateStream(NAME, shardCount, config, false)).isOk())
+    assertThat(executeCommand(0, new Command.CreateStream(name, shardCount, config, false)).isOk())
         .isTrue();
-    return getStream().id();
+    return requireNonNull(stateMachine.getMetadata().getStreamByName(name)).id();
   }
 
   private void deleteStream(int streamId) {
@@ -183,5 +250,14 @@ class SealRulesTest extends StateMachineTestBase {
 
   private StreamInfo getStream() {
     return requireNonNull(stateMachine.getMetadata().getStreamByName(NAME));
+  }
+
+  private static StreamConfig createConfig(EventSetting events) {
+    return new StreamConfig(
+            TopicTemplate.parse("orders/{key}"),
+            StreamConfig.UNLIMITED,
+            StreamConfig.UNLIMITED,
+            false)
+        .withEvents(events);
   }
 }

@@ -5,6 +5,7 @@ import io.onelog.core.loop.BudgetedJob;
 import io.onelog.metadata.ClusterMetadata;
 import io.onelog.metadata.RestorePoint;
 import io.onelog.metadata.StreamInfo;
+import io.onelog.metadata.StreamKind;
 import io.onelog.session.server.protocol.MessagePage;
 import io.onelog.session.server.protocol.Poll;
 import io.onelog.session.server.protocol.Selection;
@@ -191,6 +192,15 @@ public final class StreamCursors {
             each -> each.sessionId() == session.getSessionId() && each.source().equals(source));
   }
 
+  /** Returns whether {@code session} has a reserved entry in a stream that is newer than that. */
+  boolean hasReservationAfterStream(Session session, int streamId) {
+    return state.getEntryReservations().getReservations().stream()
+        .anyMatch(
+            each ->
+                each.sessionId() == session.getSessionId()
+                    && StreamKind.isCreatedAfter(each.source().streamId(), streamId));
+  }
+
   public void checkpointAllStreams() {
     positionsByStreamId.keySet().forEach(this::checkpointStream);
   }
@@ -218,11 +228,12 @@ public final class StreamCursors {
       if (isUnused(streamId) && state.hasBacklogCursors(streamId)) {
         backlogRemover.startPass();
       } else if (isUnused(streamId) && !hasQueuedOutcomes(streamId)) {
+        // The log's observer reads the last positions.
+        log.appendOperation(new SessionOperation.DropCursors(streamId));
         context
             .router()
             .recordCommitOffsets(
                 streamId, Objects.requireNonNull(positionsByStreamId.remove(streamId)));
-        log.appendOperation(new SessionOperation.DropCursors(streamId));
         completeBarriers();
       }
     }
