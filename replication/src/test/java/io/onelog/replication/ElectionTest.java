@@ -191,10 +191,13 @@ class ElectionTest {
   void shouldHandOverThroughSlowLinkWhileStateMachineKeepsAppending() {
     followerIds.forEach(
         id -> cluster.getSimulator().getNetwork().setHostDelay("node" + id, Duration.ofMillis(10)));
-    cluster.getNode(oldLeaderId).replication().handOverLeaderships(() -> {});
     long valueCount = 0;
-    while (oldLeader.isLeader() && valueCount < 900) {
+    while (oldLeader.isLeader() && valueCount < 1000) {
       cluster.getStateMachine(oldLeaderId).bufferValue(++valueCount);
+      oldLeader.requestFlush();
+      if (valueCount == 100) {
+        cluster.getNode(oldLeaderId).replication().handOverLeaderships(() -> {});
+      }
       cluster.runFor(Duration.ofMillis(1));
     }
 
