@@ -10,6 +10,6 @@ offset commits. Before each it restores a snapshot, and compares both states aft
 | The election of a replica without a vote | It is ignored, and the election continues. No log can contain one, because it stopped every voter. `ShardRulesTest.shouldIgnoreElectionOfIneligibleReplica` |
 | An ISR change that names a removed node | It is refused. No sequence reaches it, so it has no test. |
 | A split's chunk was logged and then applied | It is applied first, so a bad one stops one leader and enters no log. No parent sends one, so it has no test. |
-| A backup is decoded in `completeRestore` | Unchanged. It runs only in a new cluster that holds nothing yet. |
+| A backup is decoded in `completeRestore` | Unchanged. `ControllerBackup` has decoded it before, and the new cluster holds nothing yet. |
 | `ReplicaPlacement` requires `isPossible` | Unchanged. The test drains and kills nodes around every kind of creation. |
 | The invariants of uploads and of the session state | Unchanged. They stop one leader before it logs anything, and returning would hide a state that no longer matches its log. |
