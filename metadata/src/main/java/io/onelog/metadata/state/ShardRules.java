@@ -36,7 +36,14 @@ final class ShardRules {
           record.shardId(),
           shard.isRecoveringFromLoss() && !record.haveEqualBackups()
               ? elected.withIsr(
-                  shard.isr(), shard.isr().stream().filter(id -> id != winner.id()).toList())
+                  shard.isr(),
+                  shard.isr().stream()
+                      .filter(
+                          id ->
+                              id != winner.id()
+                                  && !(record.equalBackupIds().contains(id)
+                                      && shard.isIntactIsrMember(id)))
+                      .toList())
               : elected);
     }
   }

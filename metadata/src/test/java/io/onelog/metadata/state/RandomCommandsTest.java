@@ -6,210 +6,238 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.onelog.core.HostPort;
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.ClusterVersion;
+import io.onelog.core.codec.InactiveVersionException;
 import io.onelog.metadata.ClusterMetadata;
+import io.onelog.metadata.ClusterSettings;
 import io.onelog.metadata.Command;
-import io.onelog.metadata.CommittedOffset;
-import io.onelog.metadata.NodeBuild;
-import io.onelog.metadata.NodeInfo;
-import io.onelog.metadata.NodeRole;
+import io.onelog.metadata.CommandResult;
+import io.onelog.metadata.RestorePoint;
 import io.onelog.metadata.ShardInfo;
-import io.onelog.metadata.StreamConfig;
-import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.VoterSet;
-import io.onelog.metadata.placement.DiskBudget;
-import io.onelog.metadata.placement.MovePlanner;
-import io.onelog.metadata.placement.RepairPlanner;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 
 /**
- * An exception in the state machine would stop every voter at every start. So it must survive the
- * commands of nodes in any order and with stale arguments, and its snapshot must equal its log.
+ * Applies random sequences of all commands and records. An exception would stop every voter at
+ * every start. A voter that has just loaded a snapshot must apply each entry as one that never did.
  */
-class RandomCommandsTest extends StateMachineTestBase {
-  private static final int NODE_COUNT = 6;
-  private static final int STEP_COUNT = 600;
-  private static final HostPort ADDRESS = new HostPort("host", 1);
+class RandomCommandsTest {
+  private static final int SEED_COUNT = Integer.getInteger("onelog.seeds", 15);
+  private static final int ENTRY_COUNT = 400;
 
-  private Random random = new Random(0);
+  /** These only occur while a cluster forms, as in {@link Run#restoreCluster}. */
+  private static final List<Class<?>> FORMING_TYPES =
+      List.of(
+          ControllerRecord.InitializeCluster.class,
+          ControllerRecord.CommandBatch.class,
+          ControllerRecord.BeginRestore.class,
+          ControllerRecord.AddBackupChunk.class,
+          ControllerRecord.CompleteRestore.class);
 
-  /** The image from which commands take their arguments. It is often a few entries old. */
-  private ClusterMetadata image = ClusterMetadata.EMPTY;
+  private static final List<Class<?>> TYPES =
+      Stream.of(Command.class, ControllerRecord.class)
+          .flatMap(type -> RandomValues.listRecordTypes(type).stream())
+          .filter(type -> !FORMING_TYPES.contains(type))
+          .toList();
 
-  RandomCommandsTest() {
-    super(VoterSet.createConfigured(Map.of(0, ADDRESS, 1, ADDRESS, 2, ADDRESS)), NodeRole.values());
-  }
+  /** These advance the changes that the others begin, so they are drawn more often. */
+  private static final List<Class<?>> FREQUENT_TYPES =
+      List.of(
+          ControllerRecord.ElectLeader.class,
+          ControllerRecord.ElectLeader.class,
+          Command.ChangeIsr.class,
+          Command.RegisterNode.class,
+          Command.ReportVersionPrepared.class,
+          Command.CreateStream.class,
+          Command.AddShards.class,
+          Command.ReportShardUsage.class,
+          Command.ReportShardUsage.class,
+          Command.CompleteHandoff.class,
+          Command.CommitOffsets.class);
 
-  static IntStream listSeeds() {
-    return IntStream.range(0, Integer.getInteger("onelog.test.seeds", 40));
-  }
+  private final Set<Class<?>> acceptedTypes = new HashSet<>();
 
-  @ParameterizedTest
-  @MethodSource("listSeeds")
-  void shouldApplyCommandsInAnyOrder(int seed) {
-    random = new Random(seed);
-    activateVersion(ClusterVersion.NEWEST.getNumber());
-    for (int step = 0; step < STEP_COUNT; step++) {
-      if (step == 0 || random.nextBoolean()) {
-        image = stateMachine.getMetadata();
+  @Test
+  void shouldApplyEverySequenceAlikeWithAndWithoutSnapshots() {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      Run run = new Run(seed);
+      try {
+        run.applyRandomEntries();
+        run.restoreCluster();
+        run.applyRandomEntries();
+      } catch (RuntimeException | AssertionError failure) {
+        throw new AssertionError("seed=" + seed + " fails at " + run.lastRecord, failure);
       }
-      runningTimeMs += random.nextInt(60_000);
-      ControllerStateMachine restored = new ControllerStateMachine();
-      restored.restoreSnapshot(stateMachine.captureSnapshot().get());
-      ControllerRecord record = drawRecord();
-
-      applyRecord(record);
-
-      restored.apply(
-          stateMachine.getVersion(),
-          new ControllerEntry(runningTimeMs, List.of(record)),
-          (_, _) -> {});
-      assertThat(restored.captureSnapshot().get())
-          .as("the state after a snapshot and %s", record)
-          .isEqualTo(stateMachine.captureSnapshot().get());
     }
+
+    assertThat(acceptedTypes)
+        .as("the commands that have been accepted")
+        .contains(
+            Command.CompleteHandoff.class,
+            Command.ReportRecordEnds.class,
+            Command.RestoreStream.class,
+            Command.StageOffsets.class)
+        .hasSizeGreaterThan(RandomValues.listRecordTypes(Command.class).size() * 3 / 4);
   }
 
-  private ControllerRecord drawRecord() {
-    int nodeId = random.nextInt(NODE_COUNT);
-    List<ShardId> shardIds = new ArrayList<>();
-    image.forEachShard((shardId, _) -> shardIds.add(shardId));
-    ShardId shardId = drawElement(shardIds);
-    ShardInfo shard = requireNonNull(image.getShard(shardId));
-    int leaderId = shard.hasLeader() ? shard.leaderId() : nodeId;
-    int senderId = drawElement(image.getNodes().stream().map(NodeInfo::id).toList());
-    return switch (random.nextInt(12)) {
-      case 0 ->
-          createRegistration(
-              nodeId,
-              random.nextInt(8) == 0 ? 2 : 1,
-              new NodeBuild("new", ClusterVersion.NEWEST.getNumber(), 5000));
-      case 1 ->
-          new ControllerRecord.SetLiveness(
-              nodeId, image.getIncarnation(nodeId), random.nextInt(3) > 0);
-      case 2, 3 ->
-          new ControllerRecord.ElectLeader(shardId, shard.leaderEpoch(), drawElement(shard.isr()));
-      case 4 -> drawPlannedRecord(nodeId);
-      case 5, 6, 7 -> createBatch(leaderId, drawLeaderCommand(shardId, shard, leaderId));
-      case 8 -> createBatch(senderId, drawMembershipCommand(nodeId, shardId));
-      case 9 -> createBatch(senderId, drawGroupCommand(shardId));
-      default -> createBatch(senderId, drawStreamCommand(shardId));
-    };
-  }
+  private final class Run {
+    private final RandomGenerator random;
+    private ControllerStateMachine state = new ControllerStateMachine();
+    private byte[] snapshot = state.captureSnapshot().get();
+    private @Nullable ControllerRecord lastRecord;
+    private long runningTimeMs;
+    private long sequence;
 
-  private ControllerRecord drawPlannedRecord(int nodeId) {
-    List<ControllerRecord> records = new ArrayList<>(MovePlanner.planMoves(image, 1));
-    records.addAll(RepairPlanner.planRepairs(image, 1, DiskBudget.createUnlimited(image)));
-    records.add(new ControllerRecord.StartReplacement(nodeId, image.getIncarnation(nodeId), true));
-    records.add(new ControllerRecord.CompleteVoterChange(image.getMembership().voters().version()));
-    records.add(new ControllerRecord.ExpireGroups(600_000, true));
-    records.add(new ControllerRecord.SkipIdentifiers(16, List.of()));
-    return drawElement(records);
-  }
+    Run(int seed) {
+      random = new SplittableRandom(seed);
+    }
 
-  private Command drawLeaderCommand(ShardId shardId, ShardInfo shard, int leaderId) {
-    StreamInfo stream = requireNonNull(image.getStoredStream(shardId.streamId()));
-    int epoch = shard.leaderEpoch();
-    long offset = random.nextInt(100);
-    return switch (random.nextInt(12)) {
-      case 0 -> new Command.ResignLeadership(shardId, epoch, drawElement(shard.isr()));
-      case 1 -> new Command.ReportDamagedReplicas(List.of(shardId));
-      case 2 -> new Command.ReportUnreadableReplica(shardId);
-      case 3 -> new Command.ReportLostOffsets(shardId, epoch, offset);
-      case 4, 5 -> new Command.CompleteHandoff(shardId, epoch, stream.getShardCount(), offset);
-      case 6, 7, 8 ->
-          new Command.ReportShardUsage(
-              stream.id(),
-              stream.growthRequest() == null ? 0 : stream.growthRequest().id(),
-              List.of(
-                  new Command.ShardUsage(
-                      shardId.index(), epoch, random.nextBoolean(), random.nextBoolean())));
-      default -> {
-        List<Command.IsrMember> members =
-            shard.replicas().stream()
-                .filter(id -> id == leaderId || random.nextInt(4) > 0)
-                .map(id -> new Command.IsrMember(id, image.getIncarnation(id)))
-                .toList();
-        yield new Command.ChangeIsr(
-            List.of(
-                new Command.IsrChange(
-                    shardId, epoch, shard.isrVersion(), members, shard.damaged(), Map.of())));
+    void applyRandomEntries() {
+      if (!state.isInitialized()) {
+        formCluster(
+            ClusterSettings.DEFAULT.withShardCounts(2, 2),
+            random.nextInt(1, ClusterVersion.NEWEST.getNumber() + 1));
       }
-    };
-  }
+      for (int count = 0; count < ENTRY_COUNT; count++) {
+        List<Class<?>> types = random.nextInt(3) == 0 ? FREQUENT_TYPES : TYPES;
+        RandomValues values = new RandomValues(random, state);
+        Object value;
+        try {
+          value = values.createRecord(types.get(random.nextInt(types.size())));
+        } catch (IllegalArgumentException invalid) {
+          continue;
+        }
+        runningTimeMs += random.nextInt(10) == 0 ? random.nextInt(1_000_000) : 1;
+        if (value instanceof Command.RegisterNode) {
+          registerNode(values.getSenderId(), random.nextInt(10) == 0 ? random.nextLong() : 1);
+        } else if (value instanceof Command command) {
+          applyCommand(values.getSenderId(), state.getBootId(values.getSenderId()), command);
+        } else {
+          applyRecord((ControllerRecord) value);
+        }
+      }
+    }
 
-  private Command drawMembershipCommand(int nodeId, ShardId shardId) {
-    return switch (random.nextInt(9)) {
-      case 0, 1 -> new Command.SetDraining(nodeId, random.nextBoolean());
-      case 2, 3 -> new Command.RemoveNode(nodeId);
-      case 4 -> new Command.SetVoter(nodeId, random.nextBoolean());
-      case 5 -> new Command.MoveShard(shardId, drawReplicas());
-      case 6 -> Command.AcquireStopLease.createForced(nodeId);
-      case 7 -> new Command.AcceptDataLoss(drawReplicas().subList(0, random.nextInt(1, 3)));
-      default -> new Command.AcceptLastCopyDamage(List.of(nodeId));
-    };
-  }
+    /** Forms another cluster from a backup of this one. */
+    void restoreCluster() {
+      boolean isCut = random.nextBoolean();
+      ControllerBackup backup =
+          new ControllerBackup(
+              ControllerBackup.prepareSnapshot(snapshot, List.of(), Map.of(), 0, isCut),
+              1,
+              new RestorePoint("source", 1, 1, 1L << 40, isCut ? "cut" : ""));
+      state = new ControllerStateMachine();
+      snapshot = state.captureSnapshot().get();
+      formCluster(backup.getInitialSettings(), ClusterVersion.NEWEST.getNumber());
+      while (state.isRestoring()) {
+        applyRecord(requireNonNull(backup.findDueRecord(state, RandomValues.NODE_COUNT)));
+      }
+    }
 
-  private Command drawGroupCommand(ShardId shardId) {
-    String groupId = "g" + random.nextInt(2);
-    return switch (random.nextInt(9)) {
-      case 0 -> new Command.DeleteGroup(groupId);
-      case 1 -> new Command.DeleteOffsets(groupId, List.of(shardId));
-      case 2 -> new Command.ProtectGroup(groupId);
-      case 3 -> new Command.ReleaseGroup(groupId, null);
-      case 4 ->
-          new Command.CountRemovedGroups(
-              image.getVersion(), List.of(new Command.ShardRange(shardId, 0, 100, List.of())));
-      default ->
-          new Command.CommitOffsets(
-              groupId, -1, Map.of(shardId, new CommittedOffset(random.nextInt(100), -1, "")));
-    };
-  }
+    private void formCluster(ClusterSettings settings, int version) {
+      Map<Integer, HostPort> voters = new TreeMap<>();
+      IntStream.range(0, 3)
+          .forEach(id -> voters.put(id, RandomValues.createDescriptor(id).clusterAddress()));
+      applyRecord(
+          new ControllerRecord.InitializeCluster(
+              random.nextLong(1, Long.MAX_VALUE),
+              settings,
+              VoterSet.createConfigured(voters).toFounders(),
+              version));
+      IntStream.range(0, RandomValues.NODE_COUNT).forEach(nodeId -> registerNode(nodeId, 1));
+    }
 
-  private Command drawStreamCommand(ShardId shardId) {
-    String name = "s" + random.nextInt(2);
-    StreamInfo stream =
-        image.getStreams().stream()
-            .filter(each -> each.name().equals(name))
-            .findFirst()
-            .orElse(null);
-    int shardCount = stream == null ? 1 : stream.getShardCount();
-    return switch (random.nextInt(12)) {
-      case 0 -> new Command.DeleteStream(stream == null ? 99 : stream.id());
-      case 1, 2 -> new Command.CreateStream(name, 1, StreamConfig.createDefault(name), false);
-      case 3 ->
-          new Command.CreateStream(
-              name, 1, StreamConfig.createDefault(name), false, List.of(drawReplicas()));
-      case 4, 5 -> new Command.AddShards(name, Math.min(8, 2 * shardCount), false, List.of());
-      case 6 -> new Command.AddShards(name, shardCount + 1, false, List.of(drawReplicas()));
-      case 7 -> new Command.CreateTransactionStream();
-      case 8 -> new Command.ExtendReadIntents(Map.of(0, Set.of(shardId.streamId())));
-      case 9 ->
-          new Command.ReportSealedShards(
-              List.of(
-                  new Command.SealedShard(
-                      shardId, random.nextInt(100), random.nextBoolean(), false)));
-      default ->
-          stream == null
-              ? new Command.Barrier()
-              : new Command.RestoreStream(stream, Collections.nCopies(shardCount, 0), 9, 1000);
-    };
-  }
+    private void registerNode(int nodeId, long diskId) {
+      applyCommand(
+          nodeId,
+          ++sequence,
+          new Command.RegisterNode(
+              RandomValues.createDescriptor(nodeId),
+              diskId,
+              state.getMetadata().getIncarnation(nodeId)));
+    }
 
-  private List<Integer> drawReplicas() {
-    List<Integer> nodeIds = new ArrayList<>(IntStream.range(0, NODE_COUNT).boxed().toList());
-    Collections.shuffle(nodeIds, random);
-    return List.copyOf(nodeIds.subList(0, 3));
-  }
+    private void applyCommand(int nodeId, long bootId, Command command) {
+      List<CommandResult> results =
+          applyRecord(
+              new ControllerRecord.CommandBatch(
+                  nodeId,
+                  bootId,
+                  CommandLane.of(command),
+                  ++sequence,
+                  state.getVersion(),
+                  List.of(command)));
+      if (results.stream().anyMatch(CommandResult::isOk)) {
+        acceptedTypes.add(command.getClass());
+      }
+    }
 
-  private <T> T drawElement(List<T> elements) {
-    return elements.get(random.nextInt(elements.size()));
+    private List<CommandResult> applyRecord(ControllerRecord record) {
+      byte[] entry;
+      try {
+        entry =
+            ControllerEntry.CODEC.encode(
+                new ControllerEntry(runningTimeMs, List.of(record)), getActiveVersion());
+      } catch (InactiveVersionException unwritable) {
+        return List.of();
+      }
+      lastRecord = record;
+      ControllerStateMachine restarted = new ControllerStateMachine();
+      restarted.restoreSnapshot(snapshot);
+      ClusterMetadata before = state.getMetadata();
+      List<CommandResult> results = applyEntry(state, entry);
+
+      before.forEachShard(this::assertVotesStayValid);
+      assertThat(applyEntry(restarted, entry)).isEqualTo(results);
+      snapshot = state.captureSnapshot().get();
+      assertThat(restarted.getMetadata().getStoredStreams())
+          .isEqualTo(state.getMetadata().getStoredStreams());
+      assertThat(restarted.getMetadata().getMembership())
+          .isEqualTo(state.getMetadata().getMembership());
+      assertThat(Arrays.mismatch(restarted.captureSnapshot().get(), snapshot))
+          .as("the first different byte of the snapshots")
+          .isNegative();
+      return results;
+    }
+
+    /** An election that loses a voter must start again, or its winner would be refused for ever. */
+    private void assertVotesStayValid(ShardId shardId, ShardInfo before) {
+      ShardInfo shard = state.getMetadata().getShard(shardId);
+      if (shard != null && !shard.hasLeader() && shard.leaderEpoch() == before.leaderEpoch()) {
+        assertThat(before.isr().stream().filter(before::isIntactIsrMember))
+            .as("the voters of %s, which is now %s", before, shard)
+            .allMatch(shard::isIntactIsrMember);
+      }
+    }
+
+    private ClusterVersion getActiveVersion() {
+      return Stream.of(ClusterVersion.values())
+          .filter(
+              version ->
+                  !state.isInitialized()
+                      || state.getMetadata().getMembership().upgrade().isActive(version))
+          .toList()
+          .getLast();
+    }
+
+    private static List<CommandResult> applyEntry(ControllerStateMachine machine, byte[] entry) {
+      List<CommandResult> results = new ArrayList<>();
+      machine.apply(
+          machine.getVersion() + 1,
+          ControllerEntry.CODEC.decode(entry),
+          (_, batchResults) -> results.addAll(batchResults));
+      return results;
+    }
   }
 }
