@@ -9,4 +9,4 @@ A replica that a move adds does not join while it and another replica hold lease
 
 **Cost.** Such a move ends only after one of the restarts, and balancing must even out a stream that was created meanwhile. A Kafka assignment that names two holders for a new partition is still obeyed.
 
-**Tests.** `ReplicaPlacementTest.shouldNotPlaceShardOnTwoHoldersOfStopLeases`, `ReassignmentTest.shouldKeepWritingIfDestinationAndMemberStopWithLeases`.
+**Tests.** `ReplicaPlacementTest.shouldNotPlaceShardOnTwoHoldersOfStopLeases`, `ReassignmentTest.shouldKeepWritingIfDestinationAndMemberStopWithLeases`, `ShardRulesTest`.

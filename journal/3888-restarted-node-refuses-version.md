@@ -8,4 +8,4 @@
 
 **Cost.** One controller round trip before each such refusal.
 
-**Test.** `DeclarationIT` asks a node that cannot register.
+**Test.** `DeclarationIT.shouldRefuseRetriablyUntilNodeKnowsClusterVersion`. On real processes, a node that restarted alone answered a read by time with 409 at first, and now answers 503.

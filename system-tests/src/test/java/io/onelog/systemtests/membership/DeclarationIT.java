@@ -48,11 +48,25 @@ class DeclarationIT {
                   assertThat(cluster.fetchPath(2, "/v1/health").body())
                       .contains("onelog node set-address 2 " + address, "disk_unverified")
                       .doesNotContain("accept-loss", "start-without"));
-      // The node has not learned the cluster version, which is no reason for a final refusal.
-      assertThat(cluster.fetchPath(2, "/v1/sessions/d0?pending_start_index=1").statusCode())
-          .isEqualTo(HttpURLConnection.HTTP_UNAVAILABLE);
       assertSuccess(cluster.runCommand("node set-address 2 " + address));
       assertSuccess(cluster.runCommand("node wait 0 1 2"));
+    }
+  }
+
+  @Test
+  void shouldRefuseRetriablyUntilNodeKnowsClusterVersion() throws Exception {
+    try (OperatedCluster cluster = new OperatedCluster("DeclarationIT-version")) {
+      cluster.addNode(0);
+
+      int statusCode =
+          await("the first answer")
+              .atMost(LocalCluster.TIMEOUT)
+              .ignoreExceptionsInstanceOf(IOException.class)
+              .until(
+                  () -> cluster.fetchPath(0, "/v1/sessions/d0?pending_start_index=1").statusCode(),
+                  _ -> true);
+
+      assertThat(statusCode).isEqualTo(HttpURLConnection.HTTP_UNAVAILABLE);
     }
   }
 
