@@ -30,3 +30,4 @@ A witness could vouch only for nodes whose connections it saw close. That was no
 | No immediate repair during a move within a site | Fixed by [3050](3050-elections-know-sites.md). `RepairPlannerTest.shouldRepairAtOnceIfOnlyLeaderAndItsSuccessorInOneSiteAreAlive` passed without a change. |
 | One partition accepted no write with three links cut | `CutLinksTest` ran all 455 sets of three links among three replicas and three voters. After 20 s every shard was writable, unless the three were those between the replicas, where no two copies can exist. The tester's links are not known. CI runs 20 of the sets. |
 | Index files of mixed builds | Open as `unusable-index-scanned-repeatedly`, in `MisdirectedIndexTest`. Trusting unsalted records would bring back [2725](2725-misdirected-index.md). Rewriting the file after a scan was not tried: the writer appends to the same file from another thread. |
+| `unexplained-test-failures` | Not reproduced, and their output is gone. One run of `FAIL_CONTROLLER_READS` and `KILL_DURING_MOVES` with TLS, on four shared cores, had no violation; 16 had passed before. [3870](3870-transfers-withhold-leaderships.md) and [3881](3881-handover-times-out.md) each withheld leaderships, but neither is shown to be the case of 120 s. Seed 1114 has been redrawn since. |
