@@ -188,6 +188,25 @@ class ElectionTest {
   }
 
   @Test
+  void shouldHandOverThroughSlowLinkWhileStateMachineKeepsAppending() {
+    followerIds.forEach(
+        id -> cluster.getSimulator().getNetwork().setHostDelay("node" + id, Duration.ofMillis(10)));
+    long valueCount = 0;
+    while (oldLeader.isLeader() && valueCount < 1000) {
+      cluster.getStateMachine(oldLeaderId).bufferValue(++valueCount);
+      oldLeader.requestFlush();
+      if (valueCount == 100) {
+        cluster.getNode(oldLeaderId).replication().handOverLeaderships(() -> {});
+      }
+      cluster.runFor(Duration.ofMillis(1));
+    }
+
+    assertThat(oldLeader.isLeader()).isFalse();
+    assertThat(cluster.waitForWritableLeader().getCommitOffset()).isEqualTo(valueCount);
+    assertThat(cluster.getLeaderId()).isIn(followerIds);
+  }
+
+  @Test
   void shouldElectSuccessorIfResignedLeaderSendsNoFinalAppend() {
     cluster.getCluster().delayMetadata(oldLeaderId);
 
