@@ -10,6 +10,8 @@ import static io.onelog.kafka.testing.Requests.getValues;
 import static io.onelog.kafka.testing.Requests.produce;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.onelog.kafka.KafkaConfig;
+import io.onelog.kafka.produce.ProduceConfig;
 import io.onelog.kafka.testing.KafkaCluster;
 import io.onelog.kafka.testing.Requests;
 import io.onelog.kafka.testing.WireClient;
@@ -52,6 +54,36 @@ class ForwardedProduceTest {
     cluster.runFor(Duration.ofSeconds(3));
 
     assertStoredInOrder(calls);
+  }
+
+  /** A refused batch would be lost, or repeated after later ones. */
+  @ParameterizedTest
+  @ValueSource(shorts = {0, 1})
+  void shouldSlowProducerWithoutSequencesInsteadOfRefusingItsBatches(short acks) {
+    ProduceConfig defaults = ProduceConfig.DEFAULT;
+    KafkaConfig config =
+        KafkaConfig.DEFAULT.withProduce(
+            new ProduceConfig(
+                defaults.maxHoldTime(),
+                100_000,
+                defaults.holdRetryInterval(),
+                defaults.producerIdBlockSize()));
+    KafkaCluster small = KafkaCluster.createWithSites(config, false);
+    int smallLeaderId = small.getShard(0).leaderId();
+    WireClient producer = small.connectInSite((smallLeaderId + 1) % KafkaCluster.NODE_COUNT);
+    small.getProcess(smallLeaderId).pause();
+
+    for (int count = 0; count < 40; count++) {
+      var _ =
+          producer.send(
+              createProduce(0, createBatch("x".repeat(10_000))).setAcks(acks), PRODUCE_VERSION);
+    }
+    small.runFor(Duration.ofMillis(100));
+    small.getProcess(smallLeaderId).resume();
+    small.runFor(Duration.ofSeconds(2));
+
+    assertThat(Requests.listOffset(small.connectToLeader(0), Requests.LATEST).offset())
+        .isEqualTo(40);
   }
 
   @Test
@@ -240,6 +272,53 @@ class ForwardedProduceTest {
 
     assertThat(getValues(fetch(cluster.connectToLeader(0), 0)))
         .containsExactly(expectedValues.split(""));
+  }
+
+  /** The controller is on the third node, so that the backlog delays no heartbeat. */
+  @Test
+  void shouldStoreBacklogThatOutlastsTimeoutOfClientQuery() {
+    int controllerId = cluster.getNodes().getMetadataCluster().getControllerLeaderId();
+    int partition = leaderId == controllerId ? 1 : 0;
+    int senderId = 3 - controllerId - cluster.getShard(partition).leaderId();
+    WireClient producer = cluster.connectInSite(senderId);
+    var network = cluster.getSimulator().getNetwork();
+    network.setWindowBytes(16 << 10);
+    String senderHost = cluster.getProcess(senderId).getHost().getName();
+    network.blockLink(senderHost, "node" + cluster.getShard(partition).leaderId());
+    ProduceRequestData request =
+        createProduce(partition, createBatch("x".repeat(16_000))).setTimeoutMs(30_000);
+
+    List<WireClient.Call<ProduceResponseData>> calls =
+        IntStream.range(0, 200)
+            .mapToObj(_ -> producer.<ProduceResponseData>send(request, PRODUCE_VERSION))
+            .toList();
+    cluster.runFor(Duration.ofMillis(200));
+    network.setHostDelay(senderHost, Duration.ofMillis(40));
+    network.heal();
+
+    for (int index = 0; index < calls.size(); index++) {
+      PartitionProduceResponse result = getResult(calls.get(index).awaitResponse());
+      assertThat(result.baseOffset()).as("%s", result).isEqualTo(index);
+    }
+  }
+
+  @Test
+  void shouldStoreBatchOfOtherNodeWhileLateBatchAwaitsItsQuery() {
+    WireClient other = cluster.connectInSite(3 - leaderId - entryId);
+    var network = cluster.getSimulator().getNetwork();
+    network.blockLink("node" + entryId, "node" + leaderId);
+    client.send(createProduce(0, createBatch("late")), PRODUCE_VERSION);
+    cluster.runFor(Duration.ofMillis(200));
+    cluster.getProcess(entryId).pause();
+    network.heal();
+    cluster.runFor(Duration.ofMillis(20));
+
+    WireClient.Call<ProduceResponseData> call =
+        other.send(createProduce(0, createBatch("other")), PRODUCE_VERSION);
+    cluster.runFor(Duration.ofMillis(100));
+
+    assertThat(call.isDone()).isTrue();
+    assertThat(getResult(call.awaitResponse()).baseOffset()).isZero();
   }
 
   @Test

@@ -63,6 +63,7 @@ public final class StoreMonitor {
   private boolean isChecking;
   private boolean isOwned;
   private boolean wasExclusive;
+  private boolean hasWrittenMarker;
   private int unchangedCheckCount;
   private int failedCheckCount;
   private int skippedCheckCount;
@@ -249,13 +250,18 @@ public final class StoreMonitor {
             wasExclusive |= unchangedCheckCount == STABLE_CHECK_COUNT;
             verifyNodes(listUnverifiedNodeIds().iterator(), null);
           } else {
+            // An earlier process, or this one in an earlier incarnation, is no copy.
+            boolean isOverwritten = hasWrittenMarker && !marker.contains(" " + processToken + " ");
             unchangedCheckCount = 0;
             updatePermissions();
             store.putObject(
                 key,
                 List.of((expected + ++markerWriteCount).getBytes(UTF_8)),
                 loop::execute,
-                () -> endCheck(true, describeChangingMarker(key)),
+                () -> {
+                  hasWrittenMarker = true;
+                  endCheck(true, isOverwritten ? describeChangingMarker(key) : null);
+                },
                 this::failCheck);
           }
         });
