@@ -6,8 +6,10 @@ FROM eclipse-temurin:25-jre
 RUN apt-get update \
     && apt-get install --yes --no-install-recommends curl \
     && rm -rf /var/lib/apt/lists/*
+# A new volume gets the owner of its mount point, and the setup of compose.yaml writes to /mnt/node-N.
 RUN useradd --system --user-group --uid 10001 onelog \
-    && install --directory --owner onelog --group onelog --mode 0700 /var/lib/onelog /etc/onelog
+    && install --directory --owner onelog --group onelog --mode 0700 /var/lib/onelog /etc/onelog \
+        /mnt/node-0 /mnt/node-1 /mnt/node-2
 COPY bin /opt/onelog/bin
 COPY lib /opt/onelog/lib
 ENV PATH=/opt/onelog/bin:$PATH

@@ -24,14 +24,20 @@ services:
     build: {context: ../.., dockerfile: deploy/docker/Dockerfile}
     configs:
       - {source: setup, target: /setup.sh}
-    entrypoint: [bash, /setup.sh]
+    entrypoint: [bash, /setup.sh, /var/lib/onelog, /mnt/node-0, /mnt/node-1, /mnt/node-2]
     working_dir: /etc/onelog
-    volumes: ["secrets:/etc/onelog", "data-0:/var/lib/onelog"]
+    # Only this service mounts the volume with ca.key and all nodes' keys.
+    volumes:
+      - "secrets:/etc/onelog"
+      - "secrets-0:/mnt/node-0"
+      - "secrets-1:/mnt/node-1"
+      - "secrets-2:/mnt/node-2"
+      - "data-0:/var/lib/onelog"
 
   broker-0:
     <<: *node
     hostname: broker-0
-    volumes: ["secrets:/etc/onelog:ro", "data-0:/var/lib/onelog"]
+    volumes: ["secrets-0:/etc/onelog:ro", "data-0:/var/lib/onelog"]
     ports: ["127.0.0.1:8883:8883", "127.0.0.1:9092:9092", "127.0.0.1:8080:8080"]
     environment:
       <<: *environment
@@ -46,7 +52,7 @@ services:
   broker-1:
     <<: *node
     hostname: broker-1
-    volumes: ["secrets:/etc/onelog:ro", "data-1:/var/lib/onelog"]
+    volumes: ["secrets-1:/etc/onelog:ro", "data-1:/var/lib/onelog"]
     ports: ["127.0.0.1:8884:8883", "127.0.0.1:9093:9092", "127.0.0.1:8081:8080"]
     environment:
       <<: *environment
@@ -61,7 +67,7 @@ services:
   broker-2:
     <<: *node
     hostname: broker-2
-    volumes: ["secrets:/etc/onelog:ro", "data-2:/var/lib/onelog"]
+    volumes: ["secrets-2:/etc/onelog:ro", "data-2:/var/lib/onelog"]
     ports: ["127.0.0.1:8885:8883", "127.0.0.1:9094:9092", "127.0.0.1:8082:8080"]
     environment:
       <<: *environment
@@ -77,4 +83,4 @@ configs:
   onelog: {file: ../onelog.toml}
   setup: {file: setup.sh}
 
-volumes: {secrets: {}, data-0: {}, data-1: {}, data-2: {}}
+volumes: {secrets: {}, secrets-0: {}, secrets-1: {}, secrets-2: {}, data-0: {}, data-1: {}, data-2: {}}
