@@ -118,7 +118,10 @@ public final class ClientAuthenticator {
               certificate == null ? CloseCause.NO_CREDENTIALS : CloseCause.BAD_CERTIFICATE));
     } else if (tokens != null && JwtVerifier.hasTokenSyntax(password)) {
       tokens.authenticateToken(
-          password, request.clientId(), result -> callback.accept(authorizeToken(request, result)));
+          password,
+          request.clientId(),
+          socket.getRemoteAddress().host(),
+          result -> callback.accept(authorizeToken(request, result)));
     } else {
       byte[] digest = digester.digestPassword(request.clientId(), password);
       callback.accept(authorizeDevice(request, digest, null));

@@ -16,11 +16,11 @@ import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Admits and orders the password checks that wait for their hash. Each is charged to a network, a
- * host in it and a name, which take turns at each level. In a full queue, the largest holder loses
- * its newest check. Whether a name exists plays no part.
+ * Admits and orders the checks of passwords or tokens that wait for a worker. Each is charged to a
+ * network, a host in it and a name, which take turns at each level. In a full queue, the largest
+ * holder loses its newest check. Whether a name exists plays no part.
  */
-final class PasswordCheckQueue {
+public final class PasswordCheckQueue {
   static final int MAX_CHECKS = 1024;
   static final int MAX_CHECKS_PER_HOST_AND_NAME = 64;
 
@@ -28,7 +28,7 @@ final class PasswordCheckQueue {
   private static final int IPV6_PREFIX_BYTES = 8;
 
   /** Exactly one of the two is run. */
-  record Check(Runnable hash, Runnable refusal) {}
+  public record Check(Runnable hash, Runnable refusal) {}
 
   /** A network or a host, which has only children, or a name, which has only checks. */
   private static final class Holder {
@@ -38,9 +38,14 @@ final class PasswordCheckQueue {
   }
 
   private final Holder root = new Holder();
+  private final int maxCheckCount;
+
+  public PasswordCheckQueue(int maxCheckCount) {
+    this.maxCheckCount = maxCheckCount;
+  }
 
   /** Adds {@code check}, and returns the one that no longer fits, which may be the same. */
-  @Nullable Check addCheck(String host, String name, Check check) {
+  public @Nullable Check addCheck(String host, String name, Check check) {
     List<String> path = List.of(findNetwork(host), host, name);
     Holder holder = root;
     for (String key : path) {
@@ -52,11 +57,11 @@ final class PasswordCheckQueue {
     if (holder.checkCount > MAX_CHECKS_PER_HOST_AND_NAME) {
       return removeNewest(root, path, false);
     }
-    return root.checkCount > MAX_CHECKS ? removeNewest(root, path, true) : null;
+    return root.checkCount > maxCheckCount ? removeNewest(root, path, true) : null;
   }
 
   /** Removes and returns the check whose turn it is, or null if none waits. */
-  @Nullable Check pollCheck() {
+  public @Nullable Check pollCheck() {
     return root.checkCount == 0 ? null : removeNext(root);
   }
 

@@ -43,7 +43,7 @@ public final class UserAuthenticator {
   private final @Nullable StoredKeyVerifier remoteVerifier;
   private final Map<String, AcceptedPassword> acceptedPasswords = new HashMap<>();
   private final Map<String, List<Consumer<AuthenticationResult>>> waitersByDigest = new HashMap<>();
-  private final PasswordCheckQueue checks = new PasswordCheckQueue();
+  private final PasswordCheckQueue checks = new PasswordCheckQueue(PasswordCheckQueue.MAX_CHECKS);
   private final byte[] secret = new byte[SECRET_BYTES];
   private boolean isHashing;
 

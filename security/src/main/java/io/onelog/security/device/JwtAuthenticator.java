@@ -4,6 +4,8 @@ import io.micrometer.core.instrument.Counter;
 import io.onelog.core.Environment;
 import io.onelog.core.disk.IoExecutor;
 import io.onelog.core.loop.EventLoop;
+import io.onelog.security.PasswordCheckQueue;
+import io.onelog.security.PasswordCheckQueue.Check;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.time.Duration;
@@ -21,6 +23,9 @@ public final class JwtAuthenticator {
   static final Duration RELOAD_INTERVAL = Duration.ofSeconds(2);
   static final int MAX_PENDING_TOKENS = 4096;
 
+  /** Keeps the workers busy while the loop handles results. The other tokens take turns. */
+  static final int MAX_RUNNING_TOKENS = 256;
+
   private static final Logger LOG = LoggerFactory.getLogger(JwtAuthenticator.class);
 
   /** More reads than it takes to rewrite the file. */
@@ -34,10 +39,12 @@ public final class JwtAuthenticator {
   private final IoExecutor.Task<String> keysReader;
   private final Executor workers;
   private final Counter failedReloads;
+  private final PasswordCheckQueue checks =
+      new PasswordCheckQueue(MAX_PENDING_TOKENS - MAX_RUNNING_TOKENS);
   private LoadedKeys keys;
   private @Nullable String lastReloadError;
   private int consecutiveFailureCount;
-  private int pendingCount;
+  private int runningCount;
   private Runnable changeListener = () -> {};
 
   /**
@@ -66,24 +73,45 @@ public final class JwtAuthenticator {
     loadKeys(config, keysReader, null);
   }
 
-  /** Verifies {@code token}. The {@code callback} runs on the loop, never inside this call. */
-  public void authenticateToken(byte[] token, String clientId, Consumer<JwtResult> callback) {
+  /**
+   * Verifies {@code token}.
+   *
+   * @param host the client's address, whose tokens must not displace those of other addresses
+   * @param callback runs on the loop, never inside this call
+   */
+  public void authenticateToken(
+      byte[] token, String clientId, String host, Consumer<JwtResult> callback) {
     if (consecutiveFailureCount > MAX_FAILED_RELOADS || !loop.getClock().hasBounds()) {
       loop.execute(() -> callback.accept(JwtResult.Refused.UNAVAILABLE));
       return;
     }
-    if (pendingCount >= MAX_PENDING_TOKENS) {
-      loop.execute(() -> callback.accept(JwtResult.Refused.OVERLOADED));
+    Check check =
+        new Check(
+            () -> startVerification(token, clientId, callback),
+            () -> callback.accept(JwtResult.Refused.OVERLOADED));
+    if (runningCount < MAX_RUNNING_TOKENS) {
+      check.hash().run();
       return;
     }
-    pendingCount++;
+    Check refused = checks.addCheck(host, clientId, check);
+    if (refused != null) {
+      loop.execute(refused.refusal());
+    }
+  }
+
+  private void startVerification(byte[] token, String clientId, Consumer<JwtResult> callback) {
+    runningCount++;
     JwtVerifier verifier = new JwtVerifier(config, keys.keySet(), loop.getClock());
     workers.execute(
         () -> {
           JwtResult result = verifier.verifyToken(token, clientId);
           loop.execute(
               () -> {
-                pendingCount--;
+                runningCount--;
+                Check next = checks.pollCheck();
+                if (next != null) {
+                  next.hash().run();
+                }
                 callback.accept(result);
               });
         });

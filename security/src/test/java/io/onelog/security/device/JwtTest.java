@@ -33,8 +33,11 @@ import io.onelog.testkit.SimulatedProcess;
 import io.onelog.testkit.Simulator;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeAll;
@@ -161,7 +164,7 @@ class JwtTest {
       keyFile[0] = contents;
       simulator.runFor(JwtAuthenticator.RELOAD_INTERVAL.multipliedBy(2));
       authenticator.authenticateToken(
-          token, "d1", result -> outcomes.add(result instanceof JwtResult.Accepted));
+          token, "d1", "host", result -> outcomes.add(result instanceof JwtResult.Accepted));
     }
     simulator.runFor(JwtAuthenticator.RELOAD_INTERVAL);
 
@@ -235,6 +238,7 @@ class JwtTest {
     authenticator.authenticateToken(
         signToken(signer, createClaims().claim("exp", 1L << 40)).getBytes(UTF_8),
         "d1",
+        "host",
         results::add);
     simulator.runFor(JwtAuthenticator.RELOAD_INTERVAL);
     return results.getFirst();
@@ -251,11 +255,36 @@ class JwtTest {
             _ -> {});
     List<JwtResult> results = new ArrayList<>();
     for (int count = 0; count <= JwtAuthenticator.MAX_PENDING_TOKENS; count++) {
-      authenticator.authenticateToken(new byte[0], "d1", results::add);
+      authenticator.authenticateToken(new byte[0], "d" + count, "host", results::add);
     }
     simulator.runFor(JwtAuthenticator.RELOAD_INTERVAL);
 
     assertThat(results).containsExactly(Refused.OVERLOADED);
+  }
+
+  @Test
+  void shouldVerifyTokenOfAnotherHostAheadOfFlood() throws JOSEException {
+    Simulator simulator = new Simulator(1);
+    Queue<Runnable> tasks = new ArrayDeque<>();
+    JwtAuthenticator authenticator =
+        new JwtAuthenticator(
+            simulator.getHost("gateway").startProcess().getEnvironment(),
+            CONFIG,
+            () -> formatKeys(rsaKey),
+            tasks::add);
+    for (int count = 0; count <= JwtAuthenticator.MAX_PENDING_TOKENS; count++) {
+      authenticator.authenticateToken(new byte[0], "d" + count, "192.0.2.1", _ -> {});
+    }
+    byte[] token = signToken(rsaKey, createClaims().claim("exp", 1L << 40)).getBytes(UTF_8);
+    List<JwtResult> results = new ArrayList<>();
+
+    authenticator.authenticateToken(token, "d1", "192.0.2.2", results::add);
+    for (int count = 0; count < JwtAuthenticator.MAX_RUNNING_TOKENS + 2; count++) {
+      tasks.remove().run();
+      simulator.runFor(Duration.ofMillis(1));
+    }
+
+    assertThat(results).singleElement().isInstanceOf(JwtResult.Accepted.class);
   }
 
   private static void assertRefusal(String claim, Object value, Refused expected)
