@@ -75,7 +75,7 @@ final class ConsumerGroupHandler {
             memberId,
             request.getClientId(),
             request.getClientHost(),
-            StreamAccess.getUserName(request),
+            request.getUserName(),
             owned,
             reply ->
                 coordinator.confirmError(
@@ -96,7 +96,8 @@ final class ConsumerGroupHandler {
     } else if (!cluster.getClient().isControllerReachable()) {
       group.confirmMember(heartbeat);
     } else if (!heartbeat.hasSubscription()
-        || coordinator.tryReserveBytes(body.groupId(), heartbeat.measureBytes())) {
+        || coordinator.tryReserveBytes(
+            body.groupId(), heartbeat.userName(), heartbeat.measureBytes())) {
       group.handleHeartbeat(heartbeat);
 
     } else {
@@ -127,7 +128,7 @@ final class ConsumerGroupHandler {
       return Errors.INVALID_REGULAR_EXPRESSION;
     }
     Errors error = coordinator.checkHeartbeat(body.groupId(), heartbeat.memberId());
-    return error == Errors.NONE && !coordinator.hasCapacityFor(body.groupId())
+    return error == Errors.NONE && !coordinator.hasCapacityFor(body.groupId(), heartbeat.userName())
         ? Errors.GROUP_MAX_SIZE_REACHED
         : error;
   }

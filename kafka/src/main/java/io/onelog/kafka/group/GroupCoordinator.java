@@ -74,7 +74,7 @@ public final class GroupCoordinator {
     this.config = config;
     this.cluster = cluster;
     this.access = new StreamAccess(cluster.getClient());
-    this.budget = new MemberBudget(config.maxUnsavedBytes());
+    this.budget = new MemberBudget(config.maxUnsavedBytes(), config.maxGroups());
     environment.metrics().gauge("onelog.kafka.groups", groupsById, Map::size);
     cluster.getClient().addListener(_ -> updateOwnership());
     updateOwnership();
@@ -110,7 +110,7 @@ public final class GroupCoordinator {
       }
     }
     unloadGroups((_, group) -> group.isStale() || group.isUnused());
-    budget.recountBytes(groupsById.values());
+    budget.recountBytes(groupsById);
     if (wasPaused || !cluster.getClient().isControllerReachable()) {
 
       groupsById.values().forEach(CoordinatedGroup::extendSessions);
@@ -266,16 +266,20 @@ public final class GroupCoordinator {
   }
 
   /** The controller limits the saved groups, so new ones cannot exclude them. */
-  boolean hasCapacityFor(String groupId) {
-    return groupsById.size() < config.maxGroups()
-        || groupsById.containsKey(groupId)
+  boolean hasCapacityFor(String groupId, @Nullable String userName) {
+    return groupsById.containsKey(groupId)
+        || budget.hasRoomForGroup(groupsById.size(), userName)
         || hasGroup(groupId);
   }
 
   /** Returns whether the members of the group may grow by {@code addedBytes}. */
-  boolean tryReserveBytes(String groupId, long addedBytes) {
+  boolean tryReserveBytes(String groupId, @Nullable String userName, long addedBytes) {
     return budget.tryReserveBytes(
-        loadGroup(groupId), cluster.getClient().getGroups().getGroup(groupId), addedBytes);
+        groupId,
+        loadGroup(groupId),
+        cluster.getClient().getGroups().getGroup(groupId),
+        userName,
+        addedBytes);
   }
 
   /** Returns the group, which is empty if it does not exist. This node must be its coordinator. */

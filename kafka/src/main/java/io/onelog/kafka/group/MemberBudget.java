@@ -1,7 +1,9 @@
 package io.onelog.kafka.group;
 
 import io.onelog.metadata.GroupInfo;
-import java.util.Collection;
+import io.onelog.metadata.capacity.HolderLimits;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,26 +23,65 @@ final class MemberBudget {
 
   private static final int PROVISIONAL_GROUP_PERCENT = 75;
 
+  /** Small holders' new groups fit up to 107%, which no large holder reaches. */
+  private static final HolderLimits HOLDER_LIMITS = new HolderLimits(57, 100, 103, 110);
+
   private final long maxBytes;
+  private final int maxGroupCount;
+
+  /** A group is charged to the user who joined it last. Anonymous clients are one holder. */
+  private final Map<String, String> holdersByGroupId = new HashMap<>();
+
+  private final Map<String, Long> bytesByHolder = new HashMap<>();
+  private final Map<String, Long> groupCountsByHolder = new HashMap<>();
   private long usedBytes;
 
-  MemberBudget(long maxBytes) {
+  MemberBudget(long maxBytes, int maxGroupCount) {
+    this.maxGroupCount = maxGroupCount;
     // A greater value would overflow when it is multiplied by a percentage.
-    this.maxBytes = Math.min(maxBytes, Long.MAX_VALUE / 100);
+    this.maxBytes = Math.min(maxBytes, Long.MAX_VALUE / 200);
   }
 
   /** Releases the bytes of the members that have left or have been saved. */
-  void recountBytes(Collection<CoordinatedGroup> groups) {
-    usedBytes = groups.stream().mapToLong(CoordinatedGroup::measureUnsavedBytes).sum();
+  void recountBytes(Map<String, CoordinatedGroup> groupsById) {
+    holdersByGroupId.keySet().retainAll(groupsById.keySet());
+    bytesByHolder.clear();
+    groupCountsByHolder.clear();
+    usedBytes = 0;
+    groupsById.forEach(
+        (groupId, group) -> {
+          String holder = holdersByGroupId.getOrDefault(groupId, "");
+          addBytes(holder, group.measureUnsavedBytes());
+          groupCountsByHolder.merge(holder, 1L, Long::sum);
+        });
+  }
+
+  /** Returns whether {@code userName} may add a group to the {@code loadedCount} ones. */
+  boolean hasRoomForGroup(int loadedCount, @Nullable String userName) {
+    long ownCount = groupCountsByHolder.getOrDefault(toHolder(userName), 0L) + 1;
+    return loadedCount
+        < HOLDER_LIMITS.computeLimit(maxGroupCount, 100, ownCount, groupCountsByHolder.values());
   }
 
   /** Returns whether {@code group} may grow. {@code saved} is null if it has never been saved. */
-  boolean tryReserveBytes(CoordinatedGroup group, @Nullable GroupInfo saved, long addedBytes) {
+  boolean tryReserveBytes(
+      String groupId,
+      CoordinatedGroup group,
+      @Nullable GroupInfo saved,
+      @Nullable String userName,
+      long addedBytes) {
+    String holder = toHolder(userName);
+    if (holdersByGroupId.putIfAbsent(groupId, holder) == null) {
+      groupCountsByHolder.merge(holder, 1L, Long::sum);
+    }
     if (addedBytes <= 0) {
       return true;
     }
     long groupBytes = group.measureUnsavedBytes() + addedBytes;
-    long limitBytes = maxBytes * selectPercent(saved) / 100;
+    long ownBytes = bytesByHolder.getOrDefault(holder, 0L) + addedBytes;
+    long limitBytes =
+        HOLDER_LIMITS.computeLimit(
+            maxBytes, selectPercent(saved), ownBytes, bytesByHolder.values());
     if (usedBytes + addedBytes > limitBytes || groupBytes > MAX_GROUP_BYTES) {
       LOG.warn(
           "Refused a member of a consumer group: unsaved members would take {} of {} bytes on this node, and {} of {} in the group",
@@ -50,8 +91,18 @@ final class MemberBudget {
           MAX_GROUP_BYTES);
       return false;
     }
-    usedBytes += addedBytes;
+    holdersByGroupId.put(groupId, holder);
+    addBytes(holder, addedBytes);
     return true;
+  }
+
+  private void addBytes(String holder, long bytes) {
+    usedBytes += bytes;
+    bytesByHolder.merge(holder, bytes, Long::sum);
+  }
+
+  private static String toHolder(@Nullable String userName) {
+    return userName == null ? "" : userName;
   }
 
   private static int selectPercent(@Nullable GroupInfo saved) {

@@ -16,6 +16,7 @@ import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /** Serves JoinGroup, SyncGroup, Heartbeat and LeaveGroup. */
 final class MembershipHandler {
@@ -47,14 +48,14 @@ final class MembershipHandler {
             request.getVersion(),
             request.getClientId(),
             request.getClientHost(),
-            StreamAccess.getUserName(request),
+            request.getUserName(),
             response ->
                 resolveErrorCode(
                     body.groupId(),
                     body.memberId(),
                     response.errorCode(),
                     errorCode -> request.respond(response.setErrorCode(errorCode))));
-    Errors error = checkJoin(body);
+    Errors error = checkJoin(body, attempt.userName());
     ClassicGroup group =
         error == Errors.NONE ? coordinator.loadGroup(body.groupId(), ClassicGroup.class) : null;
     if (group == null) {
@@ -62,14 +63,15 @@ final class MembershipHandler {
           error == Errors.NONE
               ? coordinator.selectProtocolError(body.groupId(), Errors.INCONSISTENT_GROUP_PROTOCOL)
               : error);
-    } else if (coordinator.tryReserveBytes(body.groupId(), group.measureGrowthBytes(attempt))) {
+    } else if (coordinator.tryReserveBytes(
+        body.groupId(), attempt.userName(), group.measureGrowthBytes(attempt))) {
       group.join(attempt);
     } else {
       attempt.refuse(Errors.GROUP_MAX_SIZE_REACHED);
     }
   }
 
-  private Errors checkJoin(JoinGroupRequestData body) {
+  private Errors checkJoin(JoinGroupRequestData body, @Nullable String userName) {
     if (!GroupCoordinator.isValidGroupId(body.groupId())) {
       return Errors.INVALID_GROUP_ID;
     }
@@ -85,7 +87,7 @@ final class MembershipHandler {
       return Errors.MESSAGE_TOO_LARGE;
     }
     Errors error = coordinator.checkWritable(body.groupId());
-    return error == Errors.NONE && !coordinator.hasCapacityFor(body.groupId())
+    return error == Errors.NONE && !coordinator.hasCapacityFor(body.groupId(), userName)
         ? Errors.GROUP_MAX_SIZE_REACHED
         : error;
   }

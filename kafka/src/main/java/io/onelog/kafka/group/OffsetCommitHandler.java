@@ -220,7 +220,7 @@ final class OffsetCommitHandler {
                 body.groupId(),
                 group.getCommitGeneration(body),
                 offsets,
-                recordsCreator ? StreamAccess.getUserName(request) : null),
+                recordsCreator ? request.getUserName() : null),
             result -> {
               if (!rewinds.isEmpty()
                   && (result.isOk() || result.status() == CommandResult.Status.TIMEOUT)) {

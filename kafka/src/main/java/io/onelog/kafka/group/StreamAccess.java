@@ -1,6 +1,5 @@
 package io.onelog.kafka.group;
 
-import io.onelog.kafka.protocol.KafkaRequest;
 import io.onelog.metadata.MetadataView;
 import io.onelog.metadata.access.AccessOperation;
 import io.onelog.metadata.access.Resource;
@@ -19,10 +18,6 @@ final class StreamAccess {
   StreamAccess(MetadataView view) {
     this.view = view;
     this.authorizer = new Authorizer(view);
-  }
-
-  static @Nullable String getUserName(KafkaRequest request) {
-    return request.isAnonymous() ? null : request.getPermissions().getPrincipal().name();
   }
 
   /** Returns a test of stream names. A null {@code userName} is allowed everything. */

@@ -8,6 +8,7 @@ import io.onelog.metadata.StreamInfo;
 import io.onelog.metadata.access.AccessOperation;
 import io.onelog.metadata.access.Resource;
 import io.onelog.security.Authorizer;
+import io.onelog.security.Principal;
 import io.onelog.stream.protocol.TransactionalWrite;
 import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.server.shard.ProduceResult;
@@ -151,7 +152,11 @@ final class ForwardedBatchReceiver {
       dispatcher.dispatchBatch(
           (message.isOnlyBatch() ? batch.asOnlyBatch() : batch)
               .withTransaction(message.transaction())
-              .withResent(message.isResent()),
+              .withResent(message.isResent())
+              .withUser(
+                  message.principal() instanceof Principal.AuthenticatedUser user
+                      ? user.name()
+                      : null),
           result -> {
             openBatches.removeGroup(accessVersion);
             sendResult(sender, message, result);

@@ -109,7 +109,9 @@ final class PendingBatches {
 
   private void addValidatedBatch(ProducedBatch validated) {
     ProducedBatch batch =
-        (writes.size() == 1 ? validated.asOnlyBatch() : validated).withTransaction(transaction);
+        (writes.size() == 1 ? validated.asOnlyBatch() : validated)
+            .withTransaction(transaction)
+            .withUser(request.getUserName());
     PartitionWrite write = writes.get(validatedCount++);
     int sizeBytes = batch.sent().remaining();
     write.releaseBytes();

@@ -106,6 +106,11 @@ public final class KafkaRequest {
     return getPermissions().getPrincipal() instanceof Principal.Anonymous;
   }
 
+  /** Returns the name of the authenticated user, or null if the request is anonymous. */
+  public @Nullable String getUserName() {
+    return isAnonymous() ? null : getPermissions().getPrincipal().name();
+  }
+
   /** Lets {@code editor} change the response before it is sent. A request has one editor. */
   public <T extends ApiMessage> void editResponse(Class<T> bodyType, Consumer<T> editor) {
     checkInvariant(responseEditor == null, "request has two response editors: %s", header);

@@ -1,5 +1,7 @@
 package io.onelog.kafka.transaction;
 
+import static io.onelog.core.codec.ClusterVersion.V6;
+
 import io.onelog.core.ShardId;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.kafka.cluster.ClusterView;
@@ -107,9 +109,14 @@ public final class TransactionHandler {
       long spareId,
       Consumer<Errors> refuser) {
     ProducerEpoch expected = new ProducerEpoch(body.producerId(), body.producerEpoch());
+    boolean recordsCreator = cluster.getMetadata().getMembership().upgrade().isActive(V6);
     CoordinatorOperation init =
         new CoordinatorOperation.InitProducer(
-            body.transactionalId(), expected, body.transactionTimeoutMs(), spareId);
+            body.transactionalId(),
+            expected,
+            body.transactionTimeoutMs(),
+            spareId,
+            recordsCreator ? request.getUserName() : null);
     Consumer<CoordinatorResult> responder =
         result ->
             request.respond(

@@ -24,14 +24,20 @@ public record HolderLimits(
    * @param holderUses the use of each holder before the request
    */
   public long computeLimit(long budget, int percent, long ownUse, Collection<Long> holderUses) {
-    long largerUse = 0;
-    for (long use : holderUses) {
-      largerUse += use > 2 * ownUse ? use : 0;
-    }
+    long largerUse = sumLargerUses(ownUse, holderUses);
     int limitPercent = Math.min(percent + allowancePercent, maxPercent);
     if (ownUse > budget * MAX_SMALL_HOLDER_PERCENT / 100) {
       limitPercent = largerUse == 0 ? largestPercent : largePercent;
     }
     return Math.min(budget * percent / 100 + largerUse, budget * limitPercent / 100);
+  }
+
+  /** Returns the part of {@code holderUses} that a holder with {@code ownUse} does not count. */
+  public static long sumLargerUses(long ownUse, Collection<Long> holderUses) {
+    long largerUse = 0;
+    for (long use : holderUses) {
+      largerUse += use > 2 * ownUse ? use : 0;
+    }
+    return largerUse;
   }
 }

@@ -24,7 +24,8 @@ class TransactionRoutesTest {
           ProducerEpoch.NONE,
           1000,
           0,
-          Transaction.NONE.beginNext(1, 0));
+          Transaction.NONE.beginNext(1, 0),
+          null);
 
   @Test
   void shouldReportUnansweredAbortAsUnknown() {

@@ -2,6 +2,7 @@ package io.onelog.transaction.protocol;
 
 import static io.onelog.core.codec.ClusterVersion.V3;
 import static io.onelog.core.codec.ClusterVersion.V4;
+import static io.onelog.core.codec.ClusterVersion.V6;
 
 import io.onelog.core.ShardId;
 import io.onelog.core.codec.Since;
@@ -21,11 +22,16 @@ public sealed interface CoordinatorOperation {
    *
    * @param expected the sender's incarnation, or {@link ProducerEpoch#NONE} for a new producer
    * @param spareProducerId an unused id, for a new transactional id or exhausted epochs
+   * @param userName the creator of a new transactional id, or null for an anonymous client
    */
   @Since(V3)
   @TypeId(1)
   record InitProducer(
-      String transactionalId, ProducerEpoch expected, int timeoutMs, long spareProducerId)
+      String transactionalId,
+      ProducerEpoch expected,
+      int timeoutMs,
+      long spareProducerId,
+      @Since(V6) @Nullable String userName)
       implements CoordinatorOperation {}
 
   /** Adds shards and groups to the transaction, which it starts if necessary. */

@@ -4,6 +4,8 @@ import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.loop.Cancellable;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.CommandResult;
+import io.onelog.metadata.capacity.HolderLimits;
+import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.replication.Replica;
 import io.onelog.stream.protocol.TransactionCheck;
 import io.onelog.transaction.protocol.CoordinatorOperation;
@@ -35,6 +37,9 @@ final class Coordinator {
 
   /** The rest of the heap share is kept for the transactions of existing ids. */
   private static final int NEW_ID_PERCENT = 75;
+
+  /** Small holders' new ids fit up to 107%, which no large holder reaches. */
+  private static final HolderLimits HOLDER_LIMITS = new HolderLimits(32, 100, 103, 110);
 
   private final CoordinatorContext context;
   private final Replica replica;
@@ -141,7 +146,7 @@ final class Coordinator {
       responder.accept(createUnavailable());
     } else {
       TransactionalId id = completer.createTransitions().createId(init);
-      if (tryMakeRoom(id.measureBytes(), NEW_ID_PERCENT, id.name())) {
+      if (tryMakeRoom(id.measureBytes(), NEW_ID_PERCENT, id)) {
         log.putId(id);
         responder.accept(CoordinatorResult.createForId(Status.OK, id));
       } else {
@@ -220,7 +225,7 @@ final class Coordinator {
         return;
       }
       if (changed.transaction().groupIds().size() > MAX_GROUP_COUNT
-          || !tryMakeRoom(changed.measureBytes() - id.measureBytes(), 100, name)) {
+          || !tryMakeRoom(changed.measureBytes() - id.measureBytes(), 100, id)) {
         responder.accept(CoordinatorResult.createFailure(Status.FULL));
         return;
       }
@@ -284,20 +289,26 @@ final class Coordinator {
 
   /**
    * Expires ids early if necessary, as Flink needs with an id per checkpoint. It keeps {@code
-   * keptName}, and those that have been idle for less than the longest transaction.
+   * grownId}, those that have been idle for less than the longest transaction, and those of holders
+   * that have less than half as much as its own.
    */
-  private boolean tryMakeRoom(long growthBytes, int percent, String keptName) {
-    while (growthBytes > 0 && !table.getAccount().hasRoom(growthBytes, percent)) {
-      if (!tryExpireId(context.config().maxTimeout(), keptName)) {
-        table.getAccount().countRefusal();
+  private boolean tryMakeRoom(long growthBytes, int percent, TransactionalId grownId) {
+    StateBudget.Account account = table.getAccount();
+    while (growthBytes > 0 && !account.hasRoom(growthBytes, percent)) {
+      long ownBytes = account.getHolderBytes(grownId.getHolder());
+      if (!tryExpireId(context.config().maxTimeout(), grownId.name(), ownBytes / 2)) {
+        if (account.hasRoomForHolder(growthBytes, percent, ownBytes + growthBytes, HOLDER_LIMITS)) {
+          return true;
+        }
+        account.countRefusal();
         return false;
       }
     }
     return true;
   }
 
-  private boolean tryExpireId(Duration minIdleTime, String keptName) {
-    TransactionalId id = table.findLongestIdleId();
+  private boolean tryExpireId(Duration minIdleTime, String keptName, long minHolderBytes) {
+    TransactionalId id = table.findLongestIdleId(minHolderBytes);
     if (id == null
         || id.name().equals(keptName)
         || getEarliestElapsedMs() - id.updatedAtMs() < minIdleTime.toMillis()) {
@@ -337,7 +348,7 @@ final class Coordinator {
     int expiredCount = 0;
     while (replica.isWritable()
         && expiredCount < MAX_EXPIRIES_PER_CHECK
-        && tryExpireId(context.config().idExpiry(), "")) {
+        && tryExpireId(context.config().idExpiry(), "", 0)) {
       expiredCount++;
     }
   }

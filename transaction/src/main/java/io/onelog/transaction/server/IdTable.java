@@ -1,7 +1,9 @@
 package io.onelog.transaction.server;
 
 import static io.onelog.core.codec.ClusterVersion.V3;
+import static io.onelog.core.codec.ClusterVersion.V6;
 
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.FormatHeader;
 import io.onelog.core.codec.RecordCodec;
 import io.onelog.core.codec.Since;
@@ -9,6 +11,7 @@ import io.onelog.core.codec.TypeId;
 import io.onelog.core.codec.VersionGate;
 import io.onelog.core.codec.WireReader;
 import io.onelog.core.codec.WireWriter;
+import io.onelog.metadata.capacity.HolderUsage;
 import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.replication.SlicedTask;
 import io.onelog.transaction.protocol.TransactionalId;
@@ -34,6 +37,9 @@ final class IdTable {
 
   private static final RecordCodec<Row> ROW_CODEC = RecordCodec.of(Row.class);
 
+  private static final Comparator<TransactionalId> IDLE_ORDER =
+      Comparator.comparingLong(TransactionalId::updatedAtMs).thenComparing(TransactionalId::name);
+
   /** One change of the table. */
   sealed interface Row {
     @Since(V3)
@@ -49,15 +55,14 @@ final class IdTable {
   private final StateBudget.Account account;
   private final NavigableMap<String, TransactionalId> idsByName = new TreeMap<>();
   private final Map<String, TransactionalId> activeIdsByName = new TreeMap<>();
-  private final NavigableSet<TransactionalId> idleIds =
-      new TreeSet<>(
-          Comparator.comparingLong(TransactionalId::updatedAtMs)
-              .thenComparing(TransactionalId::name));
+  private final Map<String, NavigableSet<TransactionalId>> idleIdsByHolder = new TreeMap<>();
+  private HolderUsage holders = new HolderUsage();
   private long sizeBytes;
 
   IdTable(VersionGate versionGate, StateBudget.Account account) {
     this.versionGate = versionGate;
     this.account = account;
+    account.setHolderUsage(holders);
   }
 
   StateBudget.Account getAccount() {
@@ -76,8 +81,13 @@ final class IdTable {
     return List.copyOf(activeIdsByName.values());
   }
 
-  @Nullable TransactionalId findLongestIdleId() {
-    return idleIds.isEmpty() ? null : idleIds.first();
+  /** Considers the holders that have at least {@code minHolderBytes} in the pool. */
+  @Nullable TransactionalId findLongestIdleId(long minHolderBytes) {
+    return idleIdsByHolder.entrySet().stream()
+        .filter(entry -> account.getHolderBytes(entry.getKey()) >= minHolderBytes)
+        .map(entry -> entry.getValue().first())
+        .min(IDLE_ORDER)
+        .orElse(null);
   }
 
   void putId(TransactionalId id) {
@@ -86,8 +96,9 @@ final class IdTable {
     if (id.getState().isActive()) {
       activeIdsByName.put(id.name(), id);
     } else {
-      idleIds.add(id);
+      idleIdsByHolder.computeIfAbsent(id.getHolder(), _ -> new TreeSet<>(IDLE_ORDER)).add(id);
     }
+    holders.addBytes(id.getHolder(), id.measureBytes());
     addBytes(id.measureBytes());
   }
 
@@ -95,7 +106,9 @@ final class IdTable {
     TransactionalId removed = idsByName.remove(name);
     if (removed != null) {
       activeIdsByName.remove(name);
-      idleIds.remove(removed);
+      idleIdsByHolder.computeIfPresent(
+          removed.getHolder(), (_, ids) -> ids.remove(removed) && ids.isEmpty() ? null : ids);
+      holders.addBytes(removed.getHolder(), -removed.measureBytes());
       addBytes(-removed.measureBytes());
     }
   }
@@ -108,7 +121,7 @@ final class IdTable {
   /** Returns an entry with the rows of the next {@code names}, of about {@code maxBytes}. */
   @Since(V3)
   ByteBuffer encodeEntry(Iterator<String> names, int maxBytes) {
-    WireWriter writer = HEADER.write(new WireWriter(), V3);
+    WireWriter writer = HEADER.write(new WireWriter(), selectLayout());
     while (names.hasNext() && writer.getSize() < maxBytes) {
       String name = names.next();
       TransactionalId id = idsByName.get(name);
@@ -123,16 +136,24 @@ final class IdTable {
 
   @Since(V3)
   SlicedTask beginSnapshot(WireWriter output) {
-    HEADER.write(output, V3);
-    return new SnapshotTask(List.copyOf(idsByName.values()).iterator(), output);
+    ClusterVersion layout = selectLayout();
+    HEADER.write(output, layout);
+    return new SnapshotTask(List.copyOf(idsByName.values()).iterator(), output, layout);
   }
 
-  private record SnapshotTask(Iterator<TransactionalId> ids, WireWriter output)
+  /** Version 6 adds the creator, which no id has until that version is active here. */
+  @Since(V6)
+  private ClusterVersion selectLayout() {
+    return versionGate.isActive(V6) ? V6 : V3;
+  }
+
+  private record SnapshotTask(
+      Iterator<TransactionalId> ids, WireWriter output, ClusterVersion layout)
       implements SlicedTask {
     @Override
     @Since(V3)
     public boolean runSlice(int sliceBytes) {
-      long endSize = (long) output.setClusterVersion(V3).getSize() + sliceBytes;
+      long endSize = (long) output.setClusterVersion(layout).getSize() + sliceBytes;
       while (ids.hasNext() && output.getSize() < endSize) {
         ROW_CODEC.write(output, new Row.Put(ids.next()));
       }
@@ -143,7 +164,9 @@ final class IdTable {
   SlicedTask beginRestore(@Nullable ByteBuffer snapshot) {
     idsByName.clear();
     activeIdsByName.clear();
-    idleIds.clear();
+    idleIdsByHolder.clear();
+    holders = new HolderUsage();
+    account.setHolderUsage(holders);
     addBytes(-sizeBytes);
     if (snapshot == null) {
       return SlicedTask.COMPLETE;

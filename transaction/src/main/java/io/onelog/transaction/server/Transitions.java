@@ -36,7 +36,8 @@ record Transitions(int leaderEpoch, long nowMs) {
         ProducerEpoch.NONE,
         init.timeoutMs(),
         nowMs,
-        initializeTransaction(Transaction.NONE));
+        initializeTransaction(Transaction.NONE),
+        init.userName());
   }
 
   /**
@@ -58,7 +59,8 @@ record Transitions(int leaderEpoch, long nowMs) {
             id.marker(),
             id.timeoutMs(),
             id.updatedAtMs(),
-            id.transaction());
+            id.transaction(),
+            id.creatorName());
   }
 
   /** Returns the least transaction number since the last loss. */
@@ -106,7 +108,8 @@ record Transitions(int leaderEpoch, long nowMs) {
             id.marker(),
             init.timeoutMs(),
             nowMs,
-            initializeTransaction(id.transaction())));
+            initializeTransaction(id.transaction()),
+            id.creatorName()));
   }
 
   /** Without {@code mayAdd}, it only verifies that the transaction includes the participants. */
@@ -191,7 +194,8 @@ record Transitions(int leaderEpoch, long nowMs) {
             id.marker(),
             id.timeoutMs(),
             id.updatedAtMs(),
-            id.transaction()));
+            id.transaction(),
+            id.creatorName()));
   }
 
   Outcome abortTransaction(TransactionalId id, AbortTransaction abort) {
@@ -237,7 +241,8 @@ record Transitions(int leaderEpoch, long nowMs) {
         marker,
         id.timeoutMs(),
         nowMs,
-        id.transaction().withState(state));
+        id.transaction().withState(state),
+        id.creatorName());
   }
 
   private static boolean isPrevious(TransactionalId id, ProducerEpoch producer) {

@@ -27,7 +27,7 @@ class TransitionsTest {
 
   private static TransactionalId createIdle(ProducerEpoch producer) {
     return new TransactionalId(
-        NAME, producer, ProducerEpoch.NONE, ProducerEpoch.NONE, 60_000, 0, Transaction.NONE);
+        NAME, producer, ProducerEpoch.NONE, ProducerEpoch.NONE, 60_000, 0, Transaction.NONE, null);
   }
 
   private TransactionalId beginTransaction(TransactionalId id) {
@@ -41,7 +41,7 @@ class TransitionsTest {
   }
 
   private static InitProducer createInit(ProducerEpoch expected) {
-    return new InitProducer(NAME, expected, 60_000, SPARE_ID);
+    return new InitProducer(NAME, expected, 60_000, SPARE_ID, null);
   }
 
   /**

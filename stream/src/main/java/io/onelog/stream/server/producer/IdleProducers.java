@@ -26,14 +26,30 @@ final class IdleProducers {
   private static final int END_OFFSET = 2;
   private static final int LOGGED_TIME = 3;
   private static final int ROW_LENGTH = 4;
+  private static final int HOLDER_SHIFT = Integer.SIZE + Short.SIZE;
 
   /**
    * One producer.
    *
    * @param endOffset the offset after its last record
    * @param loggedTimeMs the {@link ProducerTable#getLoggedTimeMs} of its last batch
+   * @param holderId see {@link ProducerHolders}; it shares a cell with the 16 bits of the epoch
    */
-  record Row(long producerId, int epoch, int nextSequence, long endOffset, long loggedTimeMs) {}
+  record Row(
+      long producerId,
+      int epoch,
+      int nextSequence,
+      long endOffset,
+      long loggedTimeMs,
+      char holderId) {
+    Row(long producerId, int epoch, int nextSequence, long endOffset, long loggedTimeMs) {
+      this(producerId, epoch, nextSequence, endOffset, loggedTimeMs, ProducerHolders.NO_HOLDER);
+    }
+
+    Row withHolder(char newHolderId) {
+      return new Row(producerId, epoch, nextSequence, endOffset, loggedTimeMs, newHolderId);
+    }
+  }
 
   /** At least one row. */
   static final class Page {
@@ -61,10 +77,11 @@ final class IdleProducers {
       long epochAndSequence = cells[start + EPOCH_AND_SEQUENCE];
       return new Row(
           cells[start + PRODUCER_ID],
-          (int) (epochAndSequence >> Integer.SIZE),
+          (short) (epochAndSequence >> Integer.SIZE),
           (int) epochAndSequence,
           cells[start + END_OFFSET],
-          cells[start + LOGGED_TIME]);
+          cells[start + LOGGED_TIME],
+          (char) (epochAndSequence >>> HOLDER_SHIFT));
     }
   }
 
@@ -99,7 +116,9 @@ final class IdleProducers {
 
   void putRow(Row row) {
     long epochAndSequence =
-        ((long) row.epoch() << Integer.SIZE) | Integer.toUnsignedLong(row.nextSequence());
+        ((long) row.holderId() << HOLDER_SHIFT)
+            | (Short.toUnsignedLong((short) row.epoch()) << Integer.SIZE)
+            | Integer.toUnsignedLong(row.nextSequence());
     replaceRow(
         row.producerId(),
         new long[] {row.producerId(), epochAndSequence, row.endOffset(), row.loggedTimeMs()});

@@ -30,12 +30,13 @@ public final class ProducerTable {
   public static final int MAX_SEQUENCE_DISTANCE = 1 << 30;
 
   /** Ordered from the least to the most recently active producer. */
-  private final LinkedHashMap<Long, ArrayDeque<Batch>> batchesByProducer = new LinkedHashMap<>();
+  private final LinkedHashMap<Long, ActiveProducer> batchesByProducer = new LinkedHashMap<>();
 
   /** By producer id, without those whose first sequence is 0. */
   private final SortedMap<Long, Integer> firstSequences = new TreeMap<>();
 
   private final IdleProducers idleProducers = new IdleProducers();
+  private final ProducerHolders holders = new ProducerHolders();
   private final PinnedBatches pinnedBatches = new PinnedBatches();
   private long maxForgottenProducerId = RecordBatch.NO_PRODUCER_ID;
   private long loggedTimeMs;
@@ -78,6 +79,20 @@ public final class ProducerTable {
 
   /** The end of a producer's last batch. */
   public record Summary(long producerId, int epoch, int nextSequence, long loggedTimeMs) {}
+
+  /** The latest batches. A subclass has the holder without the cost of another object. */
+  @SuppressWarnings("serial")
+  private static final class ActiveProducer extends ArrayDeque<Batch> {
+    char holderId;
+
+    ActiveProducer(char holderId) {
+      super(REMEMBERED_BATCH_COUNT);
+      this.holderId = holderId;
+    }
+  }
+
+  /** The holder of an active producer. */
+  record Holding(long producerId, char holderId) {}
 
   /** A boundary between the batches of one producer. */
   private record Position(int epoch, int sequence, long offset) {}
@@ -208,9 +223,9 @@ public final class ProducerTable {
   }
 
   void addBatch(Batch batch) {
-    ArrayDeque<Batch> batches = batchesByProducer.get(batch.producerId());
+    ActiveProducer batches = batchesByProducer.get(batch.producerId());
     if (batches == null || batches.getLast().epoch() != batch.epoch()) {
-      batches = new ArrayDeque<>(REMEMBERED_BATCH_COUNT);
+      batches = new ActiveProducer(findOrAddHolding(batch.producerId()));
       idleProducers.removeRow(batch.producerId());
     } else if (batches.size() == REMEMBERED_BATCH_COUNT) {
       batches.removeFirst();
@@ -344,12 +359,59 @@ public final class ProducerTable {
   }
 
   void putIdleProducer(IdleProducers.Row row) {
+    char holderId = findOrAddHolding(row.producerId());
     batchesByProducer.remove(row.producerId());
-    idleProducers.putRow(row);
+    idleProducers.putRow(row.withHolder(holderId));
     advanceLoggedTime(row.loggedTimeMs());
   }
 
+  /** Returns the holder of a producer that is about to be stored, and counts a new one. */
+  private char findOrAddHolding(long producerId) {
+    if (!hasProducer(producerId)) {
+      holders.addCount(ProducerHolders.NO_HOLDER, 1);
+    }
+    return getHolderId(producerId);
+  }
+
+  char getHolderId(long producerId) {
+    ActiveProducer active = batchesByProducer.get(producerId);
+    if (active != null) {
+      return active.holderId;
+    }
+    IdleProducers.Row row = idleProducers.findRow(producerId);
+    return row == null ? ProducerHolders.NO_HOLDER : row.holderId();
+  }
+
+  /** Does nothing for an unknown producer, whose batches an accepted loss may have removed. */
+  void setHolderId(long producerId, char holderId) {
+    ActiveProducer active = batchesByProducer.get(producerId);
+    IdleProducers.Row row = active == null ? idleProducers.findRow(producerId) : null;
+    if (active != null || row != null) {
+      holders.addCount(getHolderId(producerId), -1);
+      holders.addCount(holderId, 1);
+    }
+    if (active != null) {
+      active.holderId = holderId;
+    } else if (row != null) {
+      idleProducers.putRow(row.withHolder(holderId));
+    }
+  }
+
+  public ProducerHolders getHolders() {
+    return holders;
+  }
+
+  List<Holding> listActiveHoldings() {
+    return batchesByProducer.entrySet().stream()
+        .filter(entry -> entry.getValue().holderId != ProducerHolders.NO_HOLDER)
+        .map(entry -> new Holding(entry.getKey(), entry.getValue().holderId))
+        .toList();
+  }
+
   void forgetProducer(long producerId) {
+    if (hasProducer(producerId)) {
+      holders.addCount(getHolderId(producerId), -1);
+    }
     firstSequences.remove(producerId);
     batchesByProducer.remove(producerId);
     idleProducers.removeRow(producerId);

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param workUnits the {@link io.onelog.stream.record.BatchCost} of the validation
  * @param transaction null unless its request names a transactional id. The shard may then hold the
  *     batch, whose bytes must not change before its outcome.
+ * @param userName the user to whom a new producer is charged, or null for an anonymous client
  */
 public record ProducedBatch(
     ShardId shardId,
@@ -49,7 +50,8 @@ public record ProducedBatch(
     @Nullable InvalidBatchException error,
     @Nullable InvalidBatchException duplicateError,
     long workUnits,
-    @Nullable TransactionalWrite transaction) {
+    @Nullable TransactionalWrite transaction,
+    @Nullable String userName) {
 
   public int measureIdBytes() {
     return TransactionalWrite.measureIdBytes(transaction);
@@ -57,25 +59,31 @@ public record ProducedBatch(
 
   /** Returns this batch as the only one of its request. */
   public ProducedBatch asOnlyBatch() {
-    return copyBatch(expiryStart, true, false, isResent, transaction);
+    return copyBatch(expiryStart, true, false, isResent, transaction, userName);
   }
 
   /** Returns this batch as a publish, whose timestamp shows when a node received it. */
   public ProducedBatch asPublish() {
-    return copyBatch(ExpiryStart.TIMESTAMP, true, true, isResent, transaction);
+    return copyBatch(ExpiryStart.TIMESTAMP, true, true, isResent, transaction, userName);
   }
 
   /** Returns this batch as part of a request that names {@code newTransaction}. */
   public ProducedBatch withTransaction(@Nullable TransactionalWrite newTransaction) {
     return newTransaction == null
         ? this
-        : copyBatch(expiryStart, isOnlyBatch, isPublish, isResent, newTransaction);
+        : copyBatch(expiryStart, isOnlyBatch, isPublish, isResent, newTransaction, userName);
   }
 
   public ProducedBatch withResent(boolean newIsResent) {
     return newIsResent == isResent
         ? this
-        : copyBatch(expiryStart, isOnlyBatch, isPublish, newIsResent, transaction);
+        : copyBatch(expiryStart, isOnlyBatch, isPublish, newIsResent, transaction, userName);
+  }
+
+  public ProducedBatch withUser(@Nullable String newUserName) {
+    return newUserName == null
+        ? this
+        : copyBatch(expiryStart, isOnlyBatch, isPublish, isResent, transaction, newUserName);
   }
 
   private ProducedBatch copyBatch(
@@ -83,7 +91,8 @@ public record ProducedBatch(
       boolean newIsOnlyBatch,
       boolean newIsPublish,
       boolean newIsResent,
-      @Nullable TransactionalWrite newTransaction) {
+      @Nullable TransactionalWrite newTransaction,
+      @Nullable String newUserName) {
 
     return new ProducedBatch(
         shardId,
@@ -102,7 +111,8 @@ public record ProducedBatch(
         error,
         duplicateError,
         workUnits,
-        newTransaction);
+        newTransaction,
+        newUserName);
   }
 
   /**

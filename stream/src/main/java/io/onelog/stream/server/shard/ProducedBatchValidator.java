@@ -93,7 +93,8 @@ public final class ProducedBatchValidator {
         error,
         duplicateError,
         validator.takeWorkUnits(sent.remaining()),
-        /* transaction= */ null);
+        /* transaction= */ null,
+        /* userName= */ null);
   }
 
   /** Checks only the format, and completes the fingerprint by which a duplicate is recognized. */

@@ -1,22 +1,26 @@
 package io.onelog.stream.server.shard;
 
 import static io.onelog.core.codec.ClusterVersion.V4;
+import static io.onelog.core.codec.ClusterVersion.V6;
 
 import io.onelog.core.codec.Since;
 import io.onelog.core.codec.VersionGate;
+import io.onelog.core.codec.WireWriter;
 import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.stream.record.RecordBatch;
 import io.onelog.stream.server.producer.PinnedBatches;
+import io.onelog.stream.server.producer.ProducerHolders;
 import io.onelog.stream.server.producer.ProducerPart;
 import io.onelog.stream.server.producer.ProducerTable;
 import io.onelog.stream.server.transaction.TransactionTable;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the memory of a shard's producers. Shrinking a producer loses no sequence, so it may
  * happen at any time. A producer is forgotten only for lack of memory, and only after {@link
  * ShardConfig#producerExpiry} and the end of its transaction. Until then new producers are slowed
- * down, and finally refused.
+ * down, and finally refused, but not for the producers of larger holders.
  */
 final class ProducerAdmission {
   /**
@@ -45,6 +49,9 @@ final class ProducerAdmission {
    * much of its equal part. So they alone never make the table crowded.
    */
   private static final int ABORTED_RANGE_PERCENT = 20;
+
+  /** The part of a shard's equal part that its smaller holders have, whatever the larger use. */
+  private static final int ALLOWANCE_PERCENT = 10;
 
   /** Below the request timeouts of clients, of which the shortest default is 10 s. */
   private static final long MAX_REPLY_DELAY_MS = 8_000;
@@ -81,7 +88,7 @@ final class ProducerAdmission {
    *
    * @param idBytes the size of the transactional id if the batch opens a transaction, or else 0
    */
-  boolean admitProducer(long producerId, int idBytes, long loggedTimeMs) {
+  boolean admitProducer(long producerId, char holderId, int idBytes, long loggedTimeMs) {
     boolean hasLongId = idBytes > ProducerTable.PRODUCER_BYTES;
     if (producers.isActive(producerId) && !hasLongId) {
       return true;
@@ -98,7 +105,9 @@ final class ProducerAdmission {
     // That many changes have freed more than the producer takes.
     if (hasMemory(growthBytes)
         || (!hasLongId
-            && (changeCount == MAX_CHANGES_PER_BATCH || producers.hasProducer(producerId)))) {
+            && (changeCount == MAX_CHANGES_PER_BATCH
+                || producers.hasProducer(producerId)
+                || isWithinAllowance(holderId)))) {
       return true;
     }
     // Otherwise no producer would age across the leaders of a shard that only refuses batches.
@@ -107,6 +116,23 @@ final class ProducerAdmission {
     }
     account.countRefusal();
     return false;
+  }
+
+  char selectHolderId(@Nullable String userName) {
+    return ProducerHolders.computeHolderId(versionGate.isActive(V6) ? userName : null);
+  }
+
+  /** Must follow the producer's batch in {@code log}. */
+  void recordHolder(long producerId, char holderId, WireWriter log) {
+    if (holderId != ProducerHolders.NO_HOLDER) {
+      part.recordHolder(producerId, holderId, versionGate, log);
+    }
+  }
+
+  private boolean isWithinAllowance(char holderId) {
+    long allowanceBytes = account.getEqualPartBytes() * ALLOWANCE_PERCENT / 100;
+    return producers.getHolders().isWithinAllowance(holderId, allowanceBytes)
+        && account.hasRoom(ProducerTable.PRODUCER_BYTES, 100 + ALLOWANCE_PERCENT);
   }
 
   /** Returns the bound of the listed aborted transactions, which only save readers a search. */
@@ -133,8 +159,9 @@ final class ProducerAdmission {
    * Returns the time between the commit of a new producer's first batch and its reply. That slows a
    * loop of short-lived producers, so that others still find room.
    */
-  Duration computeFirstReplyDelay(long loggedTimeMs) {
-    if (findExpiredProducer(loggedTimeMs) >= 0
+  Duration computeFirstReplyDelay(char holderId, long loggedTimeMs) {
+    if (isWithinAllowance(holderId)
+        || findExpiredProducer(loggedTimeMs) >= 0
         || producers.findOldestActiveProducer(loggedTimeMs - MIN_ACTIVE_MS) >= 0) {
       return Duration.ZERO;
     }

@@ -358,10 +358,14 @@ final class ProducerBatchHandler {
 
   /** Refuses {@link #batch} unless its producer fits, with the transaction that it has opened. */
   private boolean admitProducer(
-      @Nullable TransactionalWrite opened, long loggedTimeMs, ProduceCallback callback) {
+      @Nullable TransactionalWrite opened,
+      char holderId,
+      long loggedTimeMs,
+      ProduceCallback callback) {
     int idBytes = opened == null ? 0 : TransactionTable.measureId(opened.transactionalId());
     if (batch.getProducerId() == RecordBatch.NO_PRODUCER_ID
-        || producerAdmission.admitProducer(batch.getProducerId(), idBytes, loggedTimeMs)) {
+        || producerAdmission.admitProducer(
+            batch.getProducerId(), holderId, idBytes, loggedTimeMs)) {
       return true;
     }
     context.refuseBatch(
@@ -382,7 +386,9 @@ final class ProducerBatchHandler {
     boolean opensTransaction =
         batch.isTransactional()
             && state.getTransactions().findOpenTransaction(batch.getProducerId()) == null;
-    if (!admitProducer(opensTransaction ? produced.transaction() : null, loggedTimeMs, callback)) {
+    char holderId = producerAdmission.selectHolderId(produced.userName());
+    if (!admitProducer(
+        opensTransaction ? produced.transaction() : null, holderId, loggedTimeMs, callback)) {
       return;
     }
     if (state.getRetainedPart().hasRetainedRecords() && !produced.hasRetainedRecord()) {
@@ -424,7 +430,7 @@ final class ProducerBatchHandler {
     if (batch.getProducerId() != RecordBatch.NO_PRODUCER_ID) {
 
       if (!state.getProducers().hasProducer(batch.getProducerId())) {
-        replyDelay = producerAdmission.computeFirstReplyDelay(loggedTimeMs);
+        replyDelay = producerAdmission.computeFirstReplyDelay(holderId, loggedTimeMs);
       }
       firstSequences.removeProducer(batch.getProducerId());
       int firstSequence = state.getProducers().computeFirstSequence(batch);
@@ -447,6 +453,7 @@ final class ProducerBatchHandler {
                   loggedTimeMs,
                   produced.fingerprint()),
               entry.changes());
+      producerAdmission.recordHolder(batch.getProducerId(), holderId, entry.changes());
     }
     appender.awaitCommit(
         new Reply(
