@@ -17,7 +17,8 @@ import java.util.List;
 public record GatewayFrame(long gatewayId, List<RequestBatch> batches) implements GatewayMessage {
   @Override
   public boolean isAllowedFromGateway(int senderId) {
-    return GatewayIds.isOnNode(gatewayId, senderId);
+    return GatewayIds.isOnNode(gatewayId, senderId)
+ && batches.stream().allMatch(batch -> batch.requests().stream().allMatch(RequestRanges::isInRange));
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.onelog.stream.protocol;
 
+import io.onelog.stream.mapping.Publication;
 import io.onelog.core.codec.DecodeException;
 import io.onelog.core.codec.WireReader;
 import java.nio.ByteBuffer;
@@ -25,6 +26,9 @@ final class GatewayBatchCheck {
         }
         while (batch.hasOperation()) {
           WriteOperation operation = batch.readOperation();
+          if (!isInRange(operation)) {
+            return false;
+          }
           if (operation.getType().hasRecord()
               && !isRecordBody(bodyReader, input.position(), operation.getBody().getLength())) {
             return false;
@@ -38,6 +42,15 @@ final class GatewayBatchCheck {
     } catch (DecodeException _) {
       return false;
     }
+  }
+
+  private static boolean isInRange(WriteOperation operation) {
+    boolean hasClient = operation.getType().hasRecord() && operation.getClientKey() != Publication.NO_CLIENT;
+    return !operation.getType().isUnfenced()
+        && operation.getConnectionEpoch() >= (hasClient ? 1 : 0)
+        && operation.getConnectionEpoch() < Long.MAX_VALUE
+        && operation.getPacketId() >= 0
+        && operation.getPacketId() <= Character.MAX_VALUE;
   }
 
   /** Returns whether a key, a value and headers fill the {@code length} bytes before the end. */
