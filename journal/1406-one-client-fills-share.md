@@ -4,4 +4,4 @@
 
 **Cause.** The shares are counted per node, and not per principal.
 
-**Fixed** for [sessions](3701-largest-holder-of-sessions.md) and [groups](3702-largest-holder-of-groups.md). The second entry lists what is still open as `one-client-fills-share`.
+**Fixed** for [sessions](3701-largest-holder-of-sessions.md) and [groups](3702-largest-holder-of-groups.md). [Producers, transactional ids and joining members](3962-largest-holder-of-kafka-budgets.md) followed.

@@ -12,14 +12,12 @@ Groups without a creator are one holder: older ones, anonymous clients', and tho
 
 **Test.** `StateAdmissionTest.shouldAdmitOtherUsersGroupsAfterOneUserHasFilledTheirShare`, which fails at a cluster version that records no creator; `GroupAuthorizationTest.shouldChargeGroupToItsCreatorAfterAnotherUsersCommit`.
 
-## Still open
+## Other budgets
 
-No fix was built for these budgets.
+These budgets were fixed later, in [3962](3962-largest-holder-of-kafka-budgets.md).
 
 | Budget | What a fix needs |
 |---|---|
 | Idempotent producers | An owner in each row of 34 bytes, and in the entries that replay it. The id cannot carry one, because a leader accepts any id. Half of the share is reserved per shard, so only shards that the user may write are affected. |
 | Transactional ids | The user in `InitProducer` and in the stored id. `HolderUsage` would then apply unchanged. |
 | Unsaved group members | Sums by user in `MemberBudget`. This memory is free again when the members time out. |
-
-`UserBudgetTest` is expected to fail for producers.

@@ -3,6 +3,7 @@ package io.onelog.mqtt;
 import static io.onelog.metadata.access.AccessOperation.WRITE;
 import static io.onelog.mqtt.GatewayFixture.createLogin;
 import static io.onelog.mqtt.codec.ProtocolVersion.MQTT_5;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -33,8 +34,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -248,6 +251,41 @@ class AuthenticationTest {
     hashes.getFirst().run();
     fixture.advanceSeconds(1);
     assertThat(fixture.sessions).hasSize(3);
+  }
+
+  @Test
+  void shouldAnswerFloodAtUsersNameLikeFloodAtUnknownName() {
+    User.Login login = new User.Login(Scram.hashPassword(PASSWORD, new Random(1)), false);
+    fixture.changeAccess(
+        new AccessChange.CreateUser(
+            new User("billing", List.of(), login, User.Quota.UNLIMITED, 0)));
+
+    List<List<String>> userEvents = sendWrongPasswords("billing");
+    List<List<String>> unknownEvents = sendWrongPasswords("unknown");
+
+    assertThat(unknownEvents).contains(List.of("CONNACK 0x86", "closed"));
+    expectFailure(
+        "wrong-passwords-block-logins", () -> assertThat(userEvents).isEqualTo(unknownEvents));
+  }
+
+  /** Returns each client's events after 70 guesses have arrived faster than they are hashed. */
+  private List<List<String>> sendWrongPasswords(String userName) {
+    Queue<Runnable> hashes = new ArrayDeque<>();
+    fixture.hashWorkers = hashes::add;
+    List<TestClient> clients = new ArrayList<>();
+    while (clients.size() < 70) {
+      int sessionCount = fixture.sessions.size();
+      clients.add(sendLogin(MQTT_5, userName + clients.size(), userName, "guess" + clients.size()));
+      if (fixture.sessions.size() > sessionCount) {
+        fixture.getSession().listener.onClosed(CloseReason.BAD_PASSWORD);
+      }
+    }
+    while (!hashes.isEmpty()) {
+      hashes.remove().run();
+      fixture.settleNetwork();
+    }
+    fixture.advanceSeconds(2);
+    return clients.stream().map(TestClient::takeEvents).toList();
   }
 
   @Test

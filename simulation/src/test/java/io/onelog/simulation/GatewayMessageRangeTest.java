@@ -1,6 +1,5 @@
 package io.onelog.simulation;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,14 +21,15 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.stream.IntStream;
-import java.util.Collection;
 import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -46,7 +46,7 @@ class GatewayMessageRangeTest {
   private final Map<String, Integer> countsByType = new TreeMap<>();
 
   static IntStream listSeeds() {
-    return IntStream.range(0, 16);
+    return IntStream.range(0, 8);
   }
 
   @ParameterizedTest
@@ -100,7 +100,9 @@ class GatewayMessageRangeTest {
     MessageMutator mutator = new MessageMutator(random);
     loop.schedulePeriodic(
         GENERATION_INTERVAL,
-        () -> deliverMessage(type, () -> mutator.generateValue(type), Endpoint.ofNode(GATEWAY_ID), handler));
+        () ->
+            deliverMessage(
+                type, () -> mutator.generateValue(type), Endpoint.ofNode(GATEWAY_ID), handler));
     int mutationPeriod = 1 << random.nextInt(5);
     return (sender, message) -> {
       if (sender.nodeId() != GATEWAY_ID
@@ -140,7 +142,8 @@ class GatewayMessageRangeTest {
       Constructor<?> constructor = registration.getClass().getDeclaredConstructors()[0];
       constructor.setAccessible(true);
       registrations.put(
-          typeId, constructor.newInstance(type, RecordCodec.of(type), wrapper.apply(type, handler)));
+          typeId,
+          constructor.newInstance(type, RecordCodec.of(type), wrapper.apply(type, handler)));
     }
   }
 

@@ -1,10 +1,10 @@
 package io.onelog.simulation;
 
-import io.onelog.stream.protocol.WriteRequest;
-import io.onelog.stream.protocol.WriteOperationType;
-import io.onelog.stream.protocol.WriteOperation;
-import io.onelog.stream.protocol.ShardBatch;
 import io.onelog.core.codec.WireWriter;
+import io.onelog.stream.protocol.ShardBatch;
+import io.onelog.stream.protocol.WriteOperation;
+import io.onelog.stream.protocol.WriteOperationType;
+import io.onelog.stream.protocol.WriteRequest;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.ParameterizedType;
@@ -129,7 +129,8 @@ final class MessageMutator {
           .writeLong(generateOrKeep(original.getClientKey()))
           .writeLong(generateOrKeep(original.getKeySuffix()))
           .writeUnsignedVarint(generateOrKeep(0));
-      int start = WriteOperation.startBody(operation, generateOrKeep(original.getMonotonicMillis()));
+      int start =
+          WriteOperation.startBody(operation, generateOrKeep(original.getMonotonicMillis()));
       if (original.getType().hasRecord()) {
         int length = original.getBody().getLength();
         for (int index = input.position() - length; index < input.position(); index++) {

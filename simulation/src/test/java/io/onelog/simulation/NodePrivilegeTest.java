@@ -35,6 +35,7 @@ import io.onelog.server.config.NodeConfigReader;
 import io.onelog.session.protocol.ChannelHeartbeat;
 import io.onelog.session.protocol.GatewayFrame;
 import io.onelog.session.protocol.GatewayIds;
+import io.onelog.session.protocol.SessionRequest;
 import io.onelog.simulation.cluster.ClusterShape;
 import io.onelog.simulation.cluster.SimulatedCluster;
 import io.onelog.simulation.cluster.SimulatedNode;
@@ -160,6 +161,25 @@ class NodePrivilegeTest {
 
     assertThat(List.of(countRefusals(0, "WriteRequest"), countRefusals(0, "GatewayFrame")))
         .containsExactly(4L, 1L);
+  }
+
+  @Test
+  void shouldDropSessionRequestsWithValuesOutOfRange() {
+    startCluster();
+    NetworkMessenger mock = startMock(9, PeerIdentity.Kind.GATEWAY);
+
+    for (int index : List.of(-1, Integer.MAX_VALUE, 0)) {
+      List<SessionRequest> requests =
+          List.of(new SessionRequest.UseShard(1, new ShardId(1, index)));
+      mock.send(
+          mock.getShardEndpoint(0, new ShardId(StreamInfo.SESSION_STREAM_ID, 0)),
+          new GatewayFrame(
+              GatewayIds.createGatewayId(9, 0),
+              List.of(new GatewayFrame.RequestBatch(0, 0, 1, 0, 0, 0, requests))));
+    }
+    simulator.runFor(Duration.ofSeconds(1));
+
+    assertThat(countRefusals(0, "GatewayFrame")).isEqualTo(2);
   }
 
   @Test

@@ -18,7 +18,8 @@ public record GatewayFrame(long gatewayId, List<RequestBatch> batches) implement
   @Override
   public boolean isAllowedFromGateway(int senderId) {
     return GatewayIds.isOnNode(gatewayId, senderId)
- && batches.stream().allMatch(batch -> batch.requests().stream().allMatch(RequestRanges::isInRange));
+        && batches.stream()
+            .allMatch(batch -> batch.requests().stream().allMatch(RequestRanges::isInRange));
   }
 
   /**

@@ -1,8 +1,8 @@
 package io.onelog.stream.protocol;
 
-import io.onelog.stream.mapping.Publication;
 import io.onelog.core.codec.DecodeException;
 import io.onelog.core.codec.WireReader;
+import io.onelog.stream.mapping.Publication;
 import java.nio.ByteBuffer;
 
 /**
@@ -45,7 +45,8 @@ final class GatewayBatchCheck {
   }
 
   private static boolean isInRange(WriteOperation operation) {
-    boolean hasClient = operation.getType().hasRecord() && operation.getClientKey() != Publication.NO_CLIENT;
+    boolean hasClient =
+        operation.getType().hasRecord() && operation.getClientKey() != Publication.NO_CLIENT;
     return !operation.getType().isUnfenced()
         && operation.getConnectionEpoch() >= (hasClient ? 1 : 0)
         && operation.getConnectionEpoch() < Long.MAX_VALUE

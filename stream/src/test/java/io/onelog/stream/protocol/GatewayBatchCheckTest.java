@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class GatewayBatchCheckTest {
   private static final int GATEWAY_ID = 100;
+  private static final long CLIENT_KEY = 7;
 
   /** The lengths are zigzag varints: 01 is null, and 02 is one byte. */
   @ParameterizedTest
@@ -41,6 +42,35 @@ class GatewayBatchCheckTest {
     assertThat(new WriteRequest(batches, 0).isAllowedFromGateway(GATEWAY_ID)).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "PUBLISH, 1, 65535, true",
+    "PUBLISH, 1, 65536, false",
+    "PUBLISH, 1, -1, false",
+    "PUBLISH, 0, 0, false",
+    "PUBLISH, -1, 0, false",
+    "PUBLISH, 9223372036854775807, 0, false",
+    "RELEASE, 1, 1, true",
+    "OPEN_SESSION, 1, 0, false",
+    "CLOSE_SESSION, 1, 0, false",
+    "RESERVE_WILL, 1, 0, false",
+    "RELEASE_WILL, 1, 0, false"
+  })
+  void shouldAcceptOnlyOperationsOfGatewaysWithValuesInRange(
+      WriteOperationType type, long connectionEpoch, int packetId, boolean isValid) {
+    WireWriter operation = new WireWriter();
+    WriteOperation.writeHeader(operation, type, 1, connectionEpoch, packetId);
+    if (packetId != 0 && type.isPublish()) {
+      operation.writeLong(0).writeByte(0);
+    }
+    if (type.hasRecord()) {
+      writeRecord(operation, new byte[] {1, 1, 0});
+    }
+
+    assertThat(GatewayBatchCheck.isValid(createBatch(operation, 0), false, GATEWAY_ID))
+        .isEqualTo(isValid);
+  }
+
   @Test
   void shouldNotThrowForDamagedBatch() {
     Random random = new Random(1);
@@ -59,10 +89,18 @@ class GatewayBatchCheckTest {
   private static ByteBuffer createBatch(byte[] body, int omittedBytes) {
     WireWriter operation = new WireWriter();
     WriteOperation.writeHeader(operation, WriteOperationType.PUBLISH, 1, 1, 0);
-    operation.writeLong(0).writeLong(0).writeUnsignedVarint(0);
+    writeRecord(operation, body);
+    return createBatch(operation, omittedBytes);
+  }
+
+  private static void writeRecord(WireWriter operation, byte[] body) {
+    operation.writeLong(CLIENT_KEY).writeLong(0).writeUnsignedVarint(0);
     int bodyStart = WriteOperation.startBody(operation, 0);
     operation.writeRaw(ByteBuffer.wrap(body), 0, body.length);
     WriteOperation.finishBody(operation, bodyStart);
+  }
+
+  private static ByteBuffer createBatch(WireWriter operation, int omittedBytes) {
     WireWriter output = new WireWriter();
     long writerId = ChannelHeader.getEndpointWriterId(Endpoint.ofNode(GATEWAY_ID));
     ChannelHeader.writeChannel(output, 1, 0, writerId, 1);

@@ -3,7 +3,6 @@ package io.onelog.transaction.server;
 import static io.onelog.core.codec.ClusterVersion.V3;
 import static io.onelog.core.codec.ClusterVersion.V6;
 
-import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.FormatHeader;
 import io.onelog.core.codec.RecordCodec;
 import io.onelog.core.codec.Since;
@@ -121,7 +120,7 @@ final class IdTable {
   /** Returns an entry with the rows of the next {@code names}, of about {@code maxBytes}. */
   @Since(V3)
   ByteBuffer encodeEntry(Iterator<String> names, int maxBytes) {
-    WireWriter writer = HEADER.write(new WireWriter(), selectLayout());
+    WireWriter writer = HEADER.write(new WireWriter(), hasCreators() ? V6 : V3);
     while (names.hasNext() && writer.getSize() < maxBytes) {
       String name = names.next();
       TransactionalId id = idsByName.get(name);
@@ -136,24 +135,22 @@ final class IdTable {
 
   @Since(V3)
   SlicedTask beginSnapshot(WireWriter output) {
-    ClusterVersion layout = selectLayout();
-    HEADER.write(output, layout);
-    return new SnapshotTask(List.copyOf(idsByName.values()).iterator(), output, layout);
+    boolean hasCreators = hasCreators();
+    HEADER.write(output, hasCreators ? V6 : V3);
+    return new SnapshotTask(List.copyOf(idsByName.values()).iterator(), hasCreators, output);
   }
 
   /** Version 6 adds the creator, which no id has until that version is active here. */
-  @Since(V6)
-  private ClusterVersion selectLayout() {
-    return versionGate.isActive(V6) ? V6 : V3;
+  private boolean hasCreators() {
+    return versionGate.isActive(V6);
   }
 
-  private record SnapshotTask(
-      Iterator<TransactionalId> ids, WireWriter output, ClusterVersion layout)
+  private record SnapshotTask(Iterator<TransactionalId> ids, boolean hasCreators, WireWriter output)
       implements SlicedTask {
     @Override
     @Since(V3)
     public boolean runSlice(int sliceBytes) {
-      long endSize = (long) output.setClusterVersion(layout).getSize() + sliceBytes;
+      long endSize = (long) output.setClusterVersion(hasCreators ? V6 : V3).getSize() + sliceBytes;
       while (ids.hasNext() && output.getSize() < endSize) {
         ROW_CODEC.write(output, new Row.Put(ids.next()));
       }

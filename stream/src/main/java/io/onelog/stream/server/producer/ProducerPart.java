@@ -1,7 +1,6 @@
 package io.onelog.stream.server.producer;
 
 import static io.onelog.core.codec.ClusterVersion.V3;
-import static io.onelog.core.codec.ClusterVersion.V6;
 
 import io.onelog.core.codec.Since;
 import io.onelog.core.codec.VersionGate;
@@ -24,7 +23,6 @@ import io.onelog.stream.server.state.StatePart;
  * 63 IDLE_PRODUCER   producerId, epoch, nextSequence, endOffset, loggedTimeMs
  * 64 LOGGED_TIME     loggedTimeMs
  * 65 FIRST_SEQUENCE  producerId, int32 sequence
- * 66 HOLDER          producerId, holderId
  * </pre>
  */
 public final class ProducerPart implements StatePart {
@@ -35,9 +33,6 @@ public final class ProducerPart implements StatePart {
   private static final byte IDLE_PRODUCER = 63;
   private static final byte LOGGED_TIME = 64;
   private static final byte FIRST_SEQUENCE = 65;
-
-  @Since(V6)
-  private static final byte HOLDER = 66;
 
   private final ChangeDispatcher changes;
   private final ProducerTable table = new ProducerTable();
@@ -60,16 +55,6 @@ public final class ProducerPart implements StatePart {
 
   public void setFirstSequence(long producerId, int sequence, WireWriter log) {
     changes.logAndApply(changes.startChange(FIRST_SEQUENCE, producerId).writeInt(sequence), log);
-  }
-
-  /** Charges a known producer to {@code holderId}, unless it has a holder. */
-  @Since(V6)
-  public void recordHolder(long producerId, char holderId, VersionGate gate, WireWriter log) {
-    gate.requireActive(V6, "a producer's holder");
-    if (holderId != ProducerHolders.NO_HOLDER
-        && table.getHolderId(producerId) == ProducerHolders.NO_HOLDER) {
-      changes.logAndApply(writeHolder(producerId, holderId, changes.clearScratch()), log);
-    }
   }
 
   /** Replaces the batches of an active producer by its last sequence. */
@@ -114,7 +99,7 @@ public final class ProducerPart implements StatePart {
   @Override
   public byte[] listChangeTypes() {
     return new byte[] {
-      FORGOTTEN, FIRST_SEQUENCE, BATCH, PINNED_BATCH, SHRUNK, IDLE_PRODUCER, LOGGED_TIME, HOLDER
+      FORGOTTEN, FIRST_SEQUENCE, BATCH, PINNED_BATCH, SHRUNK, IDLE_PRODUCER, LOGGED_TIME
     };
   }
 
@@ -128,7 +113,6 @@ public final class ProducerPart implements StatePart {
       case SHRUNK -> table.shrinkProducer(id);
       case IDLE_PRODUCER -> table.putIdleProducer(readRow(id, input));
       case LOGGED_TIME -> table.advanceLoggedTime(id);
-      case HOLDER -> table.setHolderId(id, (char) input.readUnsignedVarint());
       default -> throw StateChanges.createUnknownTypeError(type);
     }
     return true;
@@ -143,12 +127,8 @@ public final class ProducerPart implements StatePart {
       StateChanges.startChange(LOGGED_TIME, table.getLoggedTimeMs(), log);
     }
     snapshot.addItems(
-        table.getIdleProducers().listPages(),
-        page -> page.forEachRow(row -> writeRowWithHolder(row, log)));
+        table.getIdleProducers().listPages(), page -> page.forEachRow(row -> writeRow(row, log)));
     snapshot.addItems(table.listBatches(), batch -> writeBatch(BATCH, batch, log));
-    snapshot.addItems(
-        table.listActiveHoldings(),
-        holding -> writeHolder(holding.producerId(), holding.holderId(), log));
     snapshot.addItems(
         table.getPinnedBatches().listBatches(), batch -> writeBatch(PINNED_BATCH, batch, log));
     snapshot.addItems(
@@ -184,18 +164,6 @@ public final class ProducerPart implements StatePart {
         input.readUnsignedVarint() - 1,
         input.readUnsignedVarint(),
         input.readLong());
-  }
-
-  @Since(V6)
-  private static WireWriter writeHolder(long producerId, char holderId, WireWriter log) {
-    return StateChanges.startChange(HOLDER, producerId, log).writeUnsignedVarint(holderId);
-  }
-
-  private static void writeRowWithHolder(IdleProducers.Row row, WireWriter log) {
-    writeRow(row, log);
-    if (row.holderId() != ProducerHolders.NO_HOLDER) {
-      writeHolder(row.producerId(), row.holderId(), log);
-    }
   }
 
   private static WireWriter writeRow(IdleProducers.Row row, WireWriter log) {

@@ -5,7 +5,6 @@ import static io.onelog.core.codec.ClusterVersion.V6;
 
 import io.onelog.core.codec.Since;
 import io.onelog.core.codec.VersionGate;
-import io.onelog.core.codec.WireWriter;
 import io.onelog.metadata.capacity.StateBudget;
 import io.onelog.stream.record.RecordBatch;
 import io.onelog.stream.server.producer.PinnedBatches;
@@ -122,10 +121,13 @@ final class ProducerAdmission {
     return ProducerHolders.computeHolderId(versionGate.isActive(V6) ? userName : null);
   }
 
-  /** Must follow the producer's batch in {@code log}. */
-  void recordHolder(long producerId, char holderId, WireWriter log) {
-    if (holderId != ProducerHolders.NO_HOLDER) {
-      part.recordHolder(producerId, holderId, versionGate, log);
+  /** Must follow the producer's batch in the open entry. */
+  @Since(V6)
+  void recordHolder(long producerId, char holderId) {
+    if (holderId != ProducerHolders.NO_HOLDER && versionGate.isActive(V6)) {
+      state
+          .getProducerHolderPart()
+          .recordHolder(producerId, holderId, versionGate, appender.getOpenEntry().changes());
     }
   }
 

@@ -453,7 +453,7 @@ final class ProducerBatchHandler {
                   loggedTimeMs,
                   produced.fingerprint()),
               entry.changes());
-      producerAdmission.recordHolder(batch.getProducerId(), holderId, entry.changes());
+      producerAdmission.recordHolder(batch.getProducerId(), holderId);
     }
     appender.awaitCommit(
         new Reply(

@@ -15,6 +15,7 @@ import io.onelog.stream.server.migration.LegacyAppendRanges;
 import io.onelog.stream.server.migration.LegacyChanges;
 import io.onelog.stream.server.migration.LegacyProducerChanges;
 import io.onelog.stream.server.migration.RetainedTopicsV1;
+import io.onelog.stream.server.producer.ProducerHolderPart;
 import io.onelog.stream.server.producer.ProducerPart;
 import io.onelog.stream.server.producer.ProducerTable;
 import io.onelog.stream.server.retained.RetainedPart;
@@ -41,6 +42,8 @@ final class StreamShardState {
   private final SessionFenceTable sessions = new SessionFenceTable(changes);
   private final ClientFences clientFences = new ClientFences(changes);
   private final ProducerPart producers = new ProducerPart(changes);
+  private final ProducerHolderPart producerHolders =
+      new ProducerHolderPart(changes, producers.getTable());
   private final TransactionPart transactions = new TransactionPart(changes);
   private final LegacyAppendRanges legacyRanges = new LegacyAppendRanges();
   private final CompactionPart compaction = new CompactionPart(changes);
@@ -59,6 +62,7 @@ final class StreamShardState {
             sessions,
             clientFences,
             producers,
+            producerHolders,
             transactions,
             legacyRanges,
             compaction,
@@ -89,6 +93,10 @@ final class StreamShardState {
 
   ProducerPart getProducerPart() {
     return producers;
+  }
+
+  ProducerHolderPart getProducerHolderPart() {
+    return producerHolders;
   }
 
   ProducerTable getProducers() {

@@ -4,6 +4,8 @@ import static io.onelog.stream.KafkaBatches.createIdempotentBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.onelog.core.codec.ClusterVersion;
+import io.onelog.core.codec.VersionGate;
 import io.onelog.core.codec.WireWriter;
 import io.onelog.metadata.TopicTemplate;
 import io.onelog.replication.SlicedTask;
@@ -14,8 +16,10 @@ import io.onelog.stream.record.ProduceError;
 import io.onelog.stream.record.RecordBatch;
 import io.onelog.stream.server.fence.SessionFenceTable;
 import io.onelog.stream.server.producer.FirstSequenceGate;
+import io.onelog.stream.server.producer.ProducerHolders;
 import io.onelog.stream.server.producer.ProducerTable;
 import io.onelog.stream.server.transaction.OpenTransaction;
+import io.onelog.testkit.Simulator;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -50,6 +54,30 @@ class StreamShardStateTest {
         follower.apply(snapshot);
       }
       assertThat(follower.takeSnapshot()).isEqualTo(leader.takeSnapshot());
+    }
+  }
+
+  @Test
+  void shouldRestoreHoldersOfActiveAndIdleProducers() {
+    VersionGate gate =
+        new Simulator(1).getHost("node").startProcess().getEnvironment().getVersionGate();
+    gate.markActive(ClusterVersion.V6);
+    char holderId = ProducerHolders.computeHolderId("alice");
+    for (long producerId = 0; producerId < 4; producerId++) {
+      state
+          .getProducerPart()
+          .addProducerBatch(new ProducerTable.Batch(producerId, 0, 0, 1, 0, 0, 0, 0), log);
+      state.getProducerHolderPart().recordHolder(producerId, holderId, gate, log);
+    }
+    state.getProducerPart().shrinkProducer(0, log);
+    state.getProducerPart().shrinkProducer(1, log);
+
+    for (ByteBuffer changes : List.of(log.getView(), ByteBuffer.wrap(state.takeSnapshot()))) {
+      StreamShardState restored = new StreamShardState(TopicTemplate.NONE);
+      restored.apply(changes);
+      ProducerHolders holders = restored.getProducers().getHolders();
+      assertThat(holders.isWithinAllowance(ProducerHolders.NO_HOLDER, 0)).isTrue();
+      assertThat(holders.isWithinAllowance(holderId, 0)).isFalse();
     }
   }
 
