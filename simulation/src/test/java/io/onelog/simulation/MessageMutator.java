@@ -84,6 +84,10 @@ final class MessageMutator {
       }
       return elements;
     }
+    return mutateLeaf(type, value);
+  }
+
+  private Object mutateLeaf(Type type, Object value) throws ReflectiveOperationException {
     if (value instanceof long[] numbers && numbers.length > 0 && random.nextBoolean()) {
       long[] mutated = numbers.clone();
       mutated[random.nextInt(numbers.length)] = generateNumber();

@@ -11,6 +11,7 @@ import io.onelog.stream.server.producer.PinnedBatches;
 import io.onelog.stream.server.producer.ProducerHolders;
 import io.onelog.stream.server.producer.ProducerPart;
 import io.onelog.stream.server.producer.ProducerTable;
+import io.onelog.stream.server.shard.EntryBufferPool.EntryBuffer;
 import io.onelog.stream.server.transaction.TransactionTable;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -121,13 +122,13 @@ final class ProducerAdmission {
     return ProducerHolders.computeHolderId(versionGate.isActive(V6) ? userName : null);
   }
 
-  /** Must follow the producer's batch in the open entry. */
+  /** Must follow the producer's batch in {@code entry}. */
   @Since(V6)
-  void recordHolder(long producerId, char holderId) {
+  void recordHolder(long producerId, char holderId, EntryBuffer entry) {
     if (holderId != ProducerHolders.NO_HOLDER && versionGate.isActive(V6)) {
       state
           .getProducerHolderPart()
-          .recordHolder(producerId, holderId, versionGate, appender.getOpenEntry().changes());
+          .recordHolder(producerId, holderId, versionGate, entry.changes());
     }
   }
 

@@ -453,7 +453,7 @@ final class ProducerBatchHandler {
                   loggedTimeMs,
                   produced.fingerprint()),
               entry.changes());
-      producerAdmission.recordHolder(batch.getProducerId(), holderId);
+      producerAdmission.recordHolder(batch.getProducerId(), holderId, entry);
     }
     appender.awaitCommit(
         new Reply(
