@@ -16,7 +16,7 @@
 
 **Cost.** With TLS, a gateway-only node's publishes are parsed twice, by their first receiver. It was not measured.
 
-**Not covered.** Well-formed values that break an invariant of a handler were not searched for, so the manual now says that a stolen key may stop nodes.
+**Not covered.** Well-formed values that break an invariant of a handler were searched for only [later](3963-gateway-values-out-of-range.md), and the manual now says that a stolen key may stop nodes.
 
 **Tests.** `NodePrivilegeTest.shouldDropWritesAndSessionFramesThatNameAnotherNode` and `shouldDropMalformedWritesAndHeartbeats` failed before, the second with the node's `DecodeException`.
 `GatewayBatchCheckTest` has the bodies. `NodeKeyIT` sends with a stopped gateway's key to a real storage node, before and after its removal.
