@@ -23,7 +23,7 @@ Such a CONNECT now returns its slot (`AuthenticationTest.shouldAdmitDeviceWhileU
 **A flood with its victim's address and name.** Until it is hashed, the right password differs from a wrong one in nothing that a node can see. Any order of checks therefore serves it with the probability
 of the flood's own requests, and a bounded queue refuses most of those. A cheap filter, such as 16 stored bits of a fast hash, would tell them apart, and would speed up the search of a stolen disk by the same factor.
 
-**User names over MQTT.** Only a user's password is hashed, so only a user's name can overload the queue. These options were worked through, and none was built:
+**User names over MQTT.** Only a user's password is hashed, so only a user's name can overload the queue. These options were worked through, and the first was [built later](3964-decoy-hash-refuses-users.md):
 
 | Option | Why not |
 |---|---|

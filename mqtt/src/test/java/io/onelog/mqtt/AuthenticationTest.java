@@ -34,10 +34,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -255,6 +253,7 @@ class AuthenticationTest {
 
   @Test
   void shouldAnswerFloodAtUsersNameLikeFloodAtUnknownName() {
+    fixture = new GatewayFixture(MqttConfig.DEFAULT, true, null);
     User.Login login = new User.Login(Scram.hashPassword(PASSWORD, new Random(1)), false);
     fixture.changeAccess(
         new AccessChange.CreateUser(
@@ -270,7 +269,7 @@ class AuthenticationTest {
 
   /** Returns each client's events after 70 guesses have arrived faster than they are hashed. */
   private List<List<String>> sendWrongPasswords(String userName) {
-    Queue<Runnable> hashes = new ArrayDeque<>();
+    List<Runnable> hashes = new ArrayList<>();
     fixture.hashWorkers = hashes::add;
     List<TestClient> clients = new ArrayList<>();
     while (clients.size() < 70) {
@@ -280,10 +279,8 @@ class AuthenticationTest {
         fixture.getSession().listener.onClosed(CloseReason.BAD_PASSWORD);
       }
     }
-    while (!hashes.isEmpty()) {
-      hashes.remove().run();
-      fixture.settleNetwork();
-    }
+    fixture.hashWorkers = Runnable::run;
+    hashes.forEach(Runnable::run);
     fixture.advanceSeconds(2);
     return clients.stream().map(TestClient::takeEvents).toList();
   }
