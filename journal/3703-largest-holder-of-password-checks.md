@@ -16,7 +16,7 @@ Such a CONNECT now returns its slot (`AuthenticationTest.shouldAdmitDeviceWhileU
 **Cost.** The connects that waited for a right password reach their shards without a slot. A login from the flood's own address can wait for up to 1,024 hashes, where it was refused at once.
 
 **Tests.** `UserAuthenticatorTest.shouldNotRefuseFirstLoginDuringFloodOfOneHostOrNetwork` and `shouldRefuseLargestHoldersInsteadOfHostWithOneCheck` failed before.
-`shouldAcceptFirstLoginDuringWrongPasswordsFromOtherHosts` counted 101 hashes in all, since it relied on those refusals. It now demands the login within 102: one running, and one for each host.
+`shouldAcceptFirstLoginDuringWrongPasswordsFromOtherHosts` counted 101 hashes in all, since it relied on those refusals. It now demands the login at exactly the 102nd, after one running and one for each host, and 1,001 in all.
 
 ## What stays open
 

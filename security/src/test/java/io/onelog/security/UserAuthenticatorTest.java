@@ -106,9 +106,10 @@ class UserAuthenticatorTest {
       authenticator.authenticatePassword("u", "wrong" + index, "other" + index % 100, _ -> {});
     }
     authenticator.authenticatePassword("u", PASSWORD, HOST, results::add);
-    assertThat(finishHashesUntilResult()).isLessThanOrEqualTo(102);
+    assertThat(finishHashesUntilResult()).isEqualTo(102);
 
     assertThat(results).singleElement().isInstanceOf(Accepted.class);
+    assertThat(102 + finishHashes()).as("one hash for each check").isEqualTo(1001);
   }
 
   @Test
