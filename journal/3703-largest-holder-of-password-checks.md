@@ -16,14 +16,14 @@ Such a CONNECT now returns its slot (`AuthenticationTest.shouldAdmitDeviceWhileU
 **Cost.** The connects that waited for a right password reach their shards without a slot. A login from the flood's own address can wait for up to 1,024 hashes, where it was refused at once.
 
 **Tests.** `UserAuthenticatorTest.shouldNotRefuseFirstLoginDuringFloodOfOneHostOrNetwork` and `shouldRefuseLargestHoldersInsteadOfHostWithOneCheck` failed before.
-`shouldAcceptFirstLoginDuringWrongPasswordsFromOtherHosts` counted 101 hashes in all, since it relied on those refusals. It now demands the login within 102: one running, and one for each host.
+`shouldAcceptFirstLoginDuringWrongPasswordsFromOtherHosts` counted 101 hashes in all, since it relied on those refusals. It now demands the login at exactly the 102nd, after one running and one for each host, and 1,001 in all.
 
 ## What stays open
 
 **A flood with its victim's address and name.** Until it is hashed, the right password differs from a wrong one in nothing that a node can see. Any order of checks therefore serves it with the probability
 of the flood's own requests, and a bounded queue refuses most of those. A cheap filter, such as 16 stored bits of a fast hash, would tell them apart, and would speed up the search of a stolen disk by the same factor.
 
-**User names over MQTT.** Only a user's password is hashed, so only a user's name can overload the queue. These options were worked through, and none was built:
+**User names over MQTT.** Only a user's password is hashed, so only a user's name can overload the queue. These options were worked through, and the first was [built later](3964-decoy-hash-refuses-users.md):
 
 | Option | Why not |
 |---|---|
