@@ -11,6 +11,7 @@ import io.onelog.metadata.access.AccessOperation;
 import io.onelog.metadata.access.Resource;
 import io.onelog.security.Principal;
 import io.onelog.stream.protocol.TransactionalWrite;
+import io.onelog.stream.record.RecordBatch;
 import io.onelog.stream.server.shard.ProducedBatch;
 import java.util.List;
 import java.util.function.Consumer;
@@ -22,9 +23,6 @@ import org.jspecify.annotations.Nullable;
  * of its connection's turns as they need. No later request starts before the last has been passed.
  */
 final class PendingBatches {
-  /** Above this {@link ProduceContext#queuedBytes}, a connection waits for the shard loops. */
-  private static final int MAX_QUEUED_BYTES = 16 << 20;
-
   private final ProduceContext context;
   private final KafkaRequest request;
   private final boolean expectsResponse;
@@ -42,6 +40,10 @@ final class PendingBatches {
   private int unforwardedBytes;
   private int validatedBytes;
   private int chargedBytes;
+  private boolean lacksSequence;
+
+  /** The memory of the batches in {@link #tasks}, which a conversion may have enlarged. */
+  private long taskBytes;
 
   PendingBatches(
       ProduceContext context,
@@ -114,6 +116,8 @@ final class PendingBatches {
             .withUser(request.getUserName());
     PartitionWrite write = writes.get(validatedCount++);
     int sizeBytes = batch.sent().remaining();
+    RecordBatch header = write.findHeader();
+    lacksSequence |= header != null && header.getProducerId() == RecordBatch.NO_PRODUCER_ID;
     write.releaseBytes();
     if (hasLostAccess(write)) {
       unforwardedBytes -= sizeBytes;
@@ -121,11 +125,13 @@ final class PendingBatches {
       return;
     }
     validatedBytes += sizeBytes;
+    long memoryBytes = HeldBytes.measureBatch(batch);
+    taskBytes += memoryBytes;
     Principal principal = request.getPermissions().getPrincipal();
     tasks.addTask(
         write.getShardId(),
         (writer, onDone) -> {
-          context.queuedBytes().addAndGet(-sizeBytes);
+          context.queuedBytes().addAndGet(-memoryBytes);
           write.appendBatch(writer, batch, principal, request, expectsResponse, onDone);
         });
   }
@@ -144,7 +150,10 @@ final class PendingBatches {
 
   /** Runs {@code continuation} at once, or when overloaded shard loops have taken the batches. */
   private void forwardBatches(Runnable continuation) {
-    boolean isOverloaded = context.queuedBytes().addAndGet(validatedBytes) > MAX_QUEUED_BYTES;
+    long queuedBytes = context.queuedBytes().addAndGet(taskBytes);
+    taskBytes = 0;
+    boolean isOverloaded = queuedBytes > context.heldBytes().getPressureBytes();
+    Runnable outcomeListener = applyBackpressure(queuedBytes);
     completion.startOperation();
     long accessVersion = context.openBatches().addGroup();
     tasks.runTasks(
@@ -152,6 +161,7 @@ final class PendingBatches {
         () -> {
           context.openBatches().removeGroup(accessVersion);
           completion.completeOperation();
+          outcomeListener.run();
         });
     tasks = new ShardTasks<>(context.writers());
     if (!isOverloaded) {
@@ -170,6 +180,25 @@ final class PendingBatches {
           completeForwarding(continuation);
           suspensionEnd.run();
         });
+  }
+
+  /**
+   * A site port holds each batch until its outcome. If {@link HeldBytes} refused one without a
+   * sequence, its producer would lose it or repeat it after later ones. Returns the task to run at
+   * the outcomes.
+   */
+  private Runnable applyBackpressure(long queuedBytes) {
+    HeldBytes heldBytes = context.heldBytes();
+    if (lacksSequence
+        && request.getClientState().getSite() != null
+        && queuedBytes + heldBytes.getUsedBytes() > heldBytes.getPressureBytes()) {
+      if (!expectsResponse) {
+        return request.suspendConnection();
+      }
+      // A suspension would hide the close of a client that gives the request up.
+      request.blockPipeline();
+    }
+    return () -> {};
   }
 
   private void completeForwarding(Runnable continuation) {

@@ -51,6 +51,7 @@ public final class TransactionHandler {
   private final ProducerIdHandler producerIds;
   private final ErrorCounter errors;
   private final EndConfirmation endConfirmation;
+  private final OffsetsWatchdog offsetsWatchdog;
 
   public TransactionHandler(
       EventLoop loop,
@@ -66,6 +67,7 @@ public final class TransactionHandler {
     this.producerIds = producerIds;
     this.errors = errors;
     endConfirmation = new EndConfirmation(loop, cluster);
+    offsetsWatchdog = new OffsetsWatchdog(cluster);
   }
 
   public void registerApis(ApiRegistry registry) {
@@ -219,6 +221,10 @@ public final class TransactionHandler {
                 .setObservedTransaction(
                     new ObservedTransaction(
                         add.producer().producerId(), result.transactionNumber(), 0));
+            add.groupIds()
+                .forEach(
+                    groupId ->
+                        offsetsWatchdog.watchRequest(request, add.transactionalId(), groupId));
           }
           request.respond(responseFactory.apply(recordError(request, api, result)));
         });
