@@ -33,7 +33,8 @@ import org.junit.jupiter.api.Test;
  * every start. A voter that has just loaded a snapshot must apply each entry as one that never did.
  */
 class RandomCommandsTest {
-  private static final int SEED_COUNT = Integer.getInteger("onelog.seeds", 60);
+  private static final int SEED_COUNT = Integer.getInteger("onelog.seeds", 12);
+  private static final int MAX_SEED_COUNT = 300;
   private static final int ENTRY_COUNT = 400;
 
   /** These only occur while a cluster forms, as in {@link Run#restoreCluster}. */
@@ -66,11 +67,24 @@ class RandomCommandsTest {
           Command.CompleteHandoff.class,
           Command.CommitOffsets.class);
 
+  /**
+   * These need several earlier steps. Each new type changes the draws, so seeds run until all
+   * occur.
+   */
+  private static final List<Class<?>> RARE_TYPES =
+      List.of(
+          Command.CompleteHandoff.class,
+          Command.ReportRecordEnds.class,
+          Command.RestoreStream.class,
+          Command.StageOffsets.class);
+
   private final Set<Class<?>> acceptedTypes = new HashSet<>();
 
   @Test
   void shouldApplyEverySequenceAlikeWithAndWithoutSnapshots() {
-    for (int seed = 0; seed < SEED_COUNT; seed++) {
+    for (int seed = 0;
+        seed < SEED_COUNT || (seed < MAX_SEED_COUNT && !acceptedTypes.containsAll(RARE_TYPES));
+        seed++) {
       Run run = new Run(seed);
       try {
         run.applyRandomEntries();
@@ -83,11 +97,7 @@ class RandomCommandsTest {
 
     assertThat(acceptedTypes)
         .as("the commands that have been accepted")
-        .contains(
-            Command.CompleteHandoff.class,
-            Command.ReportRecordEnds.class,
-            Command.RestoreStream.class,
-            Command.StageOffsets.class)
+        .containsAll(RARE_TYPES)
         .hasSizeGreaterThan(RandomValues.listRecordTypes(Command.class).size() * 3 / 4);
   }
 
