@@ -22,3 +22,10 @@ In the last run, the flood's first two seconds had a p99 of 627 and 322 ms, and 
 **Cost.** While other publishes are slow, a large one can wait for 10 s, and so can the packets behind it. With other publishers present, large publishes start at 8 MiB/s per loop, and that rate doubles about every 0.4 s.
 
 **Test.** `FloodPacingTest`.
+
+## Undone
+
+A model tester sent one publish of 140 KB from each of 1,500 devices within 15 s. A header arrives with a read of up to 256 KiB, so the waiting packets did not stay in their sockets, and filled the input memory.
+The gateway closed 225 connections, lost 675 of 4,500 QoS 0 messages and published 225 wills; the build before lost none. That is worse than the delay, so the queue of cfbc7566 is removed, and the bug is open again with its expected failure.
+
+**Left to try.** Limit the first read of a congested gateway with `ConnectionHandler.getMaxReadBytes`, or grant turns early by the bytes that are really buffered.

@@ -34,7 +34,6 @@ final class GatewayContext {
   final CongestionMonitor congestion = new CongestionMonitor();
   final FloodPacer floodPacer = new FloodPacer(congestion);
   final ResumePacer resumePacer = new ResumePacer();
-  final LargePublishQueue largePublishes;
   final IdleSocketCloser idleSockets;
   final BufferBudget bufferBudget;
   final ConnectSequencer sequencer;
@@ -74,7 +73,6 @@ final class GatewayContext {
     connectDecoder = new ConnectDecoder(topicSyntax);
     publishDecoder = new PublishDecoder(topicSyntax);
     controlDecoder = new ControlDecoder(topicSyntax);
-    largePublishes = new LargePublishQueue(loop, congestion, config, metrics.pacedPublishes);
     idleSockets = new IdleSocketCloser(loop);
     bufferBudget = new BufferBudget(connections, config.capacity());
     deferralBudget = new DeferredPackets.Budget(config.capacity());

@@ -287,7 +287,6 @@ final class MqttConnection extends PacketInput {
   void liftRateLimit() {
     if (isEstablished()) {
       exemptFromRateLimit(getClientId());
-      context.loop.execute(() -> resume(WaitReason.PACING));
     }
   }
 

@@ -8,7 +8,6 @@ import io.onelog.core.net.IncompleteFrame;
 import io.onelog.core.net.InputState;
 import io.onelog.core.net.RateLimiter;
 import io.onelog.mqtt.ConnectionPhase.InputPolicy;
-import io.onelog.mqtt.LargePublishQueue.TurnState;
 import io.onelog.mqtt.codec.FixedHeader;
 import io.onelog.mqtt.codec.PacketType;
 import io.onelog.mqtt.codec.ProtocolVersion;
@@ -49,7 +48,6 @@ abstract class PacketInput implements ConnectionHandler {
   /** When the last bytes of an incomplete packet or TLS record arrived. */
   private long lastFragmentNanos = Long.MIN_VALUE;
 
-  private TurnState largeTurn = TurnState.NOT_REQUESTED;
   private boolean isWaitingForTurn;
   private boolean isReading = true;
   private boolean isSocketClosed;
@@ -288,7 +286,6 @@ abstract class PacketInput implements ConnectionHandler {
     boolean shouldRead =
         (!rateLimiter.checkThrottled() || (exemption != null && exemption.tryExempt(rateLimiter)))
             && !isWaitingForTurn
-            && !isAwaitingLargeTurn()
             && !isReplyQueueFull
             && (deferred == null
                 || !deferred.isFull()
@@ -353,15 +350,9 @@ abstract class PacketInput implements ConnectionHandler {
           policy == InputPolicy.EXPECT_CONNECT
               ? limits.maxConnectPacketBytes()
               : limits.maxPacketBytes();
-      int packetBytes = FixedHeader.readPacketBytes(data, maxPacketBytes, checksHeaderFlags);
-      boolean isLarge = packetBytes >= LargePublishQueue.MIN_PACKET_BYTES;
-      if (packetBytes == FixedHeader.INCOMPLETE
-          || (isLarge && !checkOrAwaitLargeTurn(packetBytes))
-          || packetBytes > data.remaining()) {
+      int packetBytes = FixedHeader.measurePacket(data, maxPacketBytes, checksHeaderFlags);
+      if (packetBytes == FixedHeader.INCOMPLETE) {
         return;
-      }
-      if (isLarge && largeTurn == TurnState.GRANTED) {
-        largeTurn = TurnState.NOT_REQUESTED;
       }
       receivePacket(policy, data, packetBytes, ageNanos);
       data.position(data.position() + packetBytes);
@@ -372,33 +363,6 @@ abstract class PacketInput implements ConnectionHandler {
         return;
       }
     }
-  }
-
-  /** A large packet waits in its socket, where it takes none of the gateway's memory. */
-  private boolean checkOrAwaitLargeTurn(int packetBytes) {
-    if (largeTurn == TurnState.NOT_REQUESTED && isPacingInput()) {
-      largeTurn =
-          context.largePublishes.requestTurn(
-              this,
-              packetBytes >> 10,
-              () -> {
-                largeTurn = TurnState.GRANTED;
-                updateFlowControl();
-              });
-    }
-    boolean isWaiting = isAwaitingLargeTurn();
-    if (isWaiting) {
-      updateFlowControl();
-    }
-    return !isWaiting;
-  }
-
-  private boolean isAwaitingLargeTurn() {
-    return largeTurn == TurnState.WAITING && isPacingInput();
-  }
-
-  private boolean isPacingInput() {
-    return getPhase().getInputPolicy() == InputPolicy.HANDLE && !isExemptFromPacing();
   }
 
   private void receivePacket(InputPolicy policy, ByteBuffer data, int packetBytes, long ageNanos) {

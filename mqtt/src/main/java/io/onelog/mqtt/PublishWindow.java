@@ -38,11 +38,6 @@ final class PublishWindow {
 
   private long pacingStartNanos;
 
-  /** Whether a delayed MiB has yet to be charged to the {@link LargePublishQueue}. */
-  private boolean hasDelayedMebibyte;
-
-  private boolean isAwaitingTurn;
-
   /** Passes outcomes to {@code completion}, and leaves moves to {@code owner}. */
   private record SlotListener(PublishListener owner, PublishListener completion)
       implements PublishListener {
@@ -116,32 +111,8 @@ final class PublishWindow {
     return currentSlotCount == 0 || usedSlotCount < SLOT_COUNT;
   }
 
-  /** Paces the connection, and then the sum of all connections. */
-  boolean checkOrAwaitPacing() {
-    return checkOrAwaitInterval() && (connection.isExemptFromPacing() || checkOrAwaitTurn());
-  }
-
-  /** Only a packet that {@link PacketInput} has not queued starts a wait. */
-  private boolean checkOrAwaitTurn() {
-    if (hasDelayedMebibyte
-        && !isAwaitingTurn
-        && getCurrentSizeKib() < LargePublishQueue.MIN_PACKET_BYTES >> 10) {
-      isAwaitingTurn =
-          context.largePublishes.requestTurn(
-                  connection, SLOT_COUNT / SLOTS_PER_KIB, this::handleGrantedTurn)
-              == LargePublishQueue.TurnState.WAITING;
-    }
-    hasDelayedMebibyte = false;
-    return !isAwaitingTurn;
-  }
-
-  private void handleGrantedTurn() {
-    isAwaitingTurn = false;
-    connection.resume(WaitReason.PACING);
-  }
-
   /** Each connection gets the same interval per MiB, so only the fastest senders wait. */
-  private boolean checkOrAwaitInterval() {
+  boolean checkOrAwaitPacing() {
     if (unpacedSlotCount < SLOT_COUNT) {
       return true;
     }
@@ -152,7 +123,6 @@ final class PublishWindow {
         Math.max(0, context.congestion.chargeMebibyte(nowNanos, elapsedNanos) - elapsedNanos);
     pacingStartNanos = nowNanos + delayNanos;
     if (delayNanos > 0) {
-      hasDelayedMebibyte = true;
       context.metrics.pacedPublishes.increment();
       context.loop.schedule(
           Duration.ofNanos(delayNanos), () -> connection.resume(WaitReason.PACING));

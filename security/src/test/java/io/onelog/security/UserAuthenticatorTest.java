@@ -13,6 +13,7 @@ import io.onelog.metadata.access.ScramCredential;
 import io.onelog.metadata.access.User;
 import io.onelog.security.AuthenticationResult.Accepted;
 import io.onelog.security.AuthenticationResult.Refused;
+import io.onelog.security.queue.PasswordCheckQueue;
 import io.onelog.testkit.SimulatedProcess;
 import io.onelog.testkit.Simulator;
 import java.time.Duration;

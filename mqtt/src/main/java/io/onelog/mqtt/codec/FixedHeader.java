@@ -34,12 +34,6 @@ public final class FixedHeader {
    *     UNSUBSCRIBE
    */
   public static int measurePacket(ByteBuffer buffer, int maxPacketBytes, boolean checksFlags) {
-    int packetBytes = readPacketBytes(buffer, maxPacketBytes, checksFlags);
-    return packetBytes <= buffer.remaining() ? packetBytes : INCOMPLETE;
-  }
-
-  /** As {@link #measurePacket}, but only the header must have arrived. */
-  public static int readPacketBytes(ByteBuffer buffer, int maxPacketBytes, boolean checksFlags) {
     int start = buffer.position();
     int availableBytes = buffer.remaining();
     if (availableBytes == 0) {
@@ -63,7 +57,7 @@ public final class FixedHeader {
               ReasonCode.PACKET_TOO_LARGE,
               type + " of " + packetBytes + " bytes exceeds maxPacketBytes=" + maxPacketBytes);
         }
-        return packetBytes;
+        return packetBytes <= availableBytes ? packetBytes : INCOMPLETE;
       }
     }
     throw ProtocolViolationException.createMalformed("remaining length exceeds 4 bytes");

@@ -142,7 +142,6 @@ class ConsoleIT {
           GET /v1/nodes                     | ""
           GET /v1/shards                    | ""
           GET /v1/overview                  | ""
-          GET /v1/streams                   | ""
           GET /v1/streams/readings          | ""
           POST /v1/streams/s                | {}
           PUT /v1/streams/readings/settings | {}
@@ -151,7 +150,6 @@ class ConsoleIT {
           POST /v1/streams/missing/read     | {}
           POST /v1/messages                 | {'topic': 'a', 'value': {'text': ''}}
           POST /v1/messages                 | {'stream': 'commands', 'value': {'text': ''}}
-          GET /v1/groups                    | ""
           GET /v1/groups/g                  | ""
           DELETE /v1/groups/g               | ""
           GET /v1/sessions                  | ""
@@ -167,6 +165,22 @@ class ConsoleIT {
     assertThat(forged.sendRequest(request, body).status()).isEqualTo(401);
     assertThat(anonymous.withPassword("nobody", PASSWORD).sendRequest(request, body).status())
         .isEqualTo(403);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"streams", "groups"})
+  void shouldListNothingToCallerWithoutCredentialsOrPermission(String collection)
+      throws IOException {
+    String request = "GET /v1/" + collection;
+    Api forged = anonymous.withHeader("Authorization: Bearer forged");
+
+    assertThat(anonymous.sendRequest(request, "").status()).isEqualTo(401);
+    assertThat(forged.sendRequest(request, "").status()).isEqualTo(401);
+    assertThat(anonymous.withPassword("nobody", PASSWORD).sendRequest(request, "").body())
+        .isEqualToIgnoringWhitespace(
+            collection.equals("streams")
+                ? "{\"streams\":[]}"
+                : "{\"groups\":[],\"retention_holds\":[]}");
   }
 
   @Test

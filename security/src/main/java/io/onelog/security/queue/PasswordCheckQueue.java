@@ -1,4 +1,4 @@
-package io.onelog.security;
+package io.onelog.security.queue;
 
 import static java.util.Objects.requireNonNull;
 
@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * holder loses its newest check. Whether a name exists plays no part.
  */
 public final class PasswordCheckQueue {
-  static final int MAX_CHECKS = 1024;
-  static final int MAX_CHECKS_PER_HOST_AND_NAME = 64;
+  public static final int MAX_CHECKS = 1024;
+  public static final int MAX_CHECKS_PER_HOST_AND_NAME = 64;
 
   /** One machine can use any address of its IPv6 network. */
   private static final int IPV6_PREFIX_BYTES = 8;
