@@ -10,3 +10,5 @@ A cut-off replica first serves what it has, and names another node if it knows n
 **Cost.** A cut-off node cannot tell whether the client reaches the leader. If it does not, KafkaJS waits for a connection timeout there, with nothing left to read in that partition.
 
 **Tests.** The two `FollowerFetchTest.shouldNameLeaderToConsumerWithoutEpochs...` failed before the fix. With the tester's script, none of ten consumers lagged 12 s after a cut or a move, in one run each.
+
+[4020](4020-rack-redirect-reverted.md) reverts this fix.

@@ -116,35 +116,6 @@ public final class ShardResolver {
     return ShardInfo.NO_NODE;
   }
 
-  /**
-   * Returns where a consumer in {@code rack} should read a shard that this node has refused, or
-   * {@link ShardInfo#NO_NODE} if it should ask here again.
-   */
-  public int findRedirectTargetId(ShardId shardId, String rack, boolean isFallbackLeader) {
-    ClusterMetadata metadata = cluster.getMetadata();
-    ShardInfo shard = metadata.getShard(shardId);
-    int nodeId = cluster.getNodeId();
-    if (shard == null) {
-      return ShardInfo.NO_NODE;
-    }
-    int targetId = shard.leaderId();
-    if (!cluster.isIsolated()) {
-      if (isLocalRack(rack) && metadata.listLiveInSyncReplicas(shard).contains(nodeId)) {
-        // The leader would send the consumer back at once.
-        return ShardInfo.NO_NODE;
-      }
-    } else if (isFallbackLeader && !isOtherRunningNode(targetId)) {
-      targetId = cluster.pickOtherBrokerId();
-    }
-    return isOtherRunningNode(targetId) ? targetId : ShardInfo.NO_NODE;
-  }
-
-  private boolean isOtherRunningNode(int nodeId) {
-    return nodeId != cluster.getNodeId()
-        && cluster.getMetadata().isAlive(nodeId)
-        && !cluster.isStopped(nodeId);
-  }
-
   public boolean isLocalRack(String rack) {
     return isInRack(cluster.getNodeId(), rack);
   }

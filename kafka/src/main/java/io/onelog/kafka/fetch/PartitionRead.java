@@ -217,6 +217,7 @@ final class PartitionRead implements StreamedRecords {
   void inspectLog(ShardReader reader, int remainingBytes, boolean isResponseEmpty) {
     if (isFromDisk()) {
       status = Status.AVAILABLE;
+
       return;
     }
     discardRecords();
@@ -385,9 +386,6 @@ final class PartitionRead implements StreamedRecords {
    */
   void captureResult(ShardReader reader) {
     diskBytes = NO_DISK_READ;
-    if (error == Errors.NOT_LEADER_OR_FOLLOWER) {
-      preferredReplicaId = preference.findRedirectTargetId(reader.shards(), shardId, query, access);
-    }
     if (access == null) {
       return;
     }
@@ -418,8 +416,8 @@ final class PartitionRead implements StreamedRecords {
             .setErrorCode(errors.recordError(error))
             .setHighWatermark(-1)
             .setRecords(this);
-    if (preferredReplicaId != ShardInfo.NO_NODE) {
-      result.setErrorCode(Errors.NONE.code()).setPreferredReadReplica(preferredReplicaId);
+    if (status == Status.REDIRECTED) {
+      result.setPreferredReadReplica(preferredReplicaId);
     } else if (error == Errors.NONE) {
       boolean isConfirmed = isResponseEmpty ? isConfirmedSinceReceived : isConfirmedSinceAccepted;
       result

@@ -4,10 +4,8 @@ import io.onelog.core.ShardId;
 import io.onelog.kafka.cluster.ShardAccess;
 import io.onelog.kafka.cluster.ShardResolver;
 import io.onelog.kafka.protocol.KafkaRequest;
-import io.onelog.metadata.ShardInfo;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.protocol.Errors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Which replicas may serve a Fetch.
@@ -33,21 +31,6 @@ record ReplicaPreference(boolean allowsFollower, String rack) {
    */
   Errors getOutOfRangeError() {
     return rack.isEmpty() ? Errors.OFFSET_NOT_AVAILABLE : Errors.OFFSET_OUT_OF_RANGE;
-  }
-
-  /**
-   * Returns the replica to name in place of {@code NOT_LEADER_OR_FOLLOWER}, or {@link
-   * ShardInfo#NO_NODE}. After that error, KafkaJS and librdkafka 2.0, which send no leader epoch,
-   * keep their preferred replica for five minutes.
-   */
-  int findRedirectTargetId(
-      ShardResolver shards,
-      ShardId shardId,
-      FetchRequestData.FetchPartition query,
-      ShardAccess.@Nullable Granted access) {
-    return rack.isEmpty() || query.currentLeaderEpoch() != ShardResolver.NO_EPOCH
-        ? ShardInfo.NO_NODE
-        : shards.findRedirectTargetId(shardId, rack, access != null && access.isFallbackLeader());
   }
 
   ShardAccess resolveShard(ShardResolver shards, ShardId shardId, int clientEpoch) {

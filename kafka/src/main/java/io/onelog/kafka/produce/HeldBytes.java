@@ -59,6 +59,11 @@ final class HeldBytes {
     return maxBytes / 4;
   }
 
+  /** Returns the size of pending batches up to which a site port never slows a connection. */
+  long getConnectionPressureBytes() {
+    return maxBytes / 64;
+  }
+
   long getUsedBytes() {
     return usedBytes.get();
   }

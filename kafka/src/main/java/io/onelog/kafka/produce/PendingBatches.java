@@ -151,15 +151,18 @@ final class PendingBatches {
   /** Runs {@code continuation} at once, or when overloaded shard loops have taken the batches. */
   private void forwardBatches(Runnable continuation) {
     long queuedBytes = context.queuedBytes().addAndGet(taskBytes);
+    long groupBytes = taskBytes;
     taskBytes = 0;
+    long connectionBytes = request.getClientState().addPendingBatchBytes(groupBytes);
     boolean isOverloaded = queuedBytes > context.heldBytes().getPressureBytes();
-    Runnable outcomeListener = applyBackpressure(queuedBytes);
+    Runnable outcomeListener = applyBackpressure(queuedBytes, connectionBytes);
     completion.startOperation();
     long accessVersion = context.openBatches().addGroup();
     tasks.runTasks(
         context.loop(),
         () -> {
           context.openBatches().removeGroup(accessVersion);
+          request.getClientState().addPendingBatchBytes(-groupBytes);
           completion.completeOperation();
           outcomeListener.run();
         });
@@ -187,10 +190,11 @@ final class PendingBatches {
    * sequence, its producer would lose it or repeat it after later ones. Returns the task to run at
    * the outcomes.
    */
-  private Runnable applyBackpressure(long queuedBytes) {
+  private Runnable applyBackpressure(long queuedBytes, long connectionBytes) {
     HeldBytes heldBytes = context.heldBytes();
     if (lacksSequence
         && request.getClientState().getSite() != null
+        && connectionBytes > heldBytes.getConnectionPressureBytes()
         && queuedBytes + heldBytes.getUsedBytes() > heldBytes.getPressureBytes()) {
       if (!expectsResponse) {
         return request.suspendConnection();

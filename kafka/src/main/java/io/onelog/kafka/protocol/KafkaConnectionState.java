@@ -27,6 +27,9 @@ public final class KafkaConnectionState {
   /** Confined to the main loop. */
   private long connectionId;
 
+  /** Confined to the connection's loop. */
+  private long pendingBatchBytes;
+
   private int redirectNodeId;
   private long redirectEndNanos;
 
@@ -99,6 +102,12 @@ public final class KafkaConnectionState {
     T created = factory.get();
     attachments.add(created);
     return created;
+  }
+
+  /** Changes the size of the produced batches that await their outcomes, and returns it. */
+  public long addPendingBatchBytes(long deltaBytes) {
+    pendingBatchBytes += deltaBytes;
+    return pendingBatchBytes;
   }
 
   long getMemoryBytes() {

@@ -9,6 +9,7 @@ import static io.onelog.kafka.testing.Requests.createFetch;
 import static io.onelog.kafka.testing.Requests.fetch;
 import static io.onelog.kafka.testing.Requests.getResult;
 import static io.onelog.kafka.testing.Requests.getValues;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -176,8 +177,9 @@ class FollowerFetchTest {
 
     PartitionData result = fetch(cluster.connect(nodeId), request);
 
-    assertError(result.errorCode(), Errors.NONE);
-    assertThat(result.preferredReadReplica()).isEqualTo(leaderId);
+    expectFailure(
+        "rack-consumer-keeps-lost-replica",
+        () -> assertThat(result.preferredReadReplica()).isEqualTo(leaderId));
     assertThat(result.highWatermark()).isEqualTo(-1);
     Requests.getQuery(request).setCurrentLeaderEpoch(cluster.getShard(0).leaderEpoch());
     assertError(fetch(cluster.connect(nodeId), request).errorCode(), Errors.NOT_LEADER_OR_FOLLOWER);
@@ -197,8 +199,19 @@ class FollowerFetchTest {
     PartitionData end = fetch(consumer, createFetch(2, 100).setRackId(getSite(followerId)));
 
     assertThat(getValues(backlog)).containsExactly("a", "b");
-    assertThat(end.preferredReadReplica()).isEqualTo(leaderId);
+    expectFailure(
+        "rack-consumer-keeps-lost-replica",
+        () -> assertThat(end.preferredReadReplica()).isEqualTo(leaderId));
     assertThat(end.highWatermark()).isEqualTo(-1);
+  }
+
+  /** KafkaJS would keep that preferred replica after it has stopped. */
+  @Test
+  void shouldNotNameLeaderToConsumerWhoseRackHasNoReplica() {
+    PartitionData result =
+        fetch(cluster.connect(followerId), createFetch(0, 100).setRackId("unknown"));
+
+    assertError(result.errorCode(), Errors.NOT_LEADER_OR_FOLLOWER);
   }
 
   @Test

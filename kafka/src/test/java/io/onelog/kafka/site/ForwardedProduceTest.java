@@ -60,15 +60,7 @@ class ForwardedProduceTest {
   @ParameterizedTest
   @ValueSource(shorts = {0, 1})
   void shouldSlowProducerWithoutSequencesInsteadOfRefusingItsBatches(short acks) {
-    ProduceConfig defaults = ProduceConfig.DEFAULT;
-    KafkaConfig config =
-        KafkaConfig.DEFAULT.withProduce(
-            new ProduceConfig(
-                defaults.maxHoldTime(),
-                100_000,
-                defaults.holdRetryInterval(),
-                defaults.producerIdBlockSize()));
-    KafkaCluster small = KafkaCluster.createWithSites(config, false);
+    KafkaCluster small = createClusterWithSmallBound();
     int smallLeaderId = small.getShard(0).leaderId();
     WireClient producer = small.connectInSite((smallLeaderId + 1) % KafkaCluster.NODE_COUNT);
     small.getProcess(smallLeaderId).pause();
@@ -84,6 +76,26 @@ class ForwardedProduceTest {
 
     assertThat(Requests.listOffset(small.connectToLeader(0), Requests.LATEST).offset())
         .isEqualTo(40);
+  }
+
+  @ParameterizedTest
+  @ValueSource(shorts = {0, 1})
+  void shouldNotSlowProducerForBytesThatAnotherConnectionHolds(short acks) {
+    KafkaCluster small = createClusterWithSmallBound();
+    int smallLeaderId = small.getShard(0).leaderId();
+    int nodeId = (smallLeaderId + 1) % KafkaCluster.NODE_COUNT;
+    WireClient bulkProducer = small.connectInSite(nodeId);
+    WireClient lightProducer = small.connectInSite(nodeId);
+    small.getProcess(smallLeaderId).pause();
+    var _ = bulkProducer.send(createProduce(0, createBatch("x".repeat(30_000))), PRODUCE_VERSION);
+    small.runFor(Duration.ofMillis(20));
+
+    for (int count = 0; count < 5; count++) {
+      var _ = lightProducer.send(createProduce(0, createBatch("x")).setAcks(acks), PRODUCE_VERSION);
+    }
+    small.runFor(Duration.ofMillis(50));
+
+    assertThat(small.getCount(nodeId, "onelog.kafka.forwarded", "api", "Produce")).isEqualTo(6);
   }
 
   @Test
@@ -386,5 +398,17 @@ class ForwardedProduceTest {
 
   private double countForwardedBatches(int nodeId) {
     return cluster.getCount(nodeId, "onelog.kafka.forwarded", "api", "Produce");
+  }
+
+  private static KafkaCluster createClusterWithSmallBound() {
+    ProduceConfig defaults = ProduceConfig.DEFAULT;
+    KafkaConfig config =
+        KafkaConfig.DEFAULT.withProduce(
+            new ProduceConfig(
+                defaults.maxHoldTime(),
+                100_000,
+                defaults.holdRetryInterval(),
+                defaults.producerIdBlockSize()));
+    return KafkaCluster.createWithSites(config, false);
   }
 }
