@@ -88,7 +88,7 @@ final class TxnOffsetCommitHandler {
             parsed.offsets(),
             createFence(group, commit),
             findEarliestSendMs(request)),
-        request::isClosed,
+        callback -> checkAbandoned(request, callback),
         result -> {
           logRewinds(request, body, rewinds, result);
           if (result.status() == CoordinatorResult.Status.STALE_GENERATION) {
@@ -97,6 +97,15 @@ final class TxnOffsetCommitHandler {
             handleResult(request, result, responder);
           }
         });
+  }
+
+  /** Only the sender of a forwarded request sees the close of a connection that is not read. */
+  private void checkAbandoned(KafkaRequest request, Consumer<Boolean> callback) {
+    if (request.isForwarded()) {
+      request.checkAbandoned(environment.loop(), callback);
+    } else {
+      request.checkClosed(environment.loop(), callback);
+    }
   }
 
   /**

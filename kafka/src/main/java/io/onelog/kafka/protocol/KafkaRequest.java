@@ -145,7 +145,10 @@ public final class KafkaRequest {
     return !(origin instanceof KafkaConnection);
   }
 
-  /** Returns whether the connection has been closed, on any loop. */
+  /**
+   * Returns whether the connection has been closed, on any loop. Unlike {@link #checkClosed}, it
+   * misses a close while reading is paused.
+   */
   public boolean isClosed() {
     return origin.isClosed();
   }

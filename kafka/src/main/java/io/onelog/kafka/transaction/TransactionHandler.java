@@ -126,7 +126,8 @@ public final class TransactionHandler {
           if (isClosed) {
             refuser.accept(Errors.COORDINATOR_NOT_AVAILABLE);
           } else {
-            coordinators.submitOperation(init, request::isClosed, responder);
+            coordinators.submitOperation(
+                init, callback -> request.checkClosed(loop, callback), responder);
           }
         });
   }
@@ -206,7 +207,7 @@ public final class TransactionHandler {
       Function<Short, ApiMessage> responseFactory) {
     coordinators.submitOperation(
         add,
-        request::isClosed,
+        callback -> request.checkClosed(loop, callback),
         result -> {
           if (result.isOk()) {
             request

@@ -163,7 +163,8 @@ class SameEpochTransactionTest {
     var _ = produceWithRetries("committed");
 
     List<String> values = commitAndRead();
-    expectFailure("late-close-joins-transaction", () -> assertThat(values).doesNotContain("late"));
+    expectFailure(
+        "late-close-joins-transaction", () -> assertThat(values).containsExactly("committed"));
   }
 
   @Test

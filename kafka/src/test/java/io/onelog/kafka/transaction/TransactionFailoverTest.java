@@ -21,6 +21,7 @@ import io.onelog.stream.protocol.TransactionCheck;
 import java.time.Duration;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.EndTxnResponseData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
@@ -28,6 +29,7 @@ import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TransactionFailoverTest {
@@ -241,6 +243,96 @@ class TransactionFailoverTest {
         .schedule(Duration.ofMillis(700), cluster.getSimulator().getNetwork()::heal);
 
     assertThat(producer.addPartitions(TOPIC, 0)).containsExactly(Errors.NONE);
+  }
+
+  /** The link delivers its backlog every 1.6 s, so a second attempt would exceed the timeout. */
+  @Test
+  void shouldCommitBehindSteadyBacklog() {
+    KafkaCluster cluster = KafkaCluster.createWithSites(false);
+    TransactionalProducer producer = TransactionalProducer.start(cluster, 0, false);
+    int coordinatorId = producer.findCoordinatorId();
+    int entryId = findThirdNode(coordinatorId, coordinatorId);
+    producer.setConnection(cluster.connectInSite(entryId));
+    for (int round = 0; round < 4; round++) {
+      Duration start = Duration.ofMillis(1_600L * round);
+      cluster.getSimulator().schedule(start, () -> blockLink(cluster, entryId, coordinatorId));
+      cluster
+          .getSimulator()
+          .schedule(start.plusMillis(1_599), cluster.getSimulator().getNetwork()::heal);
+    }
+
+    assertThat(producer.addPartitions(TOPIC, 0)).containsExactly(Errors.NONE);
+    assertThat(producer.endTransaction(true)).isEqualTo(Errors.NONE);
+  }
+
+  /** A node stops reading a connection for a probe, and for a request that cannot start yet. */
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+  void shouldNotRepeatRequestOfClosedConnectionThatIsNotRead(boolean isInit, boolean isProbed) {
+    KafkaCluster cluster = KafkaCluster.createWithSites(false);
+    TransactionalProducer producer = TransactionalProducer.start(cluster, 0, false);
+    int coordinatorId = producer.findCoordinatorId();
+    int entryId = findThirdNode(coordinatorId, coordinatorId);
+    WireClient abandoned = cluster.connectInSite(entryId);
+    producer.setConnection(abandoned);
+    assertThat(producer.initProducer(TIMEOUT_MS)).isEqualTo(Errors.NONE);
+    cluster.runFor(Duration.ofSeconds(isProbed ? 2 : 0));
+    blockLink(cluster, entryId, coordinatorId);
+
+    var _ =
+        abandoned.send(
+            isInit ? createFirstInit(producer) : producer.createAddPartitions(TOPIC, 0), 3);
+    if (!isProbed) {
+      var _ = abandoned.send(new ApiVersionsRequestData(), 0);
+    }
+    cluster.runFor(Duration.ofMillis(700));
+    abandoned.closeGracefully();
+    producer.setConnection(cluster.connect(findThirdNode(coordinatorId, entryId)));
+    if (isInit) {
+      assertThat(producer.initProducer(TIMEOUT_MS)).isEqualTo(Errors.NONE);
+    } else {
+      assertThat(producer.addPartitions(TOPIC, 0)).containsExactly(Errors.NONE);
+      assertThat(producer.endTransaction(true)).isEqualTo(Errors.NONE);
+    }
+    cluster.getSimulator().getNetwork().heal();
+    cluster.runFor(Duration.ofMillis(TIMEOUT_MS).plusSeconds(5));
+
+    assertThat(producer.addPartitions(TOPIC, 0)).containsExactly(Errors.NONE);
+  }
+
+  /** The producer's next request has overtaken them. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldNotStageOffsetsOfClosedConnectionBehindCutLink(boolean isForwarded) {
+    KafkaCluster cluster = KafkaCluster.createWithSites(false);
+    int groupNodeId = GroupClient.findCoordinator(cluster, 0);
+    TransactionalProducer.start(cluster, 0, false);
+    WireClient client = cluster.connect(0);
+    TransactionalProducer producer =
+        IntStream.range(0, 100)
+            .mapToObj(number -> new TransactionalProducer(cluster, "job" + number, false, client))
+            .filter(candidate -> candidate.findCoordinatorId() != groupNodeId)
+            .findFirst()
+            .orElseThrow();
+    int coordinatorId = producer.findCoordinatorId();
+    int thirdId = findThirdNode(groupNodeId, coordinatorId);
+    WireClient abandoned = cluster.connectInSite(isForwarded ? thirdId : groupNodeId);
+    producer.setConnection(cluster.connect(coordinatorId));
+    assertThat(producer.initProducer(TIMEOUT_MS)).isEqualTo(Errors.NONE);
+    cluster.runFor(Duration.ofSeconds(2));
+    assertThat(producer.addGroup()).isEqualTo(Errors.NONE);
+    blockLink(cluster, groupNodeId, coordinatorId);
+
+    var _ = abandoned.send(producer.createOffsetCommit(100), 3);
+    cluster.runFor(Duration.ofMillis(700));
+    abandoned.closeGracefully();
+    assertThat(producer.addGroup()).isEqualTo(Errors.NONE);
+    cluster.getSimulator().getNetwork().heal();
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(producer.endTransaction(true)).isEqualTo(Errors.NONE);
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(producer.fetchOffset(true).committedOffset()).isEqualTo(-1);
   }
 
   @Test

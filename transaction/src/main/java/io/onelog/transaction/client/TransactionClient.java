@@ -26,7 +26,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -40,31 +39,35 @@ public final class TransactionClient {
   /** Longer than an election, and than a coordinator holds an operation. */
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
 
+  /** Finds out whether the client of a request has given it up. */
+  @FunctionalInterface
+  public interface AbandonmentCheck {
+    /** {@code callback} runs at most once, on the loop of the {@link TransactionClient}. */
+    void checkAbandoned(Consumer<Boolean> callback);
+  }
+
+  private static final AbandonmentCheck NEVER_ABANDONED = callback -> callback.accept(false);
+
   private static final class Call {
     final ShardId shardId;
     final CoordinatorOperation operation;
     final Consumer<CoordinatorResult> callback;
     final long deadlineNanos;
-    final BooleanSupplier isAbandoned;
+    final AbandonmentCheck abandonmentCheck;
 
     /** {@link ShardInfo#NO_NODE} unless an attempt is in flight. */
     int leaderId = ShardInfo.NO_NODE;
 
     int leaderEpoch;
-    long sendTimeMs;
-
-    /**
-     * Set once an attempt was late. The next ones are not checked, or a slow link would pass none.
-     */
-    boolean isLinkSlow;
+    boolean isCheckPending;
 
     Call(
         ShardId shardId,
         CoordinatorOperation operation,
         Consumer<CoordinatorResult> callback,
         long deadlineNanos,
-        BooleanSupplier isAbandoned) {
-      this.isAbandoned = isAbandoned;
+        AbandonmentCheck abandonmentCheck) {
+      this.abandonmentCheck = abandonmentCheck;
       this.shardId = shardId;
       this.operation = operation;
       this.callback = callback;
@@ -111,18 +114,20 @@ public final class TransactionClient {
   /** {@code callback} runs exactly once, possibly during this call. */
   public void submitOperation(
       CoordinatorOperation operation, Consumer<CoordinatorResult> callback) {
-    submitOperation(operation, () -> false, callback);
+    submitOperation(operation, NEVER_ABANDONED, callback);
   }
 
-  /** As above, for a client's request, which is not repeated once {@code isAbandoned} is true. */
+  /**
+   * As above, for a client's request, whose every repetition must pass {@code abandonmentCheck}.
+   */
   public void submitOperation(
       CoordinatorOperation operation,
-      BooleanSupplier isAbandoned,
+      AbandonmentCheck abandonmentCheck,
       Consumer<CoordinatorResult> callback) {
     startCall(
         TransactionCheck.findCoordinatorShard(view.getMetadata(), operation.transactionalId()),
         operation,
-        isAbandoned,
+        abandonmentCheck,
         callback);
   }
 
@@ -151,7 +156,7 @@ public final class TransactionClient {
     startCall(
         shardIds.getFirst(),
         new CoordinatorOperation.ListIds(lastName),
-        () -> false,
+        NEVER_ABANDONED,
         page -> {
           if (!page.isOk()) {
             callback.accept(page);
@@ -167,7 +172,7 @@ public final class TransactionClient {
   private void startCall(
       @Nullable ShardId shardId,
       CoordinatorOperation operation,
-      BooleanSupplier isAbandoned,
+      AbandonmentCheck abandonmentCheck,
       Consumer<CoordinatorResult> callback) {
     if (shardId == null || !versionGate.isActive(V3)) {
       callback.accept(CoordinatorResult.createFailure(Status.UNAVAILABLE));
@@ -183,7 +188,7 @@ public final class TransactionClient {
             operation,
             callback,
             loop.getMonotonicNanos() + CALL_TIMEOUT.toNanos(),
-            isAbandoned));
+            abandonmentCheck));
     retryTimer.request();
   }
 
@@ -195,14 +200,11 @@ public final class TransactionClient {
     if (shard != null && shard.hasLeader()) {
       call.leaderId = shard.leaderId();
       call.leaderEpoch = shard.leaderEpoch();
-      call.sendTimeMs =
-          call.isLinkSlow
-              ? TransitTime.UNCHECKED
-              : TransitTime.getSendTimeMs(loop.getClock(), versionGate);
+      long sendTimeMs = TransitTime.getSendTimeMs(loop.getClock(), versionGate);
       messenger.send(
           messenger.getShardEndpoint(call.leaderId, call.shardId),
           new CoordinatorRequest(
-              requestId, call.shardId, call.leaderEpoch, call.operation, call.sendTimeMs));
+              requestId, call.shardId, call.leaderEpoch, call.operation, sendTimeMs));
     }
   }
 
@@ -210,8 +212,6 @@ public final class TransactionClient {
     Call call = callsByRequestId.get(reply.requestId());
     if (call != null && reply.result().status() == Status.UNAVAILABLE) {
       call.leaderId = ShardInfo.NO_NODE;
-      call.isLinkSlow |=
-          TransitTime.isLate(call.sendTimeMs, CoordinatorRequest.MAX_TRANSIT_MS, loop.getClock());
     } else if (call != null) {
       callsByRequestId.remove(reply.requestId());
       call.callback.accept(reply.result());
@@ -227,16 +227,27 @@ public final class TransactionClient {
           call.leaderId == ShardInfo.NO_NODE
               || shard == null
               || shard.leaderEpoch() != call.leaderEpoch;
-      if (nowNanos >= call.deadlineNanos || (needsAttempt && call.isAbandoned.getAsBoolean())) {
+      if (nowNanos >= call.deadlineNanos) {
         callsByRequestId.remove(requestId);
         call.callback.accept(CoordinatorResult.createFailure(Status.UNAVAILABLE));
-      } else if (needsAttempt) {
-        callsByRequestId.remove(requestId);
-        sendAttempt(call);
+      } else if (needsAttempt && !call.isCheckPending) {
+        call.isCheckPending = true;
+        call.abandonmentCheck.checkAbandoned(isAbandoned -> repeatCall(requestId, isAbandoned));
       }
     }
     if (!callsByRequestId.isEmpty()) {
       retryTimer.request();
+    }
+  }
+
+  /** Does nothing if a reply or the timeout has ended the call during its check. */
+  private void repeatCall(long requestId, boolean isAbandoned) {
+    Call call = callsByRequestId.remove(requestId);
+    if (call != null && isAbandoned) {
+      call.callback.accept(CoordinatorResult.createFailure(Status.UNAVAILABLE));
+    } else if (call != null) {
+      call.isCheckPending = false;
+      sendAttempt(call);
     }
   }
 }

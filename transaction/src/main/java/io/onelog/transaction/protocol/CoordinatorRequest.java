@@ -24,8 +24,11 @@ public record CoordinatorRequest(
     CoordinatorOperation operation,
     @Since(V6) long sendTimeMs)
     implements Message {
-  /** A request that has taken longer is refused, and repeated if its client still waits. */
-  public static final long MAX_TRANSIT_MS = 500;
+  /**
+   * A request that has taken longer is refused. It must not be below the timeout of the sender's
+   * call, or a slow link would pass no request.
+   */
+  public static final long MAX_TRANSIT_MS = 3_000;
 
   /** Goes to the request's sender. */
   @Since(V3)

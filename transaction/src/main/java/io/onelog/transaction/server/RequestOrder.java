@@ -23,6 +23,9 @@ final class RequestOrder {
    */
   private final SequencedMap<Integer, Long> arrivalTimesMs = new LinkedHashMap<>();
 
+  /** The time of the newest removed entry, which applies to every id without an entry. */
+  private long removedTimeMs = Long.MIN_VALUE;
+
   RequestOrder(ClusterClock clock) {
     this.clock = clock;
   }
@@ -30,25 +33,26 @@ final class RequestOrder {
   /** Returns false if the sender must repeat {@code request}, provided its client still waits. */
   boolean admitRequest(CoordinatorRequest request) {
     CoordinatorOperation operation = request.operation();
-    boolean startsTransaction =
+    boolean requiresOrder =
         operation instanceof CoordinatorOperation.InitProducer
-            || operation instanceof CoordinatorOperation.AddParticipants;
+            || operation instanceof CoordinatorOperation.AddParticipants
+            || operation instanceof CoordinatorOperation.StageOffsets;
     int idHash = operation.transactionalId().hashCode();
     long sendTimeMs = request.sendTimeMs();
     if (TransitTime.isLate(sendTimeMs, CoordinatorRequest.MAX_TRANSIT_MS, clock)
-        || (startsTransaction
+        || (requiresOrder
             && sendTimeMs != TransitTime.UNCHECKED
-            && sendTimeMs < arrivalTimesMs.getOrDefault(idHash, Long.MIN_VALUE))) {
+            && sendTimeMs < arrivalTimesMs.getOrDefault(idHash, removedTimeMs))) {
       return false;
     }
-    if (startsTransaction || operation instanceof CoordinatorOperation.EndTransaction) {
+    if (requiresOrder || operation instanceof CoordinatorOperation.EndTransaction) {
       while (!arrivalTimesMs.isEmpty()
           && (arrivalTimesMs.size() >= MAX_ID_COUNT
               || TransitTime.isLate(
                   arrivalTimesMs.firstEntry().getValue(),
                   CoordinatorRequest.MAX_TRANSIT_MS,
                   clock))) {
-        arrivalTimesMs.pollFirstEntry();
+        removedTimeMs = arrivalTimesMs.pollFirstEntry().getValue();
       }
       arrivalTimesMs.putLast(idHash, clock.getEarliestElapsedMillis());
     }
