@@ -5,11 +5,13 @@ import static io.onelog.kafka.testing.Requests.appendValues;
 import static io.onelog.kafka.testing.Requests.assertError;
 import static io.onelog.kafka.testing.Requests.fetch;
 import static io.onelog.kafka.testing.Requests.getValues;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.kafka.testing.KafkaCluster;
 import io.onelog.kafka.testing.Requests;
 import io.onelog.kafka.testing.WireClient;
+import io.onelog.testkit.SimulatedNetwork;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -84,6 +86,33 @@ class AbandonedRequestTest {
 
     assertThat(cluster.getNodes().getMetadata().getStreamByName(TOPIC) != null)
         .isEqualTo(isAbandoned);
+  }
+
+  @Test
+  void shouldNotDeleteTopicBehindLinkThatIsCutAfterBarrier() {
+    KafkaCluster separate = KafkaCluster.createWithSeparateController();
+    var metadata = separate.getNodes().getMetadataCluster();
+    String controllerHost =
+        metadata.getNode(metadata.getControllerLeaderId()).process().getHost().getName();
+    String entryHost = separate.getProcess(0).getHost().getName();
+    SimulatedNetwork network = separate.getSimulator().getNetwork();
+    WireClient client = separate.connect(0);
+    // The first cut holds the barrier's reply, and the second one the command.
+    network.blockLink(controllerHost, entryHost);
+    client.send(createDeletion(), 5);
+    separate.runFor(Duration.ofMillis(50));
+    network.heal();
+    network.blockLink(entryHost, controllerHost);
+    separate.runFor(Duration.ofMillis(700));
+    client.closeGracefully();
+    separate.runFor(Duration.ofMillis(100));
+    assertThat(separate.getNodes().getMetadata().getStreamByName(TOPIC)).isNotNull();
+
+    network.heal();
+    separate.runFor(Duration.ofSeconds(10));
+
+    var stream = separate.getNodes().getMetadata().getStreamByName(TOPIC);
+    expectFailure("cut-after-barrier-delays-command", () -> assertThat(stream).isNotNull());
   }
 
   private int findControllerFollowerId() {

@@ -65,20 +65,38 @@ class RecreatedTopicOffsetsTest {
     assertThat(client.commitOffset(42)).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
   }
 
+  /** The topic is replaced after the request's barrier, while a cut link holds its command. */
   @Test
   void shouldAcknowledgeOffsetDeletionOnlyOnceItAppliesToNewTopic() {
     assertThat(client.commitOffset(1)).isEqualTo(Errors.NONE);
-    recreateTopicWithoutCoordinator();
-    ShardId newShardId = new ShardId(cluster.getStream().id(), 0);
-    executeCommand(
-        new Command.CommitOffsets(
-            GroupClient.GROUP_ID, -1, Map.of(newShardId, new CommittedOffset(42, -1, ""))));
-    OffsetDeleteRequestTopic topic = new OffsetDeleteRequestTopic().setName(TOPIC);
-    topic.partitions().add(new OffsetDeleteRequestPartition());
-    var deletion = new OffsetDeleteRequestData().setGroupId(GroupClient.GROUP_ID);
-    deletion.topics().add(topic);
+    blockMetadataUpdates();
+    WireClient.Call<OffsetDeleteResponseData> call =
+        client.getConnection().send(createOffsetDeletion(), 0);
+    cluster.runFor(Duration.ofMillis(50));
+    cluster.getSimulator().getNetwork().heal();
+    cluster
+        .getSimulator()
+        .getNetwork()
+        .blockLink(cluster.getProcess(coordinatorId).getHost().getName(), getControllerHost());
+    cluster.runFor(Duration.ofMillis(10));
+    recreateTopicWithCommittedOffset();
+    cluster.getSimulator().getNetwork().heal();
 
-    OffsetDeleteResponseData response = callWithStaleImage(deletion, 0);
+    OffsetDeleteResponseData response = call.awaitResponse();
+
+    assertThat(client.fetchOffset(0).committedOffset()).isEqualTo(42);
+    assertError(response.errorCode(), Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    response = client.getConnection().call(createOffsetDeletion(), 0);
+    assertError(response.errorCode(), Errors.NONE);
+    assertThat(client.fetchOffset(0).committedOffset()).isEqualTo(-1);
+  }
+
+  @Test
+  void shouldDeleteOffsetInTopicThatWasRecreatedBeforeBarrier() {
+    assertThat(client.commitOffset(1)).isEqualTo(Errors.NONE);
+    recreateTopicWithCommittedOffset();
+
+    OffsetDeleteResponseData response = callWithStaleImage(createOffsetDeletion(), 0);
 
     assertError(response.errorCode(), Errors.NONE);
     assertThat(client.fetchOffset(0).committedOffset()).isEqualTo(-1);
@@ -175,9 +193,27 @@ class RecreatedTopicOffsetsTest {
     cluster
         .getSimulator()
         .getNetwork()
-        .blockLink(
-            metadata.getNode(metadata.getControllerLeaderId()).process().getHost().getName(),
-            cluster.getProcess(coordinatorId).getHost().getName());
+        .blockLink(getControllerHost(), cluster.getProcess(coordinatorId).getHost().getName());
+  }
+
+  private String getControllerHost() {
+    return metadata.getNode(metadata.getControllerLeaderId()).process().getHost().getName();
+  }
+
+  private void recreateTopicWithCommittedOffset() {
+    recreateTopicWithoutCoordinator();
+    ShardId newShardId = new ShardId(cluster.getStream().id(), 0);
+    executeCommand(
+        new Command.CommitOffsets(
+            GroupClient.GROUP_ID, -1, Map.of(newShardId, new CommittedOffset(42, -1, ""))));
+  }
+
+  private static OffsetDeleteRequestData createOffsetDeletion() {
+    OffsetDeleteRequestTopic topic = new OffsetDeleteRequestTopic().setName(TOPIC);
+    topic.partitions().add(new OffsetDeleteRequestPartition());
+    var deletion = new OffsetDeleteRequestData().setGroupId(GroupClient.GROUP_ID);
+    deletion.topics().add(topic);
+    return deletion;
   }
 
   /** Returns at the commit of the creation, whose success would wait for the coordinator. */
