@@ -3,6 +3,7 @@ package io.onelog.mqtt;
 import static io.onelog.metadata.access.AccessOperation.WRITE;
 import static io.onelog.mqtt.GatewayFixture.createLogin;
 import static io.onelog.mqtt.codec.ProtocolVersion.MQTT_5;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -248,6 +249,40 @@ class AuthenticationTest {
     hashes.getFirst().run();
     fixture.advanceSeconds(1);
     assertThat(fixture.sessions).hasSize(3);
+  }
+
+  @Test
+  void shouldAnswerFloodAtUsersNameLikeFloodAtUnknownName() {
+    fixture = new GatewayFixture(MqttConfig.DEFAULT, true, null);
+    User.Login login = new User.Login(Scram.hashPassword(PASSWORD, new Random(1)), false);
+    fixture.changeAccess(
+        new AccessChange.CreateUser(
+            new User("billing", List.of(), login, User.Quota.UNLIMITED, 0)));
+
+    List<List<String>> userEvents = sendWrongPasswords("billing");
+    List<List<String>> unknownEvents = sendWrongPasswords("unknown");
+
+    assertThat(unknownEvents).contains(List.of("CONNACK 0x86", "closed"));
+    expectFailure(
+        "wrong-passwords-block-logins", () -> assertThat(userEvents).isEqualTo(unknownEvents));
+  }
+
+  /** Returns each client's events after 70 guesses have arrived faster than they are hashed. */
+  private List<List<String>> sendWrongPasswords(String userName) {
+    List<Runnable> hashes = new ArrayList<>();
+    fixture.hashWorkers = hashes::add;
+    List<TestClient> clients = new ArrayList<>();
+    while (clients.size() < 70) {
+      int sessionCount = fixture.sessions.size();
+      clients.add(sendLogin(MQTT_5, userName + clients.size(), userName, "guess" + clients.size()));
+      if (fixture.sessions.size() > sessionCount) {
+        fixture.getSession().listener.onClosed(CloseReason.BAD_PASSWORD);
+      }
+    }
+    fixture.hashWorkers = Runnable::run;
+    hashes.forEach(Runnable::run);
+    fixture.advanceSeconds(2);
+    return clients.stream().map(TestClient::takeEvents).toList();
   }
 
   @Test

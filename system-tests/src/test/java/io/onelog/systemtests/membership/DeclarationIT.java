@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.onelog.systemtests.cluster.LocalCluster;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -39,8 +40,33 @@ class DeclarationIT {
       assertSuccess(cluster.runOnNode(2, "node restore"));
       cluster.startNode(2);
       waitForHealth(cluster, "onelog node set-address 2 " + address);
+      await("the moved node's own advice")
+          .atMost(LocalCluster.TIMEOUT)
+          .ignoreExceptionsInstanceOf(IOException.class)
+          .untilAsserted(
+              () ->
+                  assertThat(cluster.fetchPath(2, "/v1/health").body())
+                      .contains("onelog node set-address 2 " + address, "disk_unverified")
+                      .doesNotContain("accept-loss", "start-without"));
       assertSuccess(cluster.runCommand("node set-address 2 " + address));
       assertSuccess(cluster.runCommand("node wait 0 1 2"));
+    }
+  }
+
+  @Test
+  void shouldRefuseRetriablyUntilNodeKnowsClusterVersion() throws Exception {
+    try (OperatedCluster cluster = new OperatedCluster("DeclarationIT-version")) {
+      cluster.addNode(0);
+
+      int statusCode =
+          await("the first answer")
+              .atMost(LocalCluster.TIMEOUT)
+              .ignoreExceptionsInstanceOf(IOException.class)
+              .until(
+                  () -> cluster.fetchPath(0, "/v1/sessions/d0?pending_start_index=1").statusCode(),
+                  _ -> true);
+
+      assertThat(statusCode).isEqualTo(HttpURLConnection.HTTP_UNAVAILABLE);
     }
   }
 
