@@ -9,6 +9,7 @@
 **Fix.** A transactional InitProducerId probes its client after a silence. A coordinator refuses a request that took over 0.5 s by elapsed time, and an InitProducer or AddParticipants that was sent before its id's last change arrived (`RequestOrder`), because librdkafka gives one up as soon as it is told of another coordinator.
 `TransactionClient` repeats an InitProducer, AddParticipants or StageOffsets only while its client's connection is open.
 The repetition of a late attempt is not checked, or a slow link would pass no request.
+[4000](4000-slow-link-never-commits.md) replaces the limit of 0.5 s and that exception, and [4001](4001-probe-hides-close.md) the check of the connection.
 
 **Cost.** A round trip to the client after a silence, and a second attempt after a delay. A component of `CoordinatorRequest` in cluster version 6.
 

@@ -11,7 +11,7 @@ When the link returned, the old value replaced it. An abandoned DeleteTopics was
 
 **Cost.** One round trip to the controller for each such request. Without a controller, the refusal can take longer, until the node is isolated.
 
-**Left.** A cut that begins in the round trip after the barrier still delays the command. AlterConfigs then applies only if the settings are those that it has read.
+**Left.** A cut that begins in the round trip after the barrier [still delays the command](4002-cut-after-barrier.md). AlterConfigs then applies only if the settings are those that it has read.
 
 **Tests.** `AbandonedRequestTest.shouldNotApplySettingThatCutLinkHasDelayedAfterNewerOne` and `shouldDeleteTopicBehindCutLinkOnlyIfClientStillWaits` failed before the fix.
 In `RecreatedTopicOffsetsTest.shouldAcknowledgeOffsetDeletionOnlyOnceItAppliesToNewTopic` the barrier now brings the new topic first, so the test expects the first attempt to apply, where it expected the second.

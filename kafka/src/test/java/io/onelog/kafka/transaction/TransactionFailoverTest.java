@@ -4,6 +4,7 @@ import static io.onelog.kafka.testing.KafkaCluster.TOPIC;
 import static io.onelog.kafka.testing.Requests.assertError;
 import static io.onelog.kafka.testing.TransactionalProducer.ID;
 import static io.onelog.kafka.testing.TransactionalProducer.TIMEOUT_MS;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,6 +20,7 @@ import io.onelog.metadata.CommandResult;
 import io.onelog.metadata.CommittedOffset;
 import io.onelog.stream.protocol.TransactionCheck;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
@@ -298,6 +300,33 @@ class TransactionFailoverTest {
     cluster.runFor(Duration.ofMillis(TIMEOUT_MS).plusSeconds(5));
 
     assertThat(producer.addPartitions(TOPIC, 0)).containsExactly(Errors.NONE);
+  }
+
+  @Test
+  void shouldNotRepeatInitWhoseCloseIsDelayedToo() {
+    KafkaCluster cluster = KafkaCluster.createWithSites(false);
+    TransactionalProducer producer = TransactionalProducer.start(cluster, 0, false);
+    int coordinatorId = producer.findCoordinatorId();
+    int entryId = findThirdNode(coordinatorId, coordinatorId);
+    String entryHost = cluster.getProcess(entryId).getHost().getName();
+    WireClient abandoned = cluster.connectInSite(entryId);
+    producer.setConnection(abandoned);
+    assertThat(producer.initProducer(TIMEOUT_MS)).isEqualTo(Errors.NONE);
+    blockLink(cluster, entryId, coordinatorId);
+    var _ = abandoned.send(createFirstInit(producer), 4);
+    cluster.runFor(Duration.ofMillis(700));
+
+    cluster.getSimulator().getNetwork().blockLink("client", entryHost);
+    abandoned.closeGracefully();
+    producer.setConnection(cluster.connect(coordinatorId));
+    assertThat(producer.initProducer(TIMEOUT_MS)).isEqualTo(Errors.NONE);
+    cluster.getSimulator().getNetwork().heal();
+    cluster.getSimulator().getNetwork().blockLink("client", entryHost);
+    cluster.runFor(Duration.ofSeconds(1));
+
+    List<Errors> errors = producer.addPartitions(TOPIC, 0);
+    expectFailure(
+        "delayed-close-repeats-init", () -> assertThat(errors).containsExactly(Errors.NONE));
   }
 
   /** The producer's next request has overtaken them. */
