@@ -14,7 +14,7 @@ AddPartitionsToTxn fenced 13 of 576.
 **Cost.** Two tasks for each repetition, or a round trip between nodes for a forwarded request.
 
 **Tests.** `TransactionFailoverTest.shouldNotRepeatRequestOfClosedConnectionThatIsNotRead` and `shouldNotStageOffsetsOfClosedConnectionBehindCutLink` failed before the fix, in all six cases.
-The tester's script for InitProducerId then had 0 of 72 producers fenced, in one run.
+The tester's script for InitProducerId then had 0 of 72 producers fenced, and the one for AddPartitionsToTxn 0 of 288, in one run each.
 
 ## Still open
 
