@@ -141,7 +141,11 @@ final class SensorWorkload {
             .add("sensors.restored_records_checked", audit.requireSequences(promised));
       }
       history.endInterruption();
+      // See stream-restore-aborts-commit in the known issues.
       transactions.markAllOptional();
+      if (producer != null) {
+        producer.onTopicReturned();
+      }
       audit.listMinRetainedSequences(false, promised).forEach(history::requireRetained);
       clients.reconnectReceivers();
       simulation.waitWhileProgressing(CHECKER_NAME, clients::findObligation);

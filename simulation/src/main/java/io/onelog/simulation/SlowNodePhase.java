@@ -75,8 +75,8 @@ final class SlowNodePhase {
   }
 
   /**
-   * A node that leads nothing is not demoted. Until its first demotion, its time therefore starts
-   * again whenever a new stream selects it.
+   * A node that leads nothing need not be demoted. Until its first demotion, its time therefore
+   * starts again whenever a new stream selects it.
    */
   private void runUntilDemotionHasHeld(SimulatedNode node, Runnable runInterval) {
     long startNanos = simulator.getNowNanos();

@@ -40,8 +40,11 @@ final class DurabilityChecker extends Checker {
   /** The end of each message's log when it was first sent. */
   private final Map<SimulatedMessage, Long> minOffsets = new HashMap<>();
 
-  /** An acknowledgment may still be in transit when the disks are unmounted. */
-  private boolean areVolumesMissing;
+  /**
+   * When the disks were unmounted, or -1 while they are mounted. The acknowledgment of an earlier
+   * message may still be in transit.
+   */
+  private long unmountNanos = -1;
 
   DurabilityChecker(History history, SimulatedCluster cluster, Coverage coverage) {
     super("P1");
@@ -64,10 +67,11 @@ final class DurabilityChecker extends Checker {
 
   @Override
   public void onEvent(Event event) {
-    areVolumesMissing =
-        event instanceof Event.VolumesMissing
-            || (areVolumesMissing && !(event instanceof Event.FaultsRepaired));
-    if (event instanceof Event.CommitSent commit && cluster.getShape().hasRetention()) {
+    if (event instanceof Event.VolumesMissing) {
+      unmountNanos = history.getNowNanos();
+    } else if (event instanceof Event.FaultsRepaired) {
+      unmountNanos = -1;
+    } else if (event instanceof Event.CommitSent commit && cluster.getShape().hasRetention()) {
       commit
           .offsets()
           .forEach((partition, offset) -> deletableOffsets.merge(partition, offset, Math::max));
@@ -93,7 +97,7 @@ final class DurabilityChecker extends Checker {
 
   /** Searches what would survive a power loss for the payload. A damaged disk counts as a copy. */
   private void checkSyncedCopies(SimulatedMessage message) {
-    if (areVolumesMissing || mayHaveLeftDisks(message)) {
+    if (message.getSentNanos() <= unmountNanos || mayHaveLeftDisks(message)) {
       coverage.increment("check.synced_copies_skipped");
       return;
     }

@@ -72,7 +72,11 @@ public final class TransactionalProducer implements Client {
   private boolean isTopicCreated;
   private boolean isFindingCoordinator;
   private boolean isBusy;
+  private boolean isTopicDeleted;
+
+  /** Whether a batch of the current epoch may have been sent to a topic that is deleted. */
   private boolean mayHaveLostBatches;
+
   private long callStartNanos = Long.MAX_VALUE;
   private int remainingTransactionCount;
   private int transactionCount;
@@ -136,7 +140,13 @@ public final class TransactionalProducer implements Client {
 
   /** Its topic is being deleted, and may return without batches that were acknowledged. */
   public void expectLostBatches() {
+    isTopicDeleted = true;
     mayHaveLostBatches = true;
+  }
+
+  /** Its topic exists again, so no batch of a later epoch may be lost. */
+  public void onTopicReturned() {
+    isTopicDeleted = false;
   }
 
   private String getTransactionName() {
@@ -205,6 +215,7 @@ public final class TransactionalProducer implements Client {
   private void setIdentity(long producerId, short epoch) {
     identity = new Identity(context.name(), producerId, epoch);
     Arrays.fill(nextSequences, 0);
+    mayHaveLostBatches = isTopicDeleted;
   }
 
   private void writeBatches(int batchCount) {
