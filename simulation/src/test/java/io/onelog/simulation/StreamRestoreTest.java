@@ -1,5 +1,6 @@
 package io.onelog.simulation;
 
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,14 +19,17 @@ import io.onelog.simulation.cluster.ClusterShape;
 import io.onelog.simulation.cluster.SimulatedCluster;
 import io.onelog.simulation.cluster.SimulatedLimits;
 import io.onelog.simulation.cluster.SimulatedNode;
+import io.onelog.stream.protocol.TransactionCheck;
 import io.onelog.stream.server.retained.RetainedSource;
 import io.onelog.stream.server.shard.ShardTransactions;
+import io.onelog.testkit.SimulatedNetwork;
 import io.onelog.testkit.SimulatedObjectStore;
 import io.onelog.tiering.layout.BackupKeys;
 import io.onelog.tiering.layout.StoreKeys;
 import io.onelog.tiering.restore.StreamRestorer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -215,6 +219,38 @@ class StreamRestoreTest extends RestoreFixture {
     assertThat(restoreStream(restored.cluster, -1).status()).isEqualTo(CommandResult.Status.OK);
 
     assertThat(restored.kafka.readAllValues(PARTITION, 0)).isEqualTo(expected);
+  }
+
+  @Test
+  void shouldRestoreCommittedTransactionWhoseMarkerArrivesAfterDeletion() {
+    createTopic(Map.of());
+    ScriptedTransactions transactions = writeTransactions();
+    ShardId shardId = cluster.getShardId(PARTITION);
+    SimulatedNode coordinator =
+        scenario.getLeader(
+            requireNonNull(
+                TransactionCheck.findCoordinatorShard(cluster.getMetadata(), "billing")));
+    List<Integer> replicaIds = new ArrayList<>(cluster.getMetadata().getShard(shardId).replicas());
+    replicaIds.sort(Comparator.comparing(nodeId -> nodeId == coordinator.getId()));
+    coordinator.submitCommand(new Command.MoveShard(shardId, replicaIds), _ -> {});
+    runUntil(() -> cluster.getMetadata().getLeaderId(shardId) == replicaIds.getFirst());
+    waitForBackups();
+    SimulatedNode leader = scenario.getLeader(shardId);
+    SimulatedNetwork network = scenario.simulator.getNetwork();
+
+    network.blockLink(coordinator.getHost().getName(), leader.getHost().getName());
+    transactions.endTransaction(true);
+    leader.submitCommand(new Command.DeleteStream(shardId.streamId()), _ -> {});
+    scenario.simulator.runFor(Duration.ofMillis(300));
+    network.heal();
+    scenario.simulator.runFor(Duration.ofSeconds(1));
+
+    assertThat(restoreStream(-1).status()).isEqualTo(CommandResult.Status.OK);
+    List<String> values = transactions.readCommittedValues(0);
+    assertThat(values).startsWith("committed");
+    expectFailure(
+        "stream-restore-aborts-commit",
+        () -> assertThat(values).containsExactly("committed", "open"));
   }
 
   @Test
