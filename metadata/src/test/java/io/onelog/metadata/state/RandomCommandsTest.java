@@ -33,7 +33,7 @@ import org.junit.jupiter.api.Test;
  * every start. A voter that has just loaded a snapshot must apply each entry as one that never did.
  */
 class RandomCommandsTest {
-  private static final int SEED_COUNT = Integer.getInteger("onelog.seeds", 12);
+  private static final int SEED_COUNT = Integer.getInteger("onelog.seeds", 60);
   private static final int MAX_SEED_COUNT = 300;
   private static final int ENTRY_COUNT = 400;
 
