@@ -10,7 +10,7 @@ By a model that wrote none of the changes since 7fe3983a. A verdict comes from r
 | `TransactionalProducer`, `OUT_OF_ORDER_SEQUENCE_NUMBER` (1823182c) | Every one from the first deletion to the end of the seed | Only until its first new epoch after the stream has returned |
 | `DurabilityChecker`, unmounted volumes | Every acknowledgment in that phase | Only those of messages that were sent before it |
 
-With the two narrower checks, 200 seeds of `stream-changes` passed, 88 of them with a restored stream.
+With the narrower checks, 200 seeds of `stream-changes` passed, 88 of them with a restored stream. Only random seeds unmount volumes: a run of those from seed 0 had no failure when it timed out, and left no count.
 
 ## Other exemptions of the simulator
 
