@@ -12,3 +12,5 @@ Adding the index to the probe was rejected on paper: the follower's stored snaps
 **Cost.** One snapshot per shard and full follower. The leader's stored snapshot can be a backup interval old, so that takes up to two minutes after the upload.
 
 **Test.** `TieringFaultsTest.shouldFreeFullFollowerThatHasLeftIsrBeforeUploads` failed before the fix. In the tester's script, the node was back in every ISR 42 s after the store returned (one run).
+
+[Entry 3980](3980-full-follower-lacks-snapshot-tail.md) corrects this fix.

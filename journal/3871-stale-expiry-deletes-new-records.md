@@ -25,4 +25,4 @@ The tester's script then lost none of the 1,500, in one run. But the same tester
 ## Still open
 
 - `rollback-lists-deleted-objects`, with an expected failure in `RestoreAfterChangeTest`. `shouldKeepNewRecordsAtOffsetsThatAbandonedHistoryHasDeleted` there guards a later attempt.
-- Older than the markers: restored copies evict by their rolled-back index, and so drop records whose objects are gone. That lost 2,000 of 2,000 records, which the lost history had deleted.
+- Older than the markers: restored copies evict by their rolled-back index, and so drop records whose objects are gone. That lost 2,000 of 2,000 records, which the lost history had deleted. [Entry 3983](3983-restored-copies-evict-only-records.md) fixes that for the local retention.

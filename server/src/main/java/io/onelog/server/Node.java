@@ -137,7 +137,7 @@ public final class Node {
                 objectStore,
                 messenger,
                 metadata,
-                requireNonNull(fileSystem)::createExecutor,
+                requireNonNull(fileSystem),
                 config.objectStore().isReadOnly());
     storage =
         config.hasRole(NodeRole.STORAGE)

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
 import io.onelog.metadata.Command;
+import io.onelog.metadata.NodeRole;
 import io.onelog.replication.Replica;
 import io.onelog.simulation.cluster.SimulatedNode;
 import io.onelog.testkit.SimulatedDisk;
@@ -76,6 +77,61 @@ class RestoreAfterChangeTest extends RestoreFixture {
 
     long startOffset = source.kafka.readStartOffset(TOPIC);
     expectFailure("rollback-lists-deleted-objects", () -> assertThat(startOffset).isPositive());
+  }
+
+  @Test
+  void shouldKeepLocalRecordsWhoseObjectsAbandonedHistoryHasDeleted() {
+    RestoredCluster source = rollBackDeletionOfLocalRecords();
+
+    source.kafka.changeSetting(TOPIC, "local.retention.ms", "0");
+    source.simulator.runFor(BACKUP_DELAY.multipliedBy(3));
+
+    assertThat(countLocalRecords(source)).isEqualTo(RECORD_COUNT);
+    deleteFirstHalf(source);
+    source.simulator.runUntil(() -> countLocalRecords(source) < RECORD_COUNT / 4, TIMEOUT);
+  }
+
+  @Test
+  void shouldKeepLocalRecordsWithoutObjectsOnDisksThatAreShortOfSpace() {
+    RestoredCluster source = rollBackDeletionOfLocalRecords();
+
+    for (SimulatedNode node : source.cluster.getNodes(NodeRole.STORAGE)) {
+      SimulatedDisk disk = node.getHost().getDisk();
+      disk.setCapacityBytes(disk.getUsedBytes() + (80 << 10));
+    }
+    source.simulator.runFor(BACKUP_DELAY.multipliedBy(3));
+
+    long recordCount = countLocalRecords(source);
+    expectFailure(
+        "large-copy-evicts-only-records", () -> assertThat(recordCount).isEqualTo(RECORD_COUNT));
+  }
+
+  /** The copies hold all records, and the store lacks the first half. */
+  private RestoredCluster rollBackDeletionOfLocalRecords() {
+    RestoredCluster source = backUpAndRestore();
+    source.kafka.createTopic(TOPIC, 0, Map.of("local.retention.ms", "-1"));
+    source.simulator.runFor(Duration.ofSeconds(1));
+    appendRecords(source, RECORD_COUNT);
+    source.simulator.runFor(BACKUP_DELAY.multipliedBy(3));
+    DiskCopies copies = DiskCopies.copyDisks(source);
+    startNodes(source);
+    deleteFirstHalf(source);
+    source.simulator.runFor(BACKUP_DELAY.multipliedBy(3));
+    copies.restoreDisks(source);
+    assertThat(countLocalRecords(source)).isEqualTo(RECORD_COUNT);
+    return source;
+  }
+
+  private static void deleteFirstHalf(RestoredCluster target) {
+    target.kafka.deleteRecords(TOPIC, target.kafka.readEndOffset(TOPIC) - RECORD_COUNT / 2);
+  }
+
+  private static long countLocalRecords(RestoredCluster target) {
+    ShardId archiveId = target.cluster.getShardId(PARTITION);
+    SimulatedNode leader =
+        target.cluster.findNode(target.cluster.getMetadata().getLeaderId(archiveId));
+    Replica replica = requireNonNull(leader.getReplica(archiveId));
+    return replica.getCommitOffset() - replica.getLocalStartOffset();
   }
 
   @Test

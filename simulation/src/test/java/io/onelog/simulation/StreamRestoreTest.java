@@ -161,6 +161,21 @@ class StreamRestoreTest extends RestoreFixture {
   }
 
   @Test
+  void shouldCollectDeletedStreamInFullStore() {
+    createEvictedTopic();
+    String backupPrefix = getBackupPrefix();
+    backUpAndDeleteTopic();
+    runUntil(() -> hasObject(store, StoreKeys.DELETIONS_PREFIX));
+    waitForBackups();
+    assertThat(hasObject(store, backupPrefix)).isTrue();
+
+    store.refuseUploads();
+
+    runUntil(() -> !hasObject(store, StoreKeys.DELETIONS_PREFIX));
+    assertThat(hasObject(store, backupPrefix)).isFalse();
+  }
+
+  @Test
   void shouldRefuseRestoreThatCollectionOvertakes() {
     createEvictedTopic();
     String backupPrefix = getBackupPrefix();

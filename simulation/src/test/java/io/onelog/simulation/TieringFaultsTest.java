@@ -2,10 +2,12 @@ package io.onelog.simulation;
 
 import static io.onelog.simulation.fault.Fault.NODE_ISOLATION;
 import static io.onelog.simulation.fault.Fault.POWER_LOSS_EVERYWHERE;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.metadata.NodeRole;
 import io.onelog.metadata.ShardInfo;
+import io.onelog.replication.Replica;
 import io.onelog.simulation.client.kafka.StandaloneConsumer;
 import io.onelog.simulation.cluster.ClusterShape;
 import io.onelog.simulation.cluster.SimulatedNode;
@@ -19,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -137,6 +140,53 @@ class TieringFaultsTest extends TieringFixture {
     assertThat(follower.getReplica(shardId).getLocalStartOffset()).isPositive();
     follower.getHost().getDisk().setCapacityBytes(Long.MAX_VALUE);
     finishWithNewGroup();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"48,false", "48,true", "12,false"})
+  void shouldKeepFollowerReadableThatStaysFullAfterSnapshot(
+      int freeKib, boolean isLeaderLogEvicted) {
+    SimulatedNode follower = fillFollowerDuringUploads(freeKib << 10, isLeaderLogEvicted);
+
+    Replica replica = follower.getReplica(shardId);
+    assertThat(replica.getLocalStartOffset()).isPositive();
+    assertThat(replica.canServeStaleReads() || replica.canServeReads()).isTrue();
+  }
+
+  @Test
+  void shouldFreeFollowerWithoutSpaceForSnapshot() {
+    SimulatedNode follower = fillFollowerDuringUploads(0, false);
+
+    Replica replica = follower.getReplica(shardId);
+    assertThat(replica.canServeStaleReads()).isTrue();
+    expectFailure(
+        "follower-without-reserve-stays-full",
+        () -> assertThat(replica.getLocalStartOffset()).isPositive());
+  }
+
+  /** Other files take the space that the returned follower frees. */
+  private SimulatedNode fillFollowerDuringUploads(long freeBytes, boolean isLeaderLogEvicted) {
+    store.setFaultProbability(Fault.REFUSED, 1);
+    scenario.runLoad(Duration.ofSeconds(2));
+    SimulatedNode follower = listFollowers().getFirst();
+    for (int count = 0; count < 40; count++) {
+      limitFreeBytes(follower, freeBytes);
+      scenario.runLoad(Duration.ofMillis(250));
+    }
+    assertThat(isInIsr(follower)).isFalse();
+    if (isLeaderLogEvicted) {
+      follower.getProcess().crash();
+      store.clearFaults();
+      changeSetting("local.retention.ms", "0");
+      runUntil(() -> getLeader().getLocalStartOffset() == getLeader().getCommitOffset());
+      follower.start();
+    }
+    store.clearFaults();
+    for (int count = 0; count < 3000; count++) {
+      limitFreeBytes(follower, freeBytes);
+      scenario.simulator.runFor(Duration.ofMillis(10));
+    }
+    return follower;
   }
 
   @Test

@@ -54,6 +54,7 @@ public final class SimulatedObjectStore implements ObjectStore {
   private Duration maxLatency = Duration.ofMillis(20);
   private Consumer<String> deletionListener = _ -> {};
   private long requestCount;
+  private boolean isFull;
   private @Nullable String unreadablePrefix;
   private @Nullable ListingDelay listingDelay;
 
@@ -82,6 +83,7 @@ public final class SimulatedObjectStore implements ObjectStore {
   }
 
   public void clearFaults() {
+    isFull = false;
     unreadablePrefix = null;
     probabilities.clear();
   }
@@ -101,6 +103,11 @@ public final class SimulatedObjectStore implements ObjectStore {
     unreadablePrefix = prefix;
   }
 
+  /** Fails every {@link #putObject} until {@link #clearFaults}, as a full store does. */
+  public void refuseUploads() {
+    isFull = true;
+  }
+
   /** Delays the next listing of a whole page of exactly {@code prefix}, and then its response. */
   public void delayNextListing(String prefix, Duration requestDelay, Duration responseDelay) {
     listingDelay = new ListingDelay(prefix, requestDelay, responseDelay);
@@ -117,6 +124,9 @@ public final class SimulatedObjectStore implements ObjectStore {
     parts.forEach(contents::writeBytes);
     submit(
         () -> {
+          if (isFull) {
+            throw new IOException("the store is full");
+          }
           byte[] stored = corruptIfDrawn(contents.toByteArray(), Fault.CORRUPT_WRITE);
           if (!Arrays.equals(stored, contents.toByteArray())) {
             corruptKeys.add(key);

@@ -1,7 +1,7 @@
 package io.onelog.tiering;
 
 import io.onelog.core.Environment;
-import io.onelog.core.disk.IoExecutor;
+import io.onelog.core.disk.FileSystem;
 import io.onelog.core.object.ObjectStore;
 import io.onelog.metadata.MetadataClient;
 import io.onelog.metadata.MetadataView;
@@ -25,7 +25,6 @@ import io.onelog.tiering.restore.StreamRestorer;
 import io.onelog.transport.Messenger;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class TieringService {
   private final TieringServiceConfig config;
   private final ObjectStore store;
-  private final Function<String, IoExecutor> executors;
+  private final FileSystem fileSystem;
   private final StoreMonitor monitor;
   private final StreamRestorer streamRestorer;
   private final boolean isReadOnly;
@@ -44,7 +43,6 @@ public final class TieringService {
   /**
    * Starts the checks of the store, and the collection of deleted streams.
    *
-   * @param executors creates a thread of the given name
    * @param isReadOnly whether the node neither writes to the store nor deletes from it
    */
   public TieringService(
@@ -53,17 +51,18 @@ public final class TieringService {
       ObjectStore store,
       Messenger messenger,
       MetadataService metadataService,
-      Function<String, IoExecutor> executors,
+      FileSystem fileSystem,
       boolean isReadOnly) {
     this.config = config;
     this.store = store;
-    this.executors = executors;
+    this.fileSystem = fileSystem;
     this.isReadOnly = isReadOnly;
     MetadataClient metadata = metadataService.getClient();
     Supplier<@Nullable ControllerStateMachine> controllerStates = metadataService::findCurrentState;
     int nodeId = metadata.getNodeId();
-    monitor = new StoreMonitor(environment, store, metadata, nodeId);
-    StoreClient client = new StoreClient(environment, store, monitor, executors.apply("tiering"));
+    monitor = new StoreMonitor(environment, store, metadata, fileSystem, nodeId);
+    StoreClient client =
+        new StoreClient(environment, store, monitor, fileSystem.createExecutor("tiering"));
     streamRestorer =
         new StreamRestorer(
             environment.loop(), client, metadata, config.deletedStreamRetention(), isReadOnly);
@@ -114,10 +113,10 @@ public final class TieringService {
             store,
             finder,
             shardId -> ShardDirectory.find(view.getMetadata(), shardId),
-            executors.apply("tiering-read-" + loopNumber));
+            fileSystem.createExecutor("tiering-read-" + loopNumber));
     StoreClient client =
         new StoreClient(
-            environment, store, monitor, executors.apply("tiering-upload-" + loopNumber));
+            environment, store, monitor, fileSystem.createExecutor("tiering-upload-" + loopNumber));
     replication.setRemoteStore(
         new RemoteStore(
             reader,

@@ -30,6 +30,7 @@ final class BulkTransfer implements ReadCallback {
   private final PeerChannel channel;
   private final Append header;
   private final @Nullable LogOrigin origin;
+  private final int readBytes;
   private final Runnable failureHandler;
   private final Runnable slotWaiter;
   private boolean ended;
@@ -42,6 +43,8 @@ final class BulkTransfer implements ReadCallback {
    *
    * @param origin null to send entries. Otherwise the snapshot is sent, and the follower's log
    *     starts here, right after {@code header.previousIndex()}.
+   * @param usesWriteAheadLog whether to keep the chunk too small for a bulk write, which a full
+   *     disk would reject
    */
   BulkTransfer(
       ReplicationContext context,
@@ -49,6 +52,7 @@ final class BulkTransfer implements ReadCallback {
       PeerChannel channel,
       Append header,
       @Nullable LogOrigin origin,
+      boolean usesWriteAheadLog,
       Runnable failureHandler) {
     this.context = context;
     this.replicaLog = replicaLog;
@@ -56,6 +60,10 @@ final class BulkTransfer implements ReadCallback {
     this.channel = channel;
     this.header = header;
     this.origin = origin;
+    this.readBytes =
+        usesWriteAheadLog
+            ? context.getLimits().bulkWriteBytes() - 1
+            : context.getLimits().chunkBytes();
     this.failureHandler = failureHandler;
     this.slotWaiter = () -> context.getLoop().execute(this::startRead);
   }
@@ -76,8 +84,7 @@ final class BulkTransfer implements ReadCallback {
       log.readSnapshot(this::onSnapshotRead);
     } else {
       lastIndexAtStart = log.getLastIndex();
-      int chunkBytes = context.getLimits().chunkBytes();
-      log.readByIndex(header.previousIndex() + 1, chunkBytes, IoClass.CATCH_UP, this);
+      log.readByIndex(header.previousIndex() + 1, readBytes, IoClass.CATCH_UP, this);
     }
   }
 

@@ -38,6 +38,7 @@ final class FollowerLink {
   private final ShardLog log;
   private final PeerChannel channel;
   private final LagTracker lagTracker;
+  private final SnapshotTail snapshotTail;
   private final Entry cachedEntry = new Entry();
 
   /** For each append in flight on the live lane: its last index, then its length. */
@@ -54,10 +55,6 @@ final class FollowerLink {
   private long nextIndex;
   private long durableIndex;
   private long admissionIndex;
-
-  /** The first index of the log that the last snapshot has given the follower. */
-  private long originIndex;
-
   private long minimumRound;
   private long sentRound;
   private long confirmedRound;
@@ -81,6 +78,7 @@ final class FollowerLink {
     this.log = leaderState.getLog().getStoredLog();
     this.channel = channel;
     this.lagTracker = new LagTracker(context);
+    this.snapshotTail = new SnapshotTail(context, log);
     this.unresponsiveSinceNanos = context.getTickNanos();
     this.withinBaselineAtNanos = context.getTickNanos();
     this.incarnation = context.getMetadata().getIncarnation(channel.getNodeId());
@@ -421,6 +419,10 @@ final class FollowerLink {
       nextIndex = matchedIndex + 1;
       if (transfer != null && isAwaitingSnapshot) {
         resetLagBaseline();
+        if (snapshotTail.containsEntry(nextIndex)) {
+          // The transfer may have read a later snapshot.
+          snapshotTail.begin(nextIndex);
+        }
       }
       chooseLane();
     }
@@ -446,8 +448,11 @@ final class FollowerLink {
             || leaderState.isIntactMember(this)
             || (transfer != null && transfer.hasReachedLogEnd());
     if (lagEntries > 0 && !maySendEntries()) {
-      if (canSnapshotFreeSpace()) {
+      if (snapshotTail.tryBeginChunk(nextIndex, channel.getWriteCapacity())) {
+        beginTransfer(false);
+      } else if (canSnapshotFreeSpace()) {
         beginTransfer(true);
+        snapshotTail.begin(nextIndex);
       } else if (mode != Mode.PROBING) {
         beginProbing(log.getLastIndex());
       }
@@ -486,12 +491,13 @@ final class FollowerLink {
 
   /**
    * A follower that gets no entries never learns that its own are uploaded. The snapshot replaces
-   * them, unless the follower has received none since the last one.
+   * them, for one shard at a time, while its write-ahead log has room for the {@link SnapshotTail}.
    */
   private boolean canSnapshotFreeSpace() {
-    return nextIndex != originIndex
+    return channel.getWriteCapacity() != WriteCapacity.RETENTION_ONLY
+        && !isNodeCatchingUp()
         && !leaderState.isIntactMember(this)
-        && leaderState.getLog().getRemoteTier().canSkipEntry(nextIndex);
+        && leaderState.getLog().getRemoteTier().canSkipEntryWithShortTail(nextIndex);
   }
 
   private boolean needsSnapshot() {
@@ -507,7 +513,6 @@ final class FollowerLink {
     if (origin != null) {
       minimumRound = leaderState.beginRound();
       nextIndex = origin.firstIndex();
-      originIndex = nextIndex;
       durableIndex = 0;
     }
     transfer =
@@ -517,6 +522,7 @@ final class FollowerLink {
             channel,
             createHeader(),
             origin,
+            !maySendEntries(),
             this::onBulkDisconnected);
     transfer.start();
   }

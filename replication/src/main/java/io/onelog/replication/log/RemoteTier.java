@@ -35,6 +35,7 @@ public final class RemoteTier {
 
   private final ReplicationContext context;
   private final ShardLog log;
+  private final UploadVerifier verifier;
   private RemoteIndex appliedIndex = RemoteIndex.EMPTY;
 
   /** That of the stored snapshot, or an earlier one. */
@@ -46,6 +47,7 @@ public final class RemoteTier {
   RemoteTier(ReplicationContext context, ShardLog log) {
     this.context = context;
     this.log = log;
+    verifier = new UploadVerifier(context, log);
   }
 
   /**
@@ -84,7 +86,7 @@ public final class RemoteTier {
   /**
    * Returns the last entry of the segments that {@code config} and the free space can spare, or 0.
    */
-  long findLastEvictableIndex(StreamConfig config) {
+  long findLastEvictableIndex(StreamConfig config, long logStartOffset) {
     evictionBlockedIndex = 0;
     if (appliedIndex.getLastIndex() < log.getFirstIndex() || !isTiered()) {
       return 0;
@@ -93,8 +95,10 @@ public final class RemoteTier {
     long evictableOffset =
         SegmentExpiry.findExpiredOffset(
             segments, _ -> false, context.getStore().getWritableBytes());
-    if (isStoreAvailable()) {
-      evictableOffset = Math.max(evictableOffset, findLocallyExpiredOffset(segments, config));
+    long expiredOffset = isStoreAvailable() ? findLocallyExpiredOffset(segments, config) : 0;
+    if (expiredOffset > Math.max(evictableOffset, log.getStartOffset())
+        && verifier.verifyUploads(appliedIndex, logStartOffset)) {
+      evictableOffset = expiredOffset;
     }
     long lastIndex = 0;
     for (SegmentSummary segment : segments) {
@@ -168,7 +172,7 @@ public final class RemoteTier {
    */
   public boolean isFarBehindUploads(long nextIndex) {
     long lastIndex = storedIndex.getLastIndex();
-    if (!canSkipEntry(nextIndex)) {
+    if (nextIndex > lastIndex || !canSkipUploadedEntries()) {
       return false;
     }
     long skippedBytes =
@@ -182,17 +186,40 @@ public final class RemoteTier {
             > (long) MAX_COPIED_SNAPSHOT_INTERVALS * context.getLimits().snapshotIntervalBytes();
   }
 
-  /** Returns whether a follower that installs the stored snapshot continues after {@code index}. */
-  public boolean canSkipEntry(long index) {
-    return index <= storedIndex.getLastIndex() && canSkipUploadedEntries();
+  /**
+   * Returns whether a follower that installs the stored snapshot continues after {@code index}, and
+   * reaches the snapshot's index within about one snapshot interval.
+   */
+  public boolean canSkipEntryWithShortTail(long index) {
+    long lastIndex = storedIndex.getLastIndex();
+    return index <= lastIndex
+        && lastIndex + 1 >= log.getFirstIndex()
+        && areUploadsReadable()
+        && estimateBytes(lastIndex + 1, log.getSnapshotIndex())
+            <= context.getLimits().snapshotIntervalBytes();
+  }
+
+  /** Assumes that the entries of a segment have equal sizes. */
+  private long estimateBytes(long firstIndex, long lastIndex) {
+    long sizeBytes = 0;
+    for (SegmentSummary segment : log.getSegments()) {
+      long entryCount =
+          Math.min(lastIndex, segment.lastIndex()) + 1 - Math.max(firstIndex, segment.firstIndex());
+      if (entryCount > 0) {
+        sizeBytes +=
+            segment.sizeBytes() / (segment.lastIndex() + 1 - segment.firstIndex()) * entryCount;
+      }
+    }
+    return sizeBytes;
   }
 
   private boolean canSkipUploadedEntries() {
+    return storedIndex.getLastIndex() >= log.getFirstIndex() && areUploadsReadable();
+  }
+
+  private boolean areUploadsReadable() {
     RemoteStore store = context.getRemoteStore();
-    return storedIndex.getLastIndex() >= log.getFirstIndex()
-        && isTiered()
-        && store != null
-        && store.isReadable().getAsBoolean();
+    return isTiered() && store != null && store.isReadable().getAsBoolean();
   }
 
   private boolean isStoreAvailable() {

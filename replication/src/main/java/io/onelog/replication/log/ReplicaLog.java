@@ -190,7 +190,7 @@ public final class ReplicaLog {
       return;
     }
     long lastEvictableIndex =
-        Math.min(remoteTier.findLastEvictableIndex(config), retainedIndex - 1);
+        Math.min(remoteTier.findLastEvictableIndex(config, getLogStartOffset()), retainedIndex - 1);
     if (lastEvictableIndex > remoteTier.getLastStoredIndex()) {
       snapshotWriter.requestSnapshot();
     }

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.onelog.core.Environment;
 import io.onelog.core.codec.ClusterVersion;
 import io.onelog.core.codec.VersionGate;
+import io.onelog.core.disk.FileSystem;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.core.object.ObjectStore;
 import io.onelog.metadata.ClusterMetadata;
@@ -49,6 +50,7 @@ public final class StoreMonitor {
   private final VersionGate versionGate;
   private final ObjectStore store;
   private final MetadataView view;
+  private final OwnerFile ownerFile;
   private final int nodeId;
   private final long processToken;
 
@@ -72,11 +74,17 @@ public final class StoreMonitor {
   private volatile boolean mayDelete;
   private volatile @Nullable String problem;
 
-  public StoreMonitor(Environment environment, ObjectStore store, MetadataView view, int nodeId) {
+  public StoreMonitor(
+      Environment environment,
+      ObjectStore store,
+      MetadataView view,
+      FileSystem fileSystem,
+      int nodeId) {
     this.loop = environment.loop();
     this.versionGate = environment.getVersionGate();
     this.store = store;
     this.view = view;
+    this.ownerFile = new OwnerFile(fileSystem);
     this.nodeId = nodeId;
     this.processToken = loop.getRandom().nextLong();
   }
@@ -195,9 +203,9 @@ public final class StoreMonitor {
   private void onOwnersListed(List<String> keys) {
     RestorePoint point = view.getMetadata().getRestorePoint();
     if (keys.isEmpty() && ownerKey != null) {
-      failCheck("the store has lost " + ownerKey + "; it was emptied, or is no longer mounted");
+      failCheck(describeLostKey(ownerKey));
     } else if (keys.isEmpty() && point == null) {
-      claimGeneration(1);
+      createUnlessLost(StoreKeys.formatOwnerKey(1), () -> claimGeneration(1));
     } else if (keys.isEmpty()) {
       failCheck("the store has no owner, so this cluster was restored from another one");
     } else if (point != null
@@ -208,6 +216,19 @@ public final class StoreMonitor {
     } else {
       readOwner(keys.getLast());
     }
+  }
+
+  /** Runs {@code creation} for the absent {@code key}, unless this node has used a store before. */
+  private void createUnlessLost(String key, Runnable creation) {
+    ownerFile.checkExistence(
+        exists -> {
+          if (exists) {
+            failCheck(describeLostKey(key));
+          } else {
+            creation.run();
+          }
+        },
+        this::failCheck);
   }
 
   private void claimGeneration(int generation) {
@@ -247,18 +268,31 @@ public final class StoreMonitor {
           if (marker.startsWith(expected)) {
             unchangedCheckCount = Math.min(STABLE_CHECK_COUNT, unchangedCheckCount + 1);
             wasExclusive |= unchangedCheckCount == STABLE_CHECK_COUNT;
+            ownerFile.createIfAbsent(requireNonNull(ownerKey));
             verifyNodes(listUnverifiedNodeIds().iterator(), null);
           } else {
             unchangedCheckCount = 0;
             updatePermissions();
-            store.putObject(
-                key,
-                List.of((expected + ++markerWriteCount).getBytes(UTF_8)),
-                loop::execute,
-                () -> endCheck(true, describeChangingMarker(key)),
-                this::failCheck);
+            if (marker.isEmpty()) {
+              createUnlessLost(key, () -> writeMarker(key, expected));
+            } else {
+              writeMarker(key, expected);
+            }
           }
         });
+  }
+
+  private void writeMarker(String key, String prefix) {
+    store.putObject(
+        key,
+        List.of((prefix + ++markerWriteCount).getBytes(UTF_8)),
+        loop::execute,
+        () -> endCheck(true, describeChangingMarker(key)),
+        this::failCheck);
+  }
+
+  private static String describeLostKey(String key) {
+    return "the store has lost " + key + "; it was emptied, or is no longer mounted";
   }
 
   private static String describeChangingMarker(String key) {

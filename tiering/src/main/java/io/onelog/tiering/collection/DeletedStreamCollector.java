@@ -29,12 +29,15 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A collection writes a claim, and then needs the marker to exist. A restore deletes the marker,
  * and then needs no claim to exist. So at most one of them proceeds, whatever their clocks and
- * delays.
+ * delays. A store that keeps refusing the claim may be full, so the marker alone then decides.
  */
 public final class DeletedStreamCollector {
   private static final Logger LOGGER = LoggerFactory.getLogger(DeletedStreamCollector.class);
   private static final Pattern STREAM_KEY =
       Pattern.compile("[a-z]+/((\\d{1,10})-([0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12})/).*");
+
+  /** The consecutive passes that end at a failed claim, before one continues without it. */
+  private static final int MAX_FAILED_CLAIM_COUNT = 2;
 
   private final EventLoop loop;
   private final StoreClient client;
@@ -44,6 +47,7 @@ public final class DeletedStreamCollector {
   private final long processToken;
   private boolean isCollecting;
   private boolean hasStarted;
+  private int failedClaimCount;
 
   public DeletedStreamCollector(
       EventLoop loop, StoreClient client, MetadataView view, int nodeId, Duration retention) {
@@ -207,13 +211,23 @@ public final class DeletedStreamCollector {
                 this::onFailure);
           }
         };
+    Runnable listMarkers =
+        () -> {
+          failedClaimCount = 0;
+          client.listKeys(
+              StoreKeys.DELETIONS_PREFIX + directoryName, "", onListed, this::onFailure);
+        };
     client.putVerifiedObject(
         claimKey,
         List.of(),
-        () ->
-            client.listKeys(
-                StoreKeys.DELETIONS_PREFIX + directoryName, "", onListed, this::onFailure),
-        this::onFailure);
+        listMarkers,
+        cause -> {
+          if (++failedClaimCount > MAX_FAILED_CLAIM_COUNT) {
+            listMarkers.run();
+          } else {
+            onFailure(cause);
+          }
+        });
   }
 
   private void deleteStream(String directoryName, Runnable onDone) {

@@ -17,8 +17,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StoreMonitorTest {
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(5);
@@ -59,6 +62,45 @@ class StoreMonitorTest {
     simulator.runFor(CHECK_INTERVAL.plusSeconds(1));
 
     assertThat(monitor.mayDelete()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shouldNotUploadToUnmountedStoreAfterPeerRestarts(boolean isDiskErased) {
+    Map<String, byte[]> objects = Map.copyOf(store.getObjects());
+    store.getObjects().clear();
+    peer.crash();
+    if (isDiskErased) {
+      simulator.getHost("node1").getDisk().erase();
+    }
+
+    restartPeer(store);
+
+    assertThat(simulator.tryRunUntil(monitor::mayUpload, CHECK_INTERVAL.multipliedBy(10)))
+        .isFalse();
+    assertThat(monitor.getProblem()).contains("no longer mounted");
+    store.getObjects().clear();
+    store.getObjects().putAll(objects);
+    simulator.runUntil(monitor::mayDelete, CHECK_INTERVAL.multipliedBy(6));
+  }
+
+  @Test
+  void shouldClaimEmptyStoreAfterRestartOfAllNodesOnlyWithoutOwnerFiles() throws IOException {
+    store.getObjects().clear();
+    process.crash();
+    restartPeer(store);
+    SimulatedProcess restarted = simulator.getHost("node0").startProcess();
+    MutableMetadataView restartedView = new MutableMetadataView();
+    StoreMonitor restartedMonitor = startMonitor(restarted, store, restartedView, 0);
+    restartedView.publish(metadata.build());
+
+    simulator.runFor(CHECK_INTERVAL.multipliedBy(10));
+
+    assertThat(store.getObjects()).isEmpty();
+    assertThat(restartedMonitor.getProblem()).contains("no longer mounted");
+    restarted.getFileSystem().delete("object-store-owner");
+    peer.getFileSystem().delete("object-store-owner");
+    simulator.runUntil(restartedMonitor::mayDelete, CHECK_INTERVAL.multipliedBy(8));
   }
 
   @Test
@@ -117,7 +159,8 @@ class StoreMonitorTest {
   private static StoreMonitor startMonitor(
       SimulatedProcess node, ObjectStore nodeStore, MutableMetadataView nodeView, int nodeId) {
     node.getEnvironment().getVersionGate().markActive(ClusterVersion.NEWEST);
-    StoreMonitor started = new StoreMonitor(node.getEnvironment(), nodeStore, nodeView, nodeId);
+    StoreMonitor started =
+        new StoreMonitor(node.getEnvironment(), nodeStore, nodeView, node.getFileSystem(), nodeId);
     started.start(CHECK_INTERVAL);
     return started;
   }

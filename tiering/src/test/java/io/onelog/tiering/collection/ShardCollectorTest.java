@@ -70,7 +70,8 @@ class ShardCollectorTest {
   private void collectObjects(RemoteIndex index) {
     process.getEnvironment().getVersionGate().markActive(ClusterVersion.NEWEST);
     MutableMetadataView view = new MutableMetadataView();
-    StoreMonitor monitor = new StoreMonitor(process.getEnvironment(), store, view, 0);
+    StoreMonitor monitor =
+        new StoreMonitor(process.getEnvironment(), store, view, process.getFileSystem(), 0);
     monitor.start(Duration.ofSeconds(1));
     view.publish(new ClusterMetadataBuilder().addNodes(1).build());
     simulator.runUntil(monitor::mayDelete, Duration.ofSeconds(30));
