@@ -361,6 +361,10 @@ final class KafkaConnection implements ConnectionHandler, RequestOrigin {
     acceptor.recordClose(socket, KafkaCloseReason.ABANDONED_REQUEST, detail);
   }
 
+  boolean hasStartedRequests() {
+    return !startedRequests.isEmpty();
+  }
+
   boolean hasOneStartedRequest() {
     return startedRequests.size() == 1;
   }
@@ -417,7 +421,7 @@ final class KafkaConnection implements ConnectionHandler, RequestOrigin {
     }
     return startedRequests.isEmpty()
         || (nextIsProduce
-            && startedRequests.getLast().isProduce()
+            && startedRequests.getLast().allowsPipelining()
             && startedRequests.size() < limits.maxPipelinedProduces()
             && pipelinedFrameBytes < limits.maxRequestBytes());
   }

@@ -1,5 +1,7 @@
 package io.onelog.kafka.transaction;
 
+import static io.onelog.core.codec.ClusterVersion.V6;
+
 import io.onelog.core.ShardId;
 import io.onelog.core.loop.EventLoop;
 import io.onelog.kafka.cluster.ClusterView;
@@ -49,6 +51,7 @@ public final class TransactionHandler {
   private final ProducerIdHandler producerIds;
   private final ErrorCounter errors;
   private final EndConfirmation endConfirmation;
+  private final OffsetsWatchdog offsetsWatchdog;
 
   public TransactionHandler(
       EventLoop loop,
@@ -64,6 +67,7 @@ public final class TransactionHandler {
     this.producerIds = producerIds;
     this.errors = errors;
     endConfirmation = new EndConfirmation(loop, cluster);
+    offsetsWatchdog = new OffsetsWatchdog(cluster);
   }
 
   public void registerApis(ApiRegistry registry) {
@@ -107,9 +111,14 @@ public final class TransactionHandler {
       long spareId,
       Consumer<Errors> refuser) {
     ProducerEpoch expected = new ProducerEpoch(body.producerId(), body.producerEpoch());
+    boolean recordsCreator = cluster.getMetadata().getMembership().upgrade().isActive(V6);
     CoordinatorOperation init =
         new CoordinatorOperation.InitProducer(
-            body.transactionalId(), expected, body.transactionTimeoutMs(), spareId);
+            body.transactionalId(),
+            expected,
+            body.transactionTimeoutMs(),
+            spareId,
+            recordsCreator ? request.getUserName() : null);
     Consumer<CoordinatorResult> responder =
         result ->
             request.respond(
@@ -212,6 +221,10 @@ public final class TransactionHandler {
                 .setObservedTransaction(
                     new ObservedTransaction(
                         add.producer().producerId(), result.transactionNumber(), 0));
+            add.groupIds()
+                .forEach(
+                    groupId ->
+                        offsetsWatchdog.watchRequest(request, add.transactionalId(), groupId));
           }
           request.respond(responseFactory.apply(recordError(request, api, result)));
         });

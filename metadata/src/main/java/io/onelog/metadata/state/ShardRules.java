@@ -1,9 +1,9 @@
 package io.onelog.metadata.state;
 
 import static io.onelog.metadata.ShardInfo.NO_NODE;
-import static java.util.Objects.requireNonNull;
 
 import io.onelog.core.ShardId;
+import io.onelog.core.codec.ClusterVersion;
 import io.onelog.metadata.Command;
 import io.onelog.metadata.Command.IsrChange;
 import io.onelog.metadata.Command.IsrMember;
@@ -202,8 +202,13 @@ final class ShardRules {
     for (IsrMember member : change.isr()) {
       boolean gainsVote =
           !shard.isr().contains(member.nodeId()) || change.repaired().contains(member.nodeId());
-      NodeInfo node = requireNonNull(state.getNode(member.nodeId()));
-      if (gainsVote && (!node.alive() || node.incarnation() != member.incarnation())) {
+      NodeInfo node = state.getNode(member.nodeId());
+      if (node == null
+          || (gainsVote && (!node.alive() || node.incarnation() != member.incarnation()))) {
+        return false;
+      }
+      if (state.getClusterVersion().isAtLeast(ClusterVersion.V6)
+          && Quorums.isJoinDeferred(state.getMembership(), shard, node.id())) {
         return false;
       }
     }

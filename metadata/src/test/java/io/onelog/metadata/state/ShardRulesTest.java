@@ -6,6 +6,7 @@ import io.onelog.metadata.Command;
 import io.onelog.metadata.Command.ChangeIsr;
 import io.onelog.metadata.Command.IsrChange;
 import io.onelog.metadata.Command.IsrMember;
+import io.onelog.metadata.NodeBuild;
 import io.onelog.metadata.ShardInfo;
 import io.onelog.metadata.state.ControllerRecord.ElectLeader;
 import java.util.List;
@@ -14,6 +15,32 @@ import org.junit.jupiter.api.Test;
 
 class ShardRulesTest extends StateMachineTestBase {
   private static final Command REPORT_DAMAGE = new Command.ReportDamagedReplicas(List.of(SHARD));
+
+  @Test
+  void shouldIgnoreElectionOfIneligibleReplica() {
+    executeCommand(1, new Command.ReportDamagedReplicas(List.of(SHARD)));
+    setLiveness(0, false);
+
+    applyRecord(new ControllerRecord.ElectLeader(SHARD, getShard().leaderEpoch(), 1));
+
+    assertThat(getShard().hasLeader()).isFalse();
+  }
+
+  @Test
+  void shouldRefuseJoinThatWasProposedBeforeTwoStopLeases() {
+    activateVersion(6);
+    applyRecord(createRegistration(3, 1, new NodeBuild("new", 6, 5000)));
+    applyRecord(new ControllerRecord.ElectLeader(SHARD, getShard().leaderEpoch(), 0));
+    assertThat(executeCommand(0, new Command.MoveShard(SHARD, List.of(0, 1, 3))).isOk()).isTrue();
+    Command join = createChange(List.of(0, 1, 3), List.of());
+    executeCommand(1, Command.AcquireStopLease.createForced(1));
+    executeCommand(3, Command.AcquireStopLease.createForced(3));
+    assertThat(executeCommand(0, join).isOk()).isFalse();
+
+    executeCommand(1, new Command.ReleaseStopLease(1, Long.MAX_VALUE));
+
+    assertThat(executeCommand(0, join).isOk()).isTrue();
+  }
 
   @Test
   void shouldApplyIsrChangeOnlyOnceAndOnlyFromLeader() {

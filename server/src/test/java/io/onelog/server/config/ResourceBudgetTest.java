@@ -40,6 +40,19 @@ class ResourceBudgetTest {
   }
 
   @Test
+  void shouldFitLiveRangesOfKeyIndexIntoSmallHeap() {
+    long keyCount = parseConfig(SMALL, "").modules().tiering().keys().rangeKeyCount();
+
+    assertThat(4 * 16 * keyCount * Integer.BYTES).isLessThan(SMALL.heapBytes() / 25);
+  }
+
+  @Test
+  void shouldFitHeldBatchesIntoASmallHeap() {
+    assertThat((long) parseConfig(SMALL, "").modules().kafka().produce().maxHeldBytes())
+        .isLessThanOrEqualTo(SMALL.heapBytes() / 16);
+  }
+
+  @Test
   void shouldFitTheQueuesOfTwoStalledPeersIntoASmallHeap() {
     ModuleConfigs modules = parseConfig(SMALL, "").modules();
 

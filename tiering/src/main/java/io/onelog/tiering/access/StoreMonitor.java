@@ -65,6 +65,7 @@ public final class StoreMonitor {
   private boolean isChecking;
   private boolean isOwned;
   private boolean wasExclusive;
+  private boolean hasWrittenMarker;
   private int unchangedCheckCount;
   private int failedCheckCount;
   private int skippedCheckCount;
@@ -271,23 +272,28 @@ public final class StoreMonitor {
             ownerFile.createIfAbsent(requireNonNull(ownerKey));
             verifyNodes(listUnverifiedNodeIds().iterator(), null);
           } else {
+            // An earlier process, or this one in an earlier incarnation, is no copy.
+            boolean isOverwritten = hasWrittenMarker && !marker.contains(" " + processToken + " ");
             unchangedCheckCount = 0;
             updatePermissions();
             if (marker.isEmpty()) {
-              createUnlessLost(key, () -> writeMarker(key, expected));
+              createUnlessLost(key, () -> writeMarker(key, expected, isOverwritten));
             } else {
-              writeMarker(key, expected);
+              writeMarker(key, expected, isOverwritten);
             }
           }
         });
   }
 
-  private void writeMarker(String key, String prefix) {
+  private void writeMarker(String key, String prefix, boolean isOverwritten) {
     store.putObject(
         key,
         List.of((prefix + ++markerWriteCount).getBytes(UTF_8)),
         loop::execute,
-        () -> endCheck(true, describeChangingMarker(key)),
+        () -> {
+          hasWrittenMarker = true;
+          endCheck(true, isOverwritten ? describeChangingMarker(key) : null);
+        },
         this::failCheck);
   }
 
