@@ -55,6 +55,7 @@ public final class SimulatedObjectStore implements ObjectStore {
   private Consumer<String> deletionListener = _ -> {};
   private Consumer<String> downloadListener = _ -> {};
   private long requestCount;
+  private boolean isFull;
   private @Nullable String unreadablePrefix;
   private @Nullable ListingDelay listingDelay;
 
@@ -83,6 +84,7 @@ public final class SimulatedObjectStore implements ObjectStore {
   }
 
   public void clearFaults() {
+    isFull = false;
     unreadablePrefix = null;
     probabilities.clear();
   }
@@ -107,6 +109,11 @@ public final class SimulatedObjectStore implements ObjectStore {
     unreadablePrefix = prefix;
   }
 
+  /** Fails every {@link #putObject} until {@link #clearFaults}, as a full store does. */
+  public void refuseUploads() {
+    isFull = true;
+  }
+
   /** Delays the next listing of a whole page of exactly {@code prefix}, and then its response. */
   public void delayNextListing(String prefix, Duration requestDelay, Duration responseDelay) {
     listingDelay = new ListingDelay(prefix, requestDelay, responseDelay);
@@ -123,6 +130,9 @@ public final class SimulatedObjectStore implements ObjectStore {
     parts.forEach(contents::writeBytes);
     submit(
         () -> {
+          if (isFull) {
+            throw new IOException("the store is full");
+          }
           byte[] stored = corruptIfDrawn(contents.toByteArray(), Fault.CORRUPT_WRITE);
           if (!Arrays.equals(stored, contents.toByteArray())) {
             corruptKeys.add(key);
