@@ -19,6 +19,8 @@ and the session has a message of an independent source. So a device that reads o
 
 **Limits.** Withheld entries take room in the inbox, so other messages wait again once it is full. A lease, a started QoS 2 exchange, and a read from an object store that is down, still delay the later entries.
 
+It caused two regressions: [3990](3990-overtaking-exceeds-qos2-window.md) and [3991](3991-withheld-qos0-reported-as-sent.md).
+
 **Tests.** `TransactionalCommandTest.shouldDeliverFromOtherStreamsWhileTransactionIsOpen`, `UnavailableSourceTest.shouldDeliverOtherStreamsWhileWaitingMessageIsUnreadable`, and in `BlockedSourceTest`
 `shouldDeliverFromOtherShardsBehindInheritedReservation` and the random `shouldKeepOrderOfEachShardWhileOthersOvertakeIt`, which passed 600 seeds.
-`shouldNotOvertakeQos2ExchangeThatMayHaveStarted` has the case of seed 348.
+`shouldNotOvertakeQos2ExchangeThatMayHaveStarted` has the case of seed 348. `shouldDeliverFromOtherShardsBehindUnreadableQos0Message` is the expected failure of the limits.

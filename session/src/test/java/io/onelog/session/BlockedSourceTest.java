@@ -1,5 +1,6 @@
 package io.onelog.session;
 
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.ShardId;
@@ -58,11 +59,96 @@ class BlockedSourceTest extends ReservationTestBase {
     assertThat(device.payloads).containsExactly("a");
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 1, 1", "2, 1, 1", "1, 4, 1", "2, 4, 1", "2, 4, 3", "2, 4, 6"})
+  void shouldKeepQos2WindowAfterReconnectBehindBlockedSource(int qos, int window, int count) {
+    device.qos2Maximum = window;
+    device.dropConnection();
+    cluster.settle();
+    for (int index = 0; index < count; index++) {
+      cluster.publish(createCommand("a" + index, qos, NO_EXPIRY));
+    }
+    cluster.settle();
+    commands.setAvailable(false, false);
+    cluster.startElection(commands);
+    for (int index = 0; index < window; index++) {
+      cluster.produce(otherSource, List.of(createCommand("b" + index, 2, NO_EXPIRY)));
+    }
+    device.acknowledging = false;
+    device.connect(1);
+    cluster.runForSeconds(3);
+    int overtakingCount = device.payloads.size();
+    device.dropConnection();
+    commands.setAvailable(true, true);
+    cluster.failOver(commands, 0);
+
+    device.acknowledging = true;
+    device.connect(0);
+    cluster.runForSeconds(6);
+
+    assertThat(device.maxOpenExchangeCount).isLessThanOrEqualTo(window);
+    assertThat(device.payloads).hasSize(count + window).doesNotHaveDuplicates();
+    assertThat(overtakingCount).isEqualTo(Math.max(0, window - count));
+  }
+
+  @Test
+  void shouldNotReportUnsentQos0MessageAsSent() {
+    publishUnreadableCommand(0);
+    cluster.produce(otherSource, List.of(createCommand("b", 1, NO_EXPIRY)));
+    cluster.runForSeconds(3);
+
+    device.dropConnection();
+    commands.setAvailable(true, true);
+    cluster.failOver(commands, 0);
+    cluster.runForSeconds(10);
+
+    assertThat(device.payloads).doesNotContain("a");
+    assertThat(events.formatOutcomes()).contains("d1 a dropped offline");
+  }
+
+  @Test
+  void shouldDeliverFromOtherShardsBehindUnreadableQos0Message() {
+    publishUnreadableCommand(0);
+
+    cluster.produce(otherSource, List.of(createCommand("b", 1, NO_EXPIRY)));
+    cluster.runForSeconds(5);
+
+    expectFailure(
+        "open-transaction-blocks-device", () -> assertThat(device.payloads).containsExactly("b"));
+  }
+
+  /** Leaves the command "a" in the inbox of the connected device, and in no cache. */
+  private void publishUnreadableCommand(int qos) {
+    device.handle.setWritable(false);
+    cluster.settle();
+    cluster.publish(createCommand("a", qos, NO_EXPIRY));
+    cluster.runForSeconds(1);
+    commands.setAvailable(false, false);
+    cluster.startElection(commands);
+    cluster.failOver(sessions, 0);
+    cluster.settle();
+    device.handle.setWritable(true);
+  }
+
   /** Two stream shards stall and fail, so that each one's entries overtake those of the other. */
   @ParameterizedTest
   @MethodSource("streamSeeds")
   void shouldKeepOrderOfEachShardWhileOthersOvertakeIt(long seed) {
+    assertOrderUnderFaults(seed, device.qos2Maximum);
+  }
+
+  @ParameterizedTest
+  @MethodSource("streamSeeds")
+  void shouldKeepSmallQos2WindowWhileShardsOvertakeEachOther(long seed) {
+    assertOrderUnderFaults(seed, 1 + (int) seed % 4);
+  }
+
+  private void assertOrderUnderFaults(long seed, int window) {
     startCluster(seed);
+    if (window != device.qos2Maximum) {
+      device.qos2Maximum = window;
+      device.connect(0);
+    }
     Random random = new Random(seed);
     List<ShardId> sources = List.of(source, otherSource);
     List<List<String>> expected = List.of(new ArrayList<>(), new ArrayList<>());
@@ -100,6 +186,7 @@ class BlockedSourceTest extends ReservationTestBase {
     }
     cluster.runForSeconds(30);
 
+    assertThat(device.maxOpenExchangeCount).isLessThanOrEqualTo(window);
     for (int index = 0; index < sources.size(); index++) {
       String prefix = index + "-";
       assertThat(device.payloads)

@@ -1,6 +1,7 @@
 package io.onelog.session;
 
 import static io.onelog.metadata.access.AccessOperation.READ;
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.metadata.access.AccessChange;
@@ -193,6 +194,44 @@ class WithheldDeliveryTest {
     expected.add("withheld");
     assertThat(device.payloads).isEqualTo(expected);
     assertThat(device.releases).endsWith(1, 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void shouldKeepQos2WindowAfterReconnectBehindDeniedMessage(int qos) {
+    reconnectAfterOvertaking(qos, 3);
+
+    assertThat(device.maxOpenExchangeCount).isLessThanOrEqualTo(3);
+  }
+
+  @Test
+  void shouldKeepQos2WindowThatDeniedMessagesFill() {
+    reconnectAfterOvertaking(2, 1);
+
+    expectFailure(
+        "denied-messages-exceed-qos2-window",
+        () -> assertThat(device.maxOpenExchangeCount).isOne());
+  }
+
+  /** Loses the PUBRECs of the QoS 2 messages that overtake a denied one with {@code qos}. */
+  private void reconnectAfterOvertaking(int qos, int window) {
+    device.receiveMaximum = window;
+    device.qos2Maximum = window;
+    device.acknowledging = false;
+    device.connect(0).subscribe(CONFIG_TOPIC, 2);
+    cluster.publish(COMMAND_TOPIC, qos, "withheld");
+    cluster.settle();
+    publishMessages(CONFIG_TOPIC, 2, window);
+    cluster.runForSeconds(2);
+    assertThat(device.payloads).startsWith("0");
+    device.dropConnection();
+    restoreCommandRule();
+
+    device.acknowledging = true;
+    device.connect(1);
+    cluster.runForSeconds(5);
+
+    assertThat(device.payloads).hasSize(window + 1).doesNotHaveDuplicates();
   }
 
   @Test

@@ -46,6 +46,9 @@ public final class Device {
   public final List<Delivery> deliveries = new ArrayList<>();
   public final List<Integer> releases = new ArrayList<>();
 
+  /** The most exchanges that were open at the arrival of a QoS 1 or 2 PUBLISH, with that one. */
+  public int maxOpenExchangeCount;
+
   /** What the gateway knows about the socket while a CONNECT is unanswered. */
   public ClientState clientState = ClientState.WAITING;
 
@@ -225,6 +228,10 @@ public final class Device {
       deliveries.add(delivery);
       if (delivery.qos() < 2 || heldPacketIds.add(delivery.packetId())) {
         payloads.add(new String(delivery.message().payload(), UTF_8));
+      }
+      if (delivery.qos() > 0) {
+        int openCount = heldPacketIds.size() + (delivery.qos() == 1 ? 1 : 0);
+        maxOpenExchangeCount = Math.max(maxOpenExchangeCount, openCount);
       }
       if (acknowledging && delivery.qos() == 1) {
         handle.acknowledge(delivery.packetId());

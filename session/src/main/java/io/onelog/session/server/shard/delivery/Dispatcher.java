@@ -442,7 +442,7 @@ public final class Dispatcher {
       return false;
     }
     if (isBlocked) {
-      return blocker.tryWithholdEntry(receiver, sequence);
+      return blocker.tryWithholdEntry(receiver, sequence, entry.options().qos());
     }
     if (!expiries.checkOrLogDefault(entry)) {
       dispatchAfterCommit(receiver);

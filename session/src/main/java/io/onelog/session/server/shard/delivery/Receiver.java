@@ -101,14 +101,29 @@ public final class Receiver extends InboxOwner {
 
   /** Returns whether the device's limits allow another message with {@code qos}. */
   boolean hasRoomFor(int qos) {
-    return (qos == 0 || inFlightCount < limits.receiveMaximum())
-        && (qos < 2 || qos2InFlightCount < limits.qos2Maximum());
+    if (qos < 2) {
+      return qos == 0 || inFlightCount < limits.receiveMaximum();
+    }
+    int reservedCount = countReservedSlots();
+    return inFlightCount + reservedCount < limits.receiveMaximum()
+        && qos2InFlightCount + reservedCount < limits.qos2Maximum();
   }
 
   /** Returns whether the unfinished messages have reached half of one of the device's limits. */
   boolean isHalfFull() {
-    return 2 * inFlightCount >= limits.receiveMaximum()
-        || 2 * qos2InFlightCount >= limits.qos2Maximum();
+    int reservedCount = countReservedSlots();
+    return 2 * (inFlightCount + reservedCount) >= limits.receiveMaximum()
+        || 2 * (qos2InFlightCount + reservedCount) >= limits.qos2Maximum();
+  }
+
+  /**
+   * Returns the slots that QoS 2 messages leave free for withheld entries. A device keeps its QoS 2
+   * exchanges across a reconnect, after which those entries are sent first. A denial may never end,
+   * so it permits one exchange at a time. See journal/3990-overtaking-exceeds-qos2-window.md.
+   */
+  private int countReservedSlots() {
+    return (blocked == null ? 0 : blocked.sequences().size())
+        + (withheld == null || inFlightCount == 0 ? 0 : withheld.getDeniedCount());
   }
 
   /** Adds {@code delta} to the count of unfinished messages with {@code qos}. */

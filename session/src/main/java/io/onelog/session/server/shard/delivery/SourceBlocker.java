@@ -115,10 +115,11 @@ final class SourceBlocker {
 
   /**
    * Requires {@link #isBlocked}. It returns false for a QoS 2 exchange that may have started: the
-   * device may hold that packet id, so a later message could exceed its Receive Maximum.
+   * device may hold that packet id, so a later message could exceed its Receive Maximum. So it does
+   * for {@code qos} 0: a disconnect reports each such entry that was passed as sent.
    */
-  boolean tryWithholdEntry(Receiver receiver, long sequence) {
-    if (receiver.session.isStartedExchange(sequence)) {
+  boolean tryWithholdEntry(Receiver receiver, long sequence, int qos) {
+    if (qos == 0 || receiver.session.isStartedExchange(sequence)) {
       return false;
     }
     requireNonNull(receiver.blocked).sequences().add(sequence);

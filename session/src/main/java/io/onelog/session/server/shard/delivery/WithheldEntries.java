@@ -54,6 +54,11 @@ public final class WithheldEntries {
     return expiryTimesMs.size() + retrySequences.size();
   }
 
+  /** Returns the number of entries that wait for no retry. */
+  int getDeniedCount() {
+    return expiryTimesMs.size();
+  }
+
   boolean containsEntry(long sequence) {
     return expiryTimesMs.containsKey(sequence) || retrySequences.contains(sequence);
   }
