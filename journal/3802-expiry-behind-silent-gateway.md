@@ -18,5 +18,6 @@ It changes no answer to a CONNECT that arrives late: that still ends the session
 **Cost.** After a gateway stops or dies, `session_ended`, and a will that is due at the session's end, are late by up to 34 s.
 
 **Limits.** The cut must precede the deadline by 1.25 s. A new leader does not know a gateway that was already cut off, and waits 15 s for it.
+A fenced gateway closes the waiting CONNECT, which [entry 3992](3992-retry-after-fenced-gateway.md) covers.
 
 **Tests.** `OutageExpiryTest.shouldCreditConnectThatWaitsInPartitionedGateway` and `shouldExpireSessionAfterRestartOrLeaseOfSilentGateway`.

@@ -1,5 +1,6 @@
 package io.onelog.session;
 
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.onelog.core.time.Calibration;
@@ -8,6 +9,7 @@ import io.onelog.core.time.ElapsedTimeline;
 import io.onelog.session.testing.Device;
 import io.onelog.session.testing.InMemoryShard;
 import io.onelog.session.testing.SessionCluster;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -305,6 +307,48 @@ class OutageExpiryTest {
 
     assertThat(device.session.sessionPresent()).isEqualTo(offlineSeconds < 10);
     assertThat(cluster.getStreams().getPublishedWills()).hasSize(offlineSeconds < 10 ? 0 : 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200, 3000})
+  void shouldResumeSessionForRetryOfConnectThatFencedGatewayCloses(int retryDelayMs) {
+    closeConnectInFencedGateway();
+    cluster.getSimulator().runFor(Duration.ofMillis(retryDelayMs));
+
+    assertResumeOutcome(true);
+  }
+
+  @Test
+  void shouldNotCreditSilenceOfGatewayThatHasLongReturned() {
+    closeConnectInFencedGateway();
+    cluster.runForSeconds(10);
+
+    assertResumeOutcome(false);
+  }
+
+  @Test
+  void shouldResumeSessionForRetryInOtherGateway() {
+    closeConnectInFencedGateway();
+
+    device.connect(0);
+
+    expectFailure(
+        "closed-connect-loses-session", () -> assertThat(device.session.sessionPresent()).isTrue());
+  }
+
+  /** The device returns in time to gateway 1, which closes it at the end of a partition. */
+  private void closeConnectInFencedGateway() {
+    reconnectWithDelayedWill();
+    cluster.runForSeconds(20);
+    device.dropConnection();
+    cluster.runForSeconds(1);
+    var network = cluster.getSimulator().getNetwork();
+    network.partition(List.of("host4"), List.of("host0", "host1", "host2"));
+    cluster.runForSeconds(1);
+    device.startConnect(1);
+    cluster.runForSeconds(12);
+    device.dropConnection();
+    network.heal();
   }
 
   @ParameterizedTest

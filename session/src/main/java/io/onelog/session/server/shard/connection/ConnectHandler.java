@@ -246,7 +246,8 @@ public final class ConnectHandler {
       lifecycle.getWills().markWill(epoch, true);
     }
     boolean cleanStart = request.options().cleanStart() || context.access().isUserReplaced(session);
-    return lifecycle.prepareResume(session, cleanStart, getAgeMs(channel, request.arrivalNanos()));
+    return lifecycle.prepareResume(
+        session, cleanStart, channel, getAgeMs(channel, request.arrivalNanos()));
   }
 
   /** A session of which its client knows nothing lasts only for the delay of its will. */

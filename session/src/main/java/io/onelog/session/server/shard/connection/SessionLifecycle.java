@@ -220,9 +220,12 @@ public final class SessionLifecycle {
    * Stops the timers of a disconnected {@code session} for a new connection, and returns whether
    * the session still exists. The connection's own will replaces one that is not due.
    *
+   * @param channel the CONNECT's channel. A gateway closes the CONNECTs that have waited through
+   *     its silence, so the expiry interval does not count that silence for their retries.
    * @param connectAgeMs how long the CONNECT has waited in the cluster, which no deadline counts
    */
-  boolean prepareResume(Session session, boolean cleanStart, long connectAgeMs) {
+  boolean prepareResume(
+      Session session, boolean cleanStart, GatewayChannel channel, long connectAgeMs) {
     if (hasEnded(session)) {
       return false;
     }
@@ -233,7 +236,9 @@ public final class SessionLifecycle {
     }
     // After a failover or an outage, a will or an expiry may be due and not logged yet.
     boolean hasExpired =
-        session.getExpirySeconds() == 0 || deadlines.hasExpired(session, connectAgeMs);
+        session.getExpirySeconds() == 0
+            || deadlines.hasExpired(
+                session, Math.max(connectAgeMs, silentGateways.getAgeMs(channel)));
     if (session.getWill() != null
         && (cleanStart || hasExpired || deadlines.isWillDue(session, connectAgeMs))) {
       wills.triggerWill(session);

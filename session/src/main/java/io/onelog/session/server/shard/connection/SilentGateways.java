@@ -98,6 +98,14 @@ final class SilentGateways {
     return Duration.ofNanos(nowNanos - Math.min(oldestContactNanos, nowNanos)).toMillis();
   }
 
+  /** Returns the age of the silence from which the gateway of {@code channel} is back, or 0. */
+  long getAgeMs(GatewayChannel channel) {
+    Silence silence = silences.get(channel.getGateway());
+    return silence == null
+        ? 0
+        : Math.max(0, Duration.ofNanos(loop.getMonotonicNanos() - silence.startNanos()).toMillis());
+  }
+
   private boolean hasReturned(Endpoint gateway) {
     OpenChannel open = openChannels.get(gateway);
     return open != null && writableTickCount - open.openedTick() > confirmationTickCount;
