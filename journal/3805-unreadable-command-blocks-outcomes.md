@@ -16,6 +16,7 @@ which keeps each client's order. The second queue may take two thirds of the out
 | Store the details in each inbox entry | Queues and cursors have no entry, and every command would pay. |
 
 **Limits.** Outcomes in the second queue wait for each other. A client whose outcomes never pause stays in it, and so does one with correlation data above 256 bytes. The change to `HeldEventResolver` has no test of its own.
+`FinalOutcomeTest.shouldForwardOutcomeThatNeedsLookupBehindUnreadableCommand` is the expected failure `unreadable-command-blocks-lookups`.
 
 **Cost.** An outcome that needs a read can take one more round trip to the event stream.
 

@@ -1,5 +1,6 @@
 package io.onelog.session;
 
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -315,6 +316,42 @@ class FinalOutcomeTest {
     cluster.runForSeconds(10);
     assertThat(events.formatOutcomes())
         .containsExactly(otherId + " delivered", "d1 a delivered", "d1 delivered");
+  }
+
+  @Test
+  void shouldForwardOutcomeThatNeedsLookupBehindUnreadableCommand() {
+    Device device = new Device(cluster, "d1").connect(0).subscribe(TOPIC, 1);
+    String otherId =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "other" + index)
+            .filter(id -> cluster.getSessionShard(id).equals(cluster.getSessionShard("d1")))
+            .findFirst()
+            .orElseThrow();
+    new Device(cluster, otherId).connect(0).subscribe("devices/x/commands", 1);
+    device.acknowledging = false;
+    ShardId source = cluster.getStreams().resolveShard(SessionCluster.createMessage(TOPIC, 1, ""));
+    sendCommand("a", 1, NO_EXPIRY);
+    cluster.runForSeconds(2);
+    cluster.getShard(source).setAvailable(false, false);
+    failOverSessionShards();
+
+    device.handle.acknowledge(device.deliveries.getFirst().packetId());
+    cluster.runForSeconds(2);
+    String largeName = "b".repeat(300);
+    MessageProperties properties =
+        ReservationTestBase.createCommand(largeName, 1, NO_EXPIRY).properties();
+    cluster.produce(
+        new ShardId(source.streamId(), (source.index() + 1) % SessionCluster.SHARD_COUNT),
+        List.of(new MqttMessage("devices/x/commands", 1, false, new byte[1], properties)));
+    String otherOutcome = otherId + " " + largeName + " delivered";
+    cluster.runForSeconds(10);
+
+    expectFailure(
+        "unreadable-command-blocks-lookups",
+        () -> assertThat(events.formatOutcomes()).contains(otherOutcome));
+    cluster.getShard(source).setAvailable(true, true);
+    cluster.runForSeconds(10);
+    assertThat(events.formatOutcomes()).containsExactlyInAnyOrder("d1 a delivered", otherOutcome);
   }
 
   @Test
