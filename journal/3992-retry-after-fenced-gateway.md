@@ -9,6 +9,9 @@ The retry has a new arrival time, so it ended the session. The module tests have
 
 **Fix.** `SessionLifecycle.prepareResume` does not count that silence toward the expiry interval, for the 6 s in which it also holds the timers. A will's own delay counts as before. No format changes.
 
+**Wrong guess.** The first version credited every closed channel. After a pause of the leader, a late device then resumed its session (`WillTest.shouldCountOutageTowardWillDelayButNotExpiry`).
+So the silence must have lasted 2 s in the leader's ticks.
+
 **Cost.** In those 6 s, a device that is in fact late resumes its session through that gateway, if the session was alive at the last contact. A will that only the session's end makes due is then not published.
 
 **Tests.** `OutageExpiryTest.shouldResumeSessionForRetryOfConnectThatFencedGatewayCloses` fails without the fix. `shouldNotCreditSilenceOfGatewayThatHasLongReturned` bounds it.

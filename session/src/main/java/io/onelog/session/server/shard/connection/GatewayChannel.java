@@ -85,6 +85,7 @@ public final class GatewayChannel {
     this.sender = sender;
     this.nodeWindow = nodeWindow;
     this.silenceTimer = silenceTimer;
+    contactTick = silenceTimer.getCurrentTick();
     this.state = state;
     sender.onChannelOpened(gateway);
   }

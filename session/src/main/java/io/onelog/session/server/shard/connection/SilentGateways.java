@@ -14,9 +14,9 @@ import java.util.Map;
  */
 final class SilentGateways {
   /** The time since the last contact before a gateway's channel was closed. */
-  private record Silence(long gatewayId, long startNanos, long endTick) {}
+  private record Silence(long gatewayId, long startNanos, long contactTick, long endTick) {}
 
-  private record OpenChannel(GatewayChannel channel, long openedTick) {}
+  private record OpenChannel(GatewayChannel channel, long openedTick, long firstContactTick) {}
 
   private final EventLoop loop;
   private final long leaseTickCount;
@@ -26,6 +26,9 @@ final class SilentGateways {
 
   /** An open channel counts as silent once its heartbeat is this old. */
   private final long maxContactAgeNanos;
+
+  /** A gateway whose contacts are at most this far apart has missed no heartbeat. */
+  private final long maxContactGapTickCount;
 
   private final Map<Endpoint, OpenChannel> openChannels = new HashMap<>();
   private final Map<Endpoint, Silence> silences = new HashMap<>();
@@ -46,10 +49,13 @@ final class SilentGateways {
             .plus(heartbeatInterval.multipliedBy(2))
             .dividedBy(timeouts.tickInterval());
     maxContactAgeNanos = heartbeatInterval.toNanos() * 5 / 4;
+    maxContactGapTickCount = heartbeatInterval.multipliedBy(2).dividedBy(timeouts.tickInterval());
   }
 
   void onChannelOpened(GatewayChannel channel) {
-    openChannels.put(channel.getGateway(), new OpenChannel(channel, writableTickCount));
+    openChannels.put(
+        channel.getGateway(),
+        new OpenChannel(channel, writableTickCount, channel.getContactTick()));
     silences.computeIfPresent(
         channel.getGateway(),
         (_, silence) -> silence.gatewayId() == channel.getGatewayId() ? silence : null);
@@ -63,6 +69,7 @@ final class SilentGateways {
         new Silence(
             channel.getGatewayId(),
             convertContactNanos(channel),
+            channel.getContactTick(),
             writableTickCount + leaseTickCount));
     isContactCurrent = false;
   }
@@ -98,10 +105,17 @@ final class SilentGateways {
     return Duration.ofNanos(nowNanos - Math.min(oldestContactNanos, nowNanos)).toMillis();
   }
 
-  /** Returns the age of the silence from which the gateway of {@code channel} is back, or 0. */
+  /**
+   * Returns the age of the silence from which the gateway of {@code channel} is back, or 0. Neither
+   * a mere reset of the channel nor a pause of this leader, which counts no ticks, is such a
+   * silence.
+   */
   long getAgeMs(GatewayChannel channel) {
     Silence silence = silences.get(channel.getGateway());
+    OpenChannel open = openChannels.get(channel.getGateway());
     return silence == null
+            || open == null
+            || open.firstContactTick() - silence.contactTick() <= maxContactGapTickCount
         ? 0
         : Math.max(0, Duration.ofNanos(loop.getMonotonicNanos() - silence.startNanos()).toMillis());
   }
