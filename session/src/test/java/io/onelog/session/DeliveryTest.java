@@ -77,19 +77,37 @@ class DeliveryTest {
 
   @Test
   void shouldKeepWithinQos2MaximumAcrossFailover() {
-    device.qos2Maximum = 1;
+    device.qos2Maximum = 2;
     device.acknowledging = false;
     device.connect(0);
     produce(
-        createMessage(TOPIC, 2, "a"), createMessage(TOPIC, 1, "b"), createMessage(TOPIC, 2, "c"));
+        createMessage(TOPIC, 2, "a"),
+        createMessage(TOPIC, 1, "b"),
+        createMessage(TOPIC, 2, "c"),
+        createMessage(TOPIC, 2, "d"));
     device.handle.markReceived(1);
     cluster.failOver(cluster.getSessionShard("d1"), 0);
     cluster.settle();
-    assertThat(device.payloads).containsExactly("a", "b");
+    assertThat(device.payloads).containsExactly("a", "b", "c");
 
     device.handle.complete(1);
     cluster.settle();
-    assertThat(device.payloads).containsExactly("a", "b", "c");
+    assertThat(device.payloads).containsExactly("a", "b", "c", "d");
+  }
+
+  @Test
+  void shouldSendNoQos1MessageWhileQos2WindowIsFull() {
+    device.qos2Maximum = 1;
+    device.acknowledging = false;
+    device.connect(0);
+    produce(createMessage(TOPIC, 2, "a"), createMessage(TOPIC, 1, "b"));
+    device.handle.markReceived(1);
+    cluster.settle();
+    assertThat(device.payloads).containsExactly("a");
+
+    device.handle.complete(1);
+    cluster.settle();
+    assertThat(device.payloads).containsExactly("a", "b");
   }
 
   @Test

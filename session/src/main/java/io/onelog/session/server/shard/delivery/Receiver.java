@@ -101,12 +101,10 @@ public final class Receiver extends InboxOwner {
 
   /** Returns whether the device's limits allow another message with {@code qos}. */
   boolean hasRoomFor(int qos) {
-    if (qos < 2) {
-      return qos == 0 || inFlightCount < limits.receiveMaximum();
-    }
-    int reservedCount = countReservedSlots();
-    return inFlightCount + reservedCount < limits.receiveMaximum()
-        && qos2InFlightCount + reservedCount < limits.qos2Maximum();
+    int reservedCount = qos == 2 ? countReservedSlots() : 0;
+    return qos == 0
+        || (inFlightCount + reservedCount < limits.receiveMaximum()
+            && qos2InFlightCount + reservedCount < limits.qos2Maximum());
   }
 
   /** Returns whether the unfinished messages have reached half of one of the device's limits. */
