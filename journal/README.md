@@ -185,6 +185,44 @@ After adding an entry, run `scripts/index-journal`. To change an entry's section
 - 3600 [Where the time goes at full size](3600-where-the-time-goes.md)
 - 3602 [The whole of `grid`, with forwarded session frames](3602-whole-grid.md)
 - 3603 [What six testers found in and beside the speed work](3603-testers.md)
+- 3703 [A full queue of password checks refused the newcomer](3703-largest-holder-of-password-checks.md)
+- 3704 [A local proxy or a browser could take a stop lease](3704-stop-lease-through-proxy.md)
+- 3705 [`describe` on a stream, group or transactional id did not apply over HTTP](3705-describe-over-http.md)
+- 3708 [Security rows that needed no change](3708-security-rows-checked.md)
+- 3730 [A stream could be restored while its objects were being deleted](3730-stream-restore-races-collector.md)
+- 3738 [An accepted loss reuses offsets that only a consumer knows](3738-accepted-loss-reuses-offsets.md)
+- 3739 [Suspected losses of restores that need no new fix](3739-restore-rows-without-a-fix.md)
+- 3740 [A third look at the open orders of splits](3740-third-look-at-split-orders.md)
+- 3780 [Rows about producers, transactions and groups that needed no change, or stay open](3780-producer-and-group-rows.md)
+- 3782 [Two defects of librdkafka](3782-two-defects-of-librdkafka.md)
+- 3800 [A gap counts the commands that were in flight at their stream's deletion](3800-deleted-stream-lacks-outcomes.md)
+- 3808 [Suspected session bugs that need no change, or stay open](3808-reviewed-session-rows.md)
+- 3841 [A restored child whose log starts after the gap reordered or reset its group](3841-child-that-starts-after-a-gap.md)
+- 3844 [Random seeds mix splits, deletions, restores, settings, transactions, moves and sites](3844-seeds-mix-features.md)
+- 3845 [Single failures, and the exemptions of checkers](3845-checks-that-could-not-fail.md)
+- 3872 [The fixes of cluster version 6 at full size](3872-fixes-at-full-size.md)
+- 3882 [A shard could get two replicas that both hold stop leases](3882-placement-ignores-stop-leases.md)
+- 3885 [A manual placement could put two replicas into one site](3885-manual-placement-in-two-sites.md)
+- 3886 [`cluster init` reported success on a node that is no voter](3886-init-on-non-voter.md)
+- 3890 [Four findings had no alert](3890-findings-without-alerts.md)
+- 3891 [`onelog log` named a shard by its stored id](3891-log-named-by-stored-id.md)
+- 3892 [Counts across a restore's gap were unknown without a local replica](3892-counts-across-a-gap.md)
+- 3893 [Exceptions in apply paths](3893-exceptions-in-apply-paths.md)
+- 3894 [Rows of replication and disks that need no change, or allow none](3894-rows-of-replication.md)
+- 3911 [Four users of memory that no budget counted](3911-unbudgeted-memory.md)
+- 3914 [A session with a wildcard scanned its whole backlog](3914-wildcard-searches-by-level.md)
+- 3915 [Retained messages are removed in slices](3915-retained-removal-undivided.md)
+- 3916 [Limits of isolation that stay open](3916-isolation-limits-that-stay-open.md)
+- 3947 [Leads and client defects that needed no change, or stay](3947-client-rows.md)
+- 3960 [The Compose file gave every node the CA's key](3960-compose-shares-ca-key.md)
+- 3961 [One address could fill the queue of tokens](3961-token-queue-first-come.md)
+- 3962 [One user could fill the memory for producers, transactional ids or joining members](3962-largest-holder-of-kafka-budgets.md)
+- 3963 [A gateway's well-formed messages could stop storage nodes](3963-gateway-values-out-of-range.md)
+- 3964 [Open: a decoy hash hides user names over MQTT, and refuses users](3964-decoy-hash-refuses-users.md)
+- 3965 [Open: removing a deleted stream from its groups in several entries](3965-divided-stream-deletion.md)
+- 3966 [Open: pausing TLS output at the JDK's key limit](3966-pause-at-key-limit.md)
+- 4010 [The state of the bugs that were known or suspected at e9580596](4010-state-of-known-bugs.md)
+- 4011 [Review of the checkers, tests and promises of cluster version 6](4011-review-of-checkers-and-tests.md)
 
 ## Measurements and reviews
 
@@ -894,3 +932,79 @@ After adding an entry, run `scripts/index-journal`. To change an entry's section
 - 3539 [Two clients skip records by themselves](3539-clients-that-skip-records.md)
 - 3560 [Commands in flight at their stream's deletion had no event](3560-deleted-stream-lacks-outcomes.md)
 - 3601 [A start without its volume cost a storage node its replicas](3601-empty-directory-refutes-volume.md)
+- 3700 [A gateway's key could write in another node's name, and stop storage nodes](3700-gateway-key-writes-as-another-node.md)
+- 3701 [One principal could fill the memory for sessions](3701-largest-holder-of-sessions.md)
+- 3702 [One user could fill the memory for consumer groups](3702-largest-holder-of-groups.md)
+- 3706 [An abort whose repetition got 409 was not logged](3706-refused-abort-is-logged.md)
+- 3707 [AlterConfigs undid a reassignment](3707-alter-configs-keeps-pinning.md)
+- 3731 [A copy used the store of an original that was running](3731-copy-beside-running-original.md)
+- 3732 [Readers waited for ever at objects that a lost history had deleted](3732-rolled-back-log-start.md)
+- 3733 [`objects_missing` outlasted the object's return](3733-missing-object-outlasts-return.md)
+- 3734 [A rehearsal took a part of a cut for a whole backup](3734-rehearsal-takes-part-of-cut.md)
+- 3735 [The objects of a stream with a skipped id outlasted its deletion](3735-skipped-id-never-collected.md)
+- 3736 [A failover left the record ends of lost records](3736-failover-keeps-lost-record-ends.md)
+- 3737 [A failing search for record ends blocked those of later splits](3737-failing-search-blocks-later-splits.md)
+- 3741 [A full follower never freed its disk, although the store had its records](3741-full-follower-never-evicts.md)
+- 3742 [Full followers kept uploaded segments, and stopped all writes](3742-full-followers-keep-open-segments.md)
+- 3743 [A stale marker ended a deleted stream's restore period at once](3743-stale-deletion-marker.md)
+- 3770 [A batch that preceded its connection's close was dropped](3770-batch-before-close-dropped.md)
+- 3771 [Batches that waited for a quota filled the memory](3771-quota-waits-in-the-socket.md)
+- 3772 [A late batch behind a proxy joined the next transaction](3772-late-batch-behind-proxy.md)
+- 3773 [An abandoned InitProducerId fenced its own producer](3773-late-init-fences-producer.md)
+- 3774 [A forwarded batch outlasted its client behind a cut link](3774-forwarded-batch-behind-cut-link.md)
+- 3775 [A Fetch hung on a follower's stalled disk](3775-fetch-hangs-on-follower-disk.md)
+- 3776 [Consumers of forwarded large batches evicted each other](3776-forwarded-fetch-lacks-reservation.md)
+- 3777 [A topic started at offset 0 again after 4,000 later deletions](3777-evicted-topic-starts-at-zero.md)
+- 3778 [One unavailable coordinator blocked all new transactions of a shard loop](3778-silent-coordinator-blocks-others.md)
+- 3779 [Forwarded fetches stopped the leaders in the other sites](3779-forwarded-fetches-exhaust-leaders.md)
+- 3781 [A node that was about to stop refused a member's leave](3781-stopping-node-refuses-leave.md)
+- 3801 [Presence that was switched off and on left no gap](3801-presence-off-leaves-no-gap.md)
+- 3802 [A session expired while its CONNECT waited in a cut-off gateway](3802-expiry-behind-silent-gateway.md)
+- 3803 [One stream shard delayed a device's messages from all others](3803-blocked-sources.md)
+- 3804 [A leader's fast clock ended sessions up to 1.5 s early](3804-fast-clock-expires-session.md)
+- 3805 [One unreadable command stopped, and then lost, all outcomes of its session shard](3805-unreadable-command-blocks-outcomes.md)
+- 3806 [A device's description listed an uncommitted offset](3806-description-lists-reserved-entry.md)
+- 3807 [A confirmed reservation could make a retained scan skip moved keys](3807-restarted-scan-takes-new-shard-count.md)
+- 3809 [An old retained message followed an inherited reservation](3809-catch-all-scan-follows-reservation.md)
+- 3810 [An unavailable stream shard stopped the `no_subscriber` outcomes of healthy ones](3810-unavailable-shard-blocks-no-subscriber.md)
+- 3811 [The end of a session with a full inbox turned outcomes into a gap](3811-session-end-exceeds-entry.md)
+- 3840 [Voters that booted without an agreement on the time kept no monotonic count](3840-reboots-without-agreement.md)
+- 3842 [A restored shard never got a second leader](3842-restored-shard-has-one-vote.md)
+- 3843 [A replay does not wait in a child that has deleted records](3843-truncated-child-precedes-parent.md)
+- 3846 [A backup that outlived its leadership kept its task slot for ever](3846-deposed-backup-keeps-its-slot.md)
+- 3847 [A search for a retained copy in a deleted stream never ended](3847-endless-search-in-deleted-stream.md)
+- 3870 [Recurring transfers withheld idle leaderships](3870-transfers-withhold-leaderships.md)
+- 3871 [An expiry marker of a lost history deleted new records](3871-stale-expiry-deletes-new-records.md)
+- 3880 [A shard with one dead replica and one full disk was not repaired](3880-full-disk-prevents-repair.md)
+- 3881 [A handover of a busy session shard timed out on a slow link](3881-handover-times-out.md)
+- 3883 [A slow node that led nothing was never demoted](3883-slow-follower-not-demoted.md)
+- 3884 [A pinned topic never got its third replica](3884-pinned-topic-keeps-two-replicas.md)
+- 3887 [A moved node's health advised `accept-loss`](3887-moved-node-advises-accepted-loss.md)
+- 3888 [A restarted node answered `since_ms` with 409](3888-restarted-node-refuses-version.md)
+- 3889 [A restored node warned that its marker keeps changing](3889-own-marker-taken-for-copy.md)
+- 3910 [A leader that was catching up in other shards admitted too many sessions](3910-catching-up-leader-exceeds-share.md)
+- 3912 [Large publishes are paced across connections](3912-flood-paced-per-connection.md)
+- 3913 [A thawed gateway closed all its sockets at once](3913-thawed-gateway-closes-all-sockets.md)
+- 3940 [Producers on site ports exhausted the minimum heap](3940-held-batches-exhaust-small-heap.md)
+- 3941 [An abandoned change of settings replaced a newer one](3941-abandoned-change-behind-cut-link.md)
+- 3942 [librdkafka's exactly-once producers hung after a kill](3942-librdkafka-offsets-hang.md)
+- 3943 [Rack consumers kept a replica that had moved or was cut off](3943-rack-consumer-keeps-lost-replica.md)
+- 3944 [Sarama stayed with a cut-off coordinator](3944-sarama-stays-on-cut-off-node.md)
+- 3945 [librdkafka's admin client repeats an old leader epoch](3945-admin-client-repeats-old-epoch.md)
+- 3946 [An abort after a lost AddPartitionsToTxn stopped its producer](3946-abort-without-transaction.md)
+- 3948 [A slow link between sites made the leader refuse every forwarded batch](3948-slow-link-refuses-all-batches.md)
+- 3949 [One site's late batches delayed the other sites' writes](3949-late-batch-delays-other-sites.md)
+- 3980 [A full follower kept a snapshot beyond its log's end](3980-full-follower-lacks-snapshot-tail.md)
+- 3981 [A full store could not collect a deleted stream](3981-full-store-refuses-claim.md)
+- 3982 [One restart made the cluster accept an unmounted store](3982-restarted-node-claims-empty-store.md)
+- 3983 [Restored copies evicted records whose objects were gone](3983-restored-copies-evict-only-records.md)
+- 3990 [After an overtaking, a reconnect exceeded the QoS 2 window](3990-overtaking-exceeds-qos2-window.md)
+- 3991 [A withheld QoS 0 command was reported as sent](3991-withheld-qos0-reported-as-sent.md)
+- 3992 [A fenced gateway closed the CONNECT for which a session was kept](3992-retry-after-fenced-gateway.md)
+- 3993 [A Mosquitto bridge lost a QoS 1 message that followed 20 QoS 2 messages](3993-bridge-drops-qos1-behind-qos2.md)
+- 4000 [Behind a steady backlog, no transaction committed](4000-slow-link-never-commits.md)
+- 4001 [A paused connection hid its close, so an abandoned request was repeated](4001-probe-hides-close.md)
+- 4002 [A cut just after the barrier still delays an abandoned command](4002-cut-after-barrier.md)
+- 4012 [Open: a restored stream aborts an acknowledged commit](4012-stream-restore-aborts-commit.md)
+- 4020 [The redirect of rack consumers stalled KafkaJS, and is reverted](4020-rack-redirect-reverted.md)
+- 4021 [A site port slowed light producers for the batches of other connections](4021-backpressure-starves-light-producer.md)
