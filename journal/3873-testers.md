@@ -10,7 +10,7 @@ Each tester was a model that wrote none of the code, and used real processes on 
 | The fixes of late Kafka requests and of security | 4, three of them regressions | Fixed (3948, 3949, 4000, 4001) |
 | The fixes of the store | 6, three of them regressions | The expiry markers are undone (3871); the others are fixed (3980-3983) |
 | The fixes of sessions | 3, two of them regressions | Fixed (3990-3992), and a loss that the release has too (3993) |
-| The fixes of replication and Kafka clients | At least 2 regressions | The rack redirect is undone (4020); back pressure is narrowed (4021) |
+| The fixes of replication and Kafka clients | 2 regressions, and a stall of KafkaJS that the release has too | The rack redirect is undone (4020); back pressure is narrowed (4021) |
 | The fixes of floods and budgets | 2 regressions | The pacing is undone (3912) |
 
 Most of these fixes left a narrower open bug, which the known issues list. [Entry 4010](4010-state-of-known-bugs.md) has the state of each earlier row, as of before entry 3980.
@@ -34,4 +34,7 @@ Most of these fixes left a narrower open bug, which the known issues list. [Entr
 - `DELETE /v1/devices/ID` gave no answer in 30 s after its shard's leader was killed. `stream restore` called a healthy store unusable just after a restart. Each was seen once.
 - 4 of 90 leaves of the consumer protocol still waited 46 to 94 s during a graceful stop.
 - The simulator missed three planted faults: aborting a cut's open transactions, not repeating a hand-off, and leaking tombstone bytes (3844).
+- With a rack, KafkaJS read nothing for 308 s after its preferred follower's graceful restart, in 5 of 6 runs and also on the release. It also stops reading its backlog on a lone survivor. Neither was traced or compared with Kafka.
+- Two histories across an upgrade from the release had outcome alarms. In one they all predate `finalize`; in the other, under heavy load, `finalize` timed out and they were not examined.
+- No tester ran 3880, 3883, 3884, 3886-3893, 3731, 3734-3737, 3743 or 3804.
 - franz-go and a current Sarama were not available, and were not run.
