@@ -1,5 +1,6 @@
 package io.onelog.simulation;
 
+import static io.onelog.testkit.ExpectedFailure.expectFailure;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,6 +23,7 @@ import io.onelog.stream.server.retained.RetainedSource;
 import io.onelog.stream.server.shard.ShardTransactions;
 import io.onelog.testkit.SimulatedObjectStore;
 import io.onelog.tiering.layout.BackupKeys;
+import io.onelog.tiering.layout.ShardDirectory;
 import io.onelog.tiering.layout.StoreKeys;
 import io.onelog.tiering.restore.StreamRestorer;
 import java.time.Duration;
@@ -30,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.stream.Stream;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -294,6 +297,35 @@ class StreamRestoreTest extends RestoreFixture {
     StreamInfo stream = requireNonNull(restored.cluster.getMetadata().getStreamByName(TOPIC));
     assertThat(stream.getShardCount()).isEqualTo(1);
     assertThat(stream.config().retentionMs()).isEqualTo(123_456_789);
+  }
+
+  @Test
+  void shouldDeleteExpiredObjectsOfShardThatRestoreHasLost() {
+    createTopic(Map.of());
+    NavigableMap<String, byte[]> earlierObjects = backUpAndCopyObjects();
+    kafka.addPartitions(TOPIC, 2);
+    waitForBackups();
+    String keptShardKey = uploadRecord(PARTITION);
+    String lostShardKey = uploadRecord(new TopicPartition(TOPIC, 1));
+    RestoredCluster restored = new RestoredCluster(cluster);
+    replaceObjects(restored, BackupKeys.CONTROLLER_PREFIX, earlierObjects);
+
+    restoreCluster(restored).kafka.changeSetting(TOPIC, "retention.ms", "1000");
+
+    restored.simulator.runUntil(() -> !hasObject(restored.store, keptShardKey), TIMEOUT);
+    restored.simulator.runFor(SimulatedLimits.DELETED_STREAM_RETENTION.multipliedBy(3));
+    boolean isKept = hasObject(restored.store, lostShardKey);
+    expectFailure("lost-shard-objects-never-expire", () -> assertThat(isKept).isFalse());
+  }
+
+  /** Returns the key of the first range of {@code partition}. */
+  private String uploadRecord(TopicPartition partition) {
+    appendValue(kafka, partition, "value");
+    String rangePrefix =
+        requireNonNull(ShardDirectory.find(cluster.getMetadata(), cluster.getShardId(partition)))
+            .getPrefix();
+    runUntil(() -> hasObject(store, rangePrefix));
+    return store.getObjects().ceilingKey(rangePrefix);
   }
 
   @ParameterizedTest

@@ -266,6 +266,7 @@ final class TieringChecker extends Checker {
                 key.startsWith(prefix)
                     && holdsLostEntries(requireNonNull(ObjectName.parseKey(key)), stream, leader));
       }
+      extraKeys.removeIf(key -> belongsToLostShard(key, stream));
     }
     if (isRetentionPaused()) {
       extraKeys.removeIf(
@@ -315,6 +316,22 @@ final class TieringChecker extends Checker {
                     && name.endOffset()
                         >= requireNonNull(leader.getEndOffsetForEpoch(gap.lastLostEpoch()))
                             .endOffset());
+  }
+
+  /**
+   * A backup from before an addition of shards restores {@code stream} without them. Their objects
+   * hold lost entries too: see {@code lost-shard-objects-never-expire} in the known issues.
+   */
+  private static boolean belongsToLostShard(String key, StreamInfo stream) {
+    String prefix =
+        ShardDirectory.STREAMS_PREFIX + stream.getOriginalId() + "-" + stream.uuid() + "/";
+    ObjectName name = ObjectName.parseKey(key);
+    if (name == null || !key.startsWith(prefix)) {
+      return false;
+    }
+    int shardIndex = Integer.parseInt(key, prefix.length(), key.indexOf('-', prefix.length()), 10);
+    return shardIndex >= stream.getShardCount()
+        && stream.gaps().stream().anyMatch(gap -> name.writerEpoch() <= gap.lastLostEpoch());
   }
 
   /** The first record may refer to a retained message's copy at the end of the range before it. */
