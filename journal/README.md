@@ -201,6 +201,7 @@ After adding an entry, run `scripts/index-journal`. To change an entry's section
 - 3844 [Random seeds mix splits, deletions, restores, settings, transactions, moves and sites](3844-seeds-mix-features.md)
 - 3845 [Single failures, and the exemptions of checkers](3845-checks-that-could-not-fail.md)
 - 3872 [The fixes of cluster version 6 at full size](3872-fixes-at-full-size.md)
+- 3873 [What eight testers found in the speed work and in the fixes of cluster version 6](3873-testers.md)
 - 3882 [A shard could get two replicas that both hold stop leases](3882-placement-ignores-stop-leases.md)
 - 3885 [A manual placement could put two replicas into one site](3885-manual-placement-in-two-sites.md)
 - 3886 [`cluster init` reported success on a node that is no voter](3886-init-on-non-voter.md)
@@ -1008,3 +1009,4 @@ After adding an entry, run `scripts/index-journal`. To change an entry's section
 - 4012 [Open: a restored stream aborts an acknowledged commit](4012-stream-restore-aborts-commit.md)
 - 4020 [The redirect of rack consumers stalled KafkaJS, and is reverted](4020-rack-redirect-reverted.md)
 - 4021 [A site port slowed light producers for the batches of other connections](4021-backpressure-starves-light-producer.md)
+- 4030 [The objects of shards that a restore has lost](4030-objects-of-lost-shards.md)
