@@ -976,6 +976,8 @@ After adding an entry, run `scripts/index-journal`. To change an entry's section
 - 3847 [A search for a retained copy in a deleted stream never ended](3847-endless-search-in-deleted-stream.md)
 - 3870 [Recurring transfers withheld idle leaderships](3870-transfers-withhold-leaderships.md)
 - 3871 [An expiry marker of a lost history deleted new records](3871-stale-expiry-deletes-new-records.md)
+- 3874 [A new stream counts as subscribed for a moment](3874-new-stream-counts-as-subscribed.md)
+- 3875 [A checker's deadline ignored the uploads that a cut awaits](3875-cut-awaits-upload-backlog.md)
 - 3880 [A shard with one dead replica and one full disk was not repaired](3880-full-disk-prevents-repair.md)
 - 3881 [A handover of a busy session shard timed out on a slow link](3881-handover-times-out.md)
 - 3883 [A slow node that led nothing was never demoted](3883-slow-follower-not-demoted.md)

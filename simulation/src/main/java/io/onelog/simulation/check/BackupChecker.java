@@ -76,6 +76,7 @@ final class BackupChecker extends Checker {
 
   private ControllerStateMachine cutState = new ControllerStateMachine();
   private long commitCount;
+  private final UploadBacklog backlog = new UploadBacklog();
   private long requiredTimeMillis;
 
   BackupChecker(SimulatedCluster cluster, Coverage coverage) {
@@ -115,7 +116,10 @@ final class BackupChecker extends Checker {
         && (cutKey == null
             || decodeObject(BackupObject.ControllerSnapshot.class, cutKey).timeMillis()
                 < requiredTimeMillis)) {
-      return "the cluster has no cut after timeMillis=" + requiredTimeMillis;
+      return "the cluster has no cut after timeMillis="
+          + requiredTimeMillis
+          + "; upload backlogs are at "
+          + backlog.listUploadOffsets(cluster, cluster.getMetadata());
     }
     if (supersededKeys == null) {
       supersededKeys = listSupersededKeys(key, cutKey);

@@ -31,7 +31,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +57,7 @@ final class TieringChecker extends Checker {
   }
 
   private final SimulatedCluster cluster;
-  private final Map<ShardId, Long> backlogEndOffsets = new TreeMap<>();
+  private final UploadBacklog backlog = new UploadBacklog();
   private final Coverage coverage;
   private final Map<ShardDirectory, ShardRecord> shards = new LinkedHashMap<>();
   private final Map<Replica, RemoteIndex> checkedIndexes = new WeakHashMap<>();
@@ -276,34 +275,10 @@ final class TieringChecker extends Checker {
     }
     return extraKeys.isEmpty()
         ? null
-        : "no log needs " + extraKeys + "; upload backlogs are at " + listBacklogOffsets(metadata);
-  }
-
-  /**
-   * Deletions await the next cut, which awaits the upload backlog of every shard. Only the upload
-   * of records that were committed at the first call counts as progress.
-   */
-  private Map<ShardId, Long> listBacklogOffsets(ClusterMetadata metadata) {
-    boolean isFirstCall = backlogEndOffsets.isEmpty();
-    Map<ShardId, Long> uploadOffsets = new TreeMap<>();
-    for (StreamInfo stream : metadata.getStreams()) {
-      stream.forEachShard(
-          (shardId, shard) -> {
-            SimulatedNode node = cluster.findNode(shard.leaderId());
-            Replica leader = node == null ? null : node.getReplica(shardId);
-            if (leader == null) {
-              return;
-            }
-            if (isFirstCall) {
-              backlogEndOffsets.put(shardId, leader.getCommitOffset());
-            }
-            long uploadOffset = leader.getRemoteIndex().getEndOffset();
-            if (uploadOffset > 0 && uploadOffset < backlogEndOffsets.getOrDefault(shardId, 0L)) {
-              uploadOffsets.put(shardId, uploadOffset);
-            }
-          });
-    }
-    return uploadOffsets;
+        : "no log needs "
+            + extraKeys
+            + "; upload backlogs are at "
+            + backlog.listUploadOffsets(cluster, metadata);
   }
 
   /** What was uploaded after the backup of a restored stream stays until it expires. */

@@ -115,7 +115,7 @@ class StreamGrowthIT {
           .all()
           .get();
 
-      admin.createPartitions(Map.of("orders", NewPartitions.increaseTo(5))).all().get();
+      addPartitionsToNewTopic(admin, "orders", 5);
 
       assertThat(countPartitions("orders")).isEqualTo(5);
       assertThat(admin.listConsumerGroupOffsets("billing").partitionsToOffsetAndMetadata().get())
@@ -151,7 +151,7 @@ class StreamGrowthIT {
       device.connect(CLUSTER.getNode(0));
       device.publish("$streams/valves/other", 1, "state");
       producer.send(new ProducerRecord<>("valves", key, "before")).get();
-      admin.createPartitions(Map.of("valves", NewPartitions.increaseTo(2))).all().get();
+      addPartitionsToNewTopic(admin, "valves", 2);
       producer.send(new ProducerRecord<>("valves", 0, key, "unsubscribed")).get();
       device.subscribe("$streams/valves/" + key, 1);
 
@@ -186,6 +186,19 @@ class StreamGrowthIT {
       assertThatThrownBy(() -> runCommand("stream alter pumps --cleanup compact"))
           .hasMessageContaining("compacted");
     }
+  }
+
+  /** A new stream counts as subscribed until every session shard has reported on it. */
+  private static void addPartitionsToNewTopic(Admin admin, String topic, int partitionCount) {
+    await()
+        .atMost(LocalCluster.TIMEOUT)
+        .ignoreExceptionsMatching(failure -> failure.getCause() instanceof PolicyViolationException)
+        .untilAsserted(
+            () ->
+                admin
+                    .createPartitions(Map.of(topic, NewPartitions.increaseTo(partitionCount)))
+                    .all()
+                    .get());
   }
 
   /** Returns a key that the split of a single shard into two moves. */
