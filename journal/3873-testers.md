@@ -25,6 +25,8 @@ Most of these fixes left a narrower open bug, which the known issues list. [Entr
 | `ArchitectureTest` | The shared queue of password checks made a package cycle | It has its own package |
 | `ConsoleIT` | The lists of streams and groups now omit what a caller may not see, where they answered 403 | Those two cases require an empty list, and still 401 without credentials. The change was not by the fix's author, and has had no further review. |
 | `FullDiskIT` | At a load average of 200, loops stalled for over 1 s, and the gateway was declared dead while the test's CONNECT waited. A fenced gateway closes such CONNECTs, and the test's client does not retry. | None |
+| `StreamGrowthIT` | [Entry 3874](3874-new-stream-counts-as-subscribed.md) | It repeats a refused request, which is weaker. The bug is open. |
+| Seed 231 | [Entry 3875](3875-cut-awaits-upload-backlog.md) | The checker counts upload progress |
 
 ## Leads
 
